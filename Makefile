@@ -17,7 +17,7 @@ PACKAGE_ss := iproute2
 setup: .venv/installed .venv/js/installed .venv/devpi/installed .venv/poetry/installed \
 	.venv/samples/installed $(PROGRAMS)
 
-.venv/installed: pyproject.toml requirements/dev.txt src/keelmirror/catalog/_native.c
+.venv/installed: pyproject.toml requirements/dev.txt src/keelmirror/_native.c
 	test -x $(BIN)/uv || { $(PYTHON) -m venv .venv && $(BIN)/pip install --quiet $(UV); }
 	$(BIN)/uv pip install --quiet --python .venv --compile-bytecode -r requirements/dev.txt
 	$(BIN)/uv pip install --quiet --python .venv --no-deps --no-build-isolation \

@@ -17,14 +17,14 @@ from keelmirror.authority.acts import Acts
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import step_of
 from keelmirror.catalog import store
-from keelmirror.catalog.model import Act, Entry, encode_leaf
-from keelmirror.catalog.records import encode_delta
 from keelmirror.dashboard import packages
 from keelmirror.mirror.search import search
 from keelmirror.mirror.trail import Trail
 from keelmirror.node.history import read_log
 from keelmirror.node.server import GRANT
 from keelmirror.trust.tokens import Grant
+from keelmirror.verify.leaves import Act, Entry, encode_leaf
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.inquiries import LogAsk
 from keelmirror.wire.writes import ENTRY_FILES, Publish
 

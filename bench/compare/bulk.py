@@ -24,11 +24,11 @@ from bench.replay.importer import publish_with, upload_of
 from bench.replay.plan import target_of
 from bench.workload import File
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog.model import Entry, State
 from keelmirror.catalog.store import Catalog
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.writes import Stop
 from tests.support import authority
 from tests.support.cluster import eventually, running_cluster

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from bench.replay.processes import allow_many_files
 from bench.workload import File
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.manifest import Manifest, encode_manifest
+from keelmirror.verify.leaves import Blob, Entry
 from tests.support.cluster import Cluster
 
 

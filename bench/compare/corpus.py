@@ -16,12 +16,13 @@ from bench.generate.catalog import Catalog
 from bench.generate.shapes import Shape
 from bench.workload import File
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog import bulk, top, trie
-from keelmirror.catalog.model import Blob, Entry, Project, encode_leaf, own_key, project_prefix
-from keelmirror.catalog.records import Changes, Record
+from keelmirror.catalog import bulk, top
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology
 from keelmirror.ecosystems.targets import Target
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import Blob, Entry, Project, encode_leaf, own_key, project_prefix
+from keelmirror.verify.records import Changes, Record
 from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.messages import BLOB, encode
 
@@ -68,7 +69,7 @@ def load_catalog(folder: Path, leaves: Changes) -> None:
     """Make these leaves version 2 of a catalog, without going through an authority."""
     leaves.sort()
     buckets = [list(group) for _, group in groupby(leaves, lambda leaf: leaf[0][:2])]
-    hashes = {top.bucket_of(b[0][0]): trie.merge(None, b, id)[trie.HASH] for b in buckets}
+    hashes = {merkle.bucket_of(b[0][0]): merkle.merge(None, b, id)[merkle.HASH] for b in buckets}
     loader = bulk.Loader(folder, Record(2, top.updated(top.empty_top(), hashes)[1], bytes(32), b""))
     for first in range(0, len(buckets), 32):
         loader.add(encode(list(chain.from_iterable(buckets[first : first + 32]))))

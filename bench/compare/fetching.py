@@ -28,7 +28,6 @@ from bench.compare.measure import alternate, ratios, rounds_option, row, spread
 from bench.compare.servers import Stage
 from bench.workload import File
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog.model import Blob, Entry, decode_leaf, encode_leaf
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology, local_url
 from keelmirror.config import Peer
@@ -36,6 +35,7 @@ from keelmirror.ecosystems.manifest import CHUNK, Manifest, encode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.trust.tokens import reading_token
+from keelmirror.verify.leaves import Blob, Entry, decode_leaf, encode_leaf
 from keelmirror.wire.messages import BLOB, encode
 from tests.support.tools import CURL
 

@@ -18,11 +18,11 @@ from bench.compare.measure import cpu_seconds, rounds_option, row, spread
 from bench.generate.catalog import NPM
 from bench.workload import File
 from keelmirror.agent.control import find
-from keelmirror.catalog.model import Entry
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.manifest import Manifest
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry
 from tests.support.agent import RunningAgent
 from tests.support.cluster import Cluster
 from tests.support.tools import SS

@@ -23,7 +23,7 @@ from bench.workload import File
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
-from keelmirror.trust.beats import Statement
+from keelmirror.verify.beats import Statement
 from keelmirror.wire.pool import Pool
 from keelmirror.wire.writes import Stop
 from tests.support.cluster import Cluster

@@ -16,10 +16,9 @@ from typing import Any, Literal, cast
 import uvloop
 
 from bench.compare.corpus import Item, Lockfile
-from keelmirror.catalog import proofs
 from keelmirror.errors import KeelError
-from keelmirror.trust import beats
-from keelmirror.trust.keys import Root
+from keelmirror.verify import beats, proofs
+from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import HEADER, INLINE_LIMIT
 from keelmirror.wire.messages import MAX_BATCH, Ask, Head, Known, decode, encode

@@ -14,9 +14,9 @@ import msgspec
 from bench.compare.corpus import generated, leaf_of, load_catalog, project_leaves
 from bench.compare.measure import row, spread
 from bench.generate.catalog import Projects
-from keelmirror.catalog import proofs
-from keelmirror.catalog.model import project_prefix
 from keelmirror.catalog.store import Catalog
+from keelmirror.verify import proofs
+from keelmirror.verify.leaves import project_prefix
 from keelmirror.wire.frames import HEADER
 from keelmirror.wire.messages import decode, encode
 

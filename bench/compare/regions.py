@@ -21,12 +21,12 @@ from bench.compare.link import distant
 from bench.compare.measure import cpu_seconds, percentile, rounds_option, row, spread
 from bench.generate.catalog import Catalog
 from bench.generate.shapes import Shape
-from keelmirror.catalog.model import Entry
 from keelmirror.client.client import Client
 from keelmirror.cluster.local import local_url
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry
 from tests.support.cluster import Cluster
 
 REGIONS = 3

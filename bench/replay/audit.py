@@ -16,10 +16,10 @@ from bench.replay.machine import Machine
 from bench.replay.plan import target_of
 from bench.replay.schedule import Who
 from bench.workload import Publish, Revoke
-from keelmirror.catalog.model import Entry, State, Tombstone
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import BadAnswer, Cause, KeelError, Refused
+from keelmirror.verify.leaves import Entry, State, Tombstone
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 from keelmirror.wire.messages import Status

@@ -12,11 +12,11 @@ import msgspec
 from bench.replay.machine import Machine
 from bench.replay.plan import entry_of
 from bench.workload import File, raw_lines
-from keelmirror.catalog.model import project_prefix
-from keelmirror.catalog.top import BUCKETS, bucket_of
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems import ecosystem
+from keelmirror.verify.leaves import project_prefix
+from keelmirror.verify.merkle import BUCKETS, bucket_of
 
 BATCH_FILES = 10_000
 BATCH_BYTES = 32 << 20

@@ -10,7 +10,7 @@ from typing import Protocol, TypeVar
 
 from bench.workload import Fault
 from keelmirror.client.client import Client
-from keelmirror.trust.beats import Statement
+from keelmirror.verify.beats import Statement
 
 T = TypeVar("T")
 

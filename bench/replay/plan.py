@@ -20,9 +20,9 @@ from bench.workload import (
     parse_lines,
     raw_lines,
 )
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Entry
 
 FILE = "plan.db"
 _NO_CLIENT = -1

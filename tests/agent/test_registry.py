@@ -7,9 +7,9 @@ from contextlib import contextmanager
 
 import pytest
 
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.writer import Upload
 from keelmirror.ecosystems.pypi.simple import JSON
+from keelmirror.verify.leaves import Blob, Entry
 from tests.support.agent import RunningAgent
 from tests.support.authority import publish
 from tests.support.cluster import eventually

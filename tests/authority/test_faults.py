@@ -9,12 +9,12 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.catalog import trie
-from keelmirror.catalog.model import KEY_BYTES
 from keelmirror.catalog.store import Catalog
 from keelmirror.client.writer import Writer
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.trust.tokens import new_token, token_id
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import KEY_BYTES
 from keelmirror.wire.writes import Set, Stop
 from tests.support.authority import (
     blob,
@@ -243,7 +243,7 @@ def test_a_replica_that_computes_another_root_than_the_majority_audits_itself(re
     with closing(Catalog(cluster.data(name) / "catalog")) as catalog:
         [(_, node)] = catalog.view()._txn.cursor(catalog._tables.nodes)
         # Tree nodes have no checksums, so this shows only in the roots that follow from it.
-        sibling = bytes(node[: trie.REF_BYTES][trie.HASH])
+        sibling = bytes(node[: merkle.REF_BYTES][merkle.HASH])
     flip(cluster.data(name), "catalog/current/data.mdb", sibling)
     held = write(cluster, Stop("hold", "pkg:pypi/a@1.0", "suspect"))
     eventually(lambda: status(cluster, name)["index"] >= held.index)

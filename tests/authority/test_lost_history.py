@@ -10,9 +10,9 @@ from keelmirror.authority.backup import backup, restore
 from keelmirror.authority.repair import repair
 from keelmirror.cluster.keyfiles import read_keys
 from keelmirror.errors import KeelError, UnknownFate
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Beat
-from keelmirror.trust.keys import SigningKey
+from keelmirror.trust import signing
+from keelmirror.trust.signing import SigningKey
+from keelmirror.verify.beats import Beat
 from keelmirror.wire.writes import Stop
 from tests.support.authority import (
     blob,
@@ -88,7 +88,7 @@ def test_old_and_forged_beats_never_raise_the_alarm(replicas):
     shown = [beat_of(cluster, write(cluster, revoke(f"sha256:{n:064x}")).version) for n in range(3)]
     says = replace(shown[-1].says, index=10**6, record=bytes(32))
     [key] = read_keys(Path(cluster.node_config("authority-0").keys)).values()
-    signatures = [beats.sign(says, each) for each in (key, key, SigningKey(bytes(32)))]
+    signatures = [signing.sign_beat(says, each) for each in (key, key, SigningKey(bytes(32)))]
     shown += [Beat(says, shown[-1].signatures), Beat(says, signatures)]
     cluster.wipe("authority-0")
     cluster.start("authority-0", wait=False)  # so that it is shown beats beyond its own log

@@ -11,13 +11,14 @@ from hypothesis import strategies as st
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import Objection, step_of
 from keelmirror.catalog import store
-from keelmirror.catalog.model import Blob, Entry, Project, Release, State, file_key, own_key
-from keelmirror.catalog.records import encode_delta
 from keelmirror.ecosystems.npm.packument import dist_tags
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tokens import Grant
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.leaves import Blob, Entry, Project, Release, State, file_key, own_key
+from keelmirror.verify.records import encode_delta
+from keelmirror.verify.roots import Root
 from keelmirror.wire.writes import Notice, Publish, Set, Stop, Tag
 from tests.support.authority import revoke, upload
 

@@ -12,15 +12,15 @@ from keelmirror.authority.sequencer import Deposed, Job, Sequencer
 from keelmirror.authority.steps import step_of
 from keelmirror.authority.upkeep import Collector
 from keelmirror.authority.vault import Vault
-from keelmirror.catalog.records import encode_delta
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology
 from keelmirror.consensus.driver import Status
 from keelmirror.consensus.messages import Position
 from keelmirror.consensus.replica import Role
 from keelmirror.node.ledger import Keeper
-from keelmirror.trust.beats import Beat, Statement
 from keelmirror.trust.tokens import Grant
+from keelmirror.verify.beats import Beat, Statement
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import Publish
 from tests.support.authority import upload

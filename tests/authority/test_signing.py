@@ -14,8 +14,9 @@ from keelmirror.consensus.driver import Status
 from keelmirror.consensus.messages import Entry
 from keelmirror.consensus.replica import Role
 from keelmirror.node.ledger import Keeper
-from keelmirror.trust import beats
-from keelmirror.trust.keys import SigningKey
+from keelmirror.trust import signing
+from keelmirror.trust.signing import SigningKey
+from keelmirror.verify import beats
 from keelmirror.wire.messages import decode, encode
 
 
@@ -55,9 +56,9 @@ async def test_nothing_is_signed_below_a_beat_that_is_known_to_exist(replica):
 async def test_a_beat_needs_good_signatures_of_a_majority(replica):
     await replica.apply(1, signable=True)
     [(says, own)] = [(signed.says, signed.signature) for signed in replica.sent]
-    good = beats.sign(says, replica.other_key)
+    good = signing.sign_beat(says, replica.other_key)
     forged = beats.Signature(good.key, good.timestamp, own.snapshot)
-    for signature in (own, beats.sign(says, SigningKey(bytes(32))), forged):
+    for signature in (own, signing.sign_beat(says, SigningKey(bytes(32))), forged):
         replica.hear(says, signature)
         assert replica.keeper.beat is None
     replica.hear(says, good)

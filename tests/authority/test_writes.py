@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.cluster.keyfiles import new_key, read_keys
 from keelmirror.errors import KeelError, Refused, Rejected
-from keelmirror.trust import beats, stamps
-from keelmirror.trust.keys import Root
 from keelmirror.trust.tokens import token_id
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify import beats, stamps
+from keelmirror.verify.roots import Root
 from keelmirror.wire import messages, uploads
 from keelmirror.wire.http import Caller, HttpError
 from keelmirror.wire.messages import Known

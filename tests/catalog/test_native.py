@@ -11,7 +11,9 @@ from pathlib import Path
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelmirror.catalog import native, top, trie
+from keelmirror import native
+from keelmirror.catalog import top, trie
+from keelmirror.verify import merkle
 
 PLAIN = native.PLAIN
 thorough = settings(derandomize=True, deadline=None, max_examples=300)
@@ -20,7 +22,7 @@ thorough = settings(derandomize=True, deadline=None, max_examples=300)
 keys = st.lists(st.sampled_from([0, 0, 0, 1, 128, 255]), min_size=24, max_size=24).map(bytes)
 leaves = st.dictionaries(keys, st.binary(max_size=80), min_size=1).map(lambda d: sorted(d.items()))
 hashes = st.binary(min_size=32, max_size=32)
-numbers = st.integers(0, 9) | st.integers(0, top.BUCKETS - 1)
+numbers = st.integers(0, 9) | st.integers(0, merkle.BUCKETS - 1)
 
 
 def test_the_module_is_built_wherever_it_can_be():
@@ -32,7 +34,7 @@ def test_the_module_is_built_wherever_it_can_be():
 
 
 def test_proofs_work_without_the_module():
-    script = "import sys, pytest; sys.modules['keelmirror.catalog._native'] = None\n"
+    script = "import sys, pytest; sys.modules['keelmirror._native'] = None\n"
     script += "sys.exit(pytest.main(['-q', '-p', 'no:cacheprovider', sys.argv[1]]))"
     tests = Path(__file__).with_name("test_proofs.py")
     done = subprocess.run([sys.executable, "-c", script, tests], capture_output=True, text=True)
@@ -44,14 +46,14 @@ def test_proofs_work_without_the_module():
 def test_tries_are_the_same(batches, other, length):
     ours, theirs, reference = {}, {}, None
     for batch in batches:
-        made = trie.merge(reference, batch, lambda row: ours.update([row]), ours.get)
+        made = merkle.merge(reference, batch, lambda row: ours.update([row]), ours.get)
         reference = PLAIN["merge"](reference, batch, lambda row: theirs.update([row]), theirs.get)
         assert (made, ours) == (reference, theirs)
     for key in (other, *dict(batches[0])):
         bits, siblings, subtree = found = trie.walk(reference, key[:length], ours.get)
         assert found == PLAIN["walk"](reference, key[:length], ours.get)
-        way_up = subtree[trie.HASH], subtree[trie.KEY], bits, siblings
-        assert trie.fold(*way_up) == PLAIN["fold"](*way_up) == reference[trie.HASH]
+        way_up = subtree[merkle.HASH], subtree[merkle.KEY], bits, siblings
+        assert merkle.fold(*way_up) == PLAIN["fold"](*way_up) == reference[merkle.HASH]
 
 
 @settings(thorough, max_examples=100)
@@ -63,10 +65,10 @@ def test_tops_are_the_same(buckets, asked, spare):
     prefixes = [bucket.to_bytes(2) for bucket in asked]
     path = top.shared_path(plain, prefixes)
     assert path == PLAIN["shared_path"](plain, prefixes)
-    known = {bucket: tree[top.BUCKETS + bucket] for bucket in asked}
-    assert top.climb(known, path) == (tree[1] if asked else b"")
+    known = {bucket: tree[merkle.BUCKETS + bucket] for bucket in asked}
+    assert merkle.climb(known, path) == (tree[1] if asked else b"")
     for changed in (path, path[spare:], path + bytes(spare), path[::-1]):
-        assert top.climb(known, changed) == PLAIN["climb"](known, changed)
+        assert merkle.climb(known, changed) == PLAIN["climb"](known, changed)
 
 
 @thorough
@@ -74,6 +76,6 @@ def test_tops_are_the_same(buckets, asked, spare):
 def test_damaged_nodes_crash_nothing(reference, node, batch):
     if native.BUILT:  # which could overrun its stack, where Python would only raise or spin
         with suppress(IndexError):
-            assert len(trie.walk(reference, batch[0][0], lambda _: node)[2]) == trie.REF_BYTES
+            assert len(trie.walk(reference, batch[0][0], lambda _: node)[2]) == merkle.REF_BYTES
         with suppress(IndexError):
-            assert len(trie.merge(reference, batch, id, lambda _: node)) == trie.REF_BYTES
+            assert len(merkle.merge(reference, batch, id, lambda _: node)) == merkle.REF_BYTES

@@ -7,10 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.catalog import proofs, trie
-from keelmirror.catalog.model import Setting, project_prefix
-from keelmirror.catalog.proofs import Branch, Proof
 from keelmirror.errors import BadAnswer
+from keelmirror.verify import merkle, proofs
+from keelmirror.verify.leaves import Setting, project_prefix
+from keelmirror.verify.proofs import Branch, Proof
 from tests.support.catalogs import entry, new_catalog, prove, write
 
 # Few byte values, so that keys share buckets and long prefixes.
@@ -37,8 +37,8 @@ def test_the_hash_does_not_depend_on_the_order_of_arrival(leaves, order):
     nodes, top, shuffled = {}, None, list(leaves.items())
     order.shuffle(shuffled)
     for leaf in shuffled:
-        top = trie.merge(top, [leaf], lambda row: nodes.update([row]), nodes.get)
-    assert top == trie.merge(None, sorted(shuffled), id)
+        top = merkle.merge(top, [leaf], lambda row: nodes.update([row]), nodes.get)
+    assert top == merkle.merge(None, sorted(shuffled), id)
 
 
 @pytest.fixture

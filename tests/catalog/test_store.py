@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from keelmirror.catalog import bulk, store
-from keelmirror.catalog.model import Blob, State, Tombstone, encode_leaf, tombstone_key
-from keelmirror.catalog.proofs import verify
-from keelmirror.catalog.records import encode_delta
 from keelmirror.errors import BadAnswer
 from keelmirror.node.ledger import is_sound
+from keelmirror.verify.leaves import Blob, State, Tombstone, encode_leaf, tombstone_key
+from keelmirror.verify.proofs import verify
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
 from tests.support.catalogs import entry, new_catalog, prove, write
 

@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.catalog.model import Entry
-from keelmirror.catalog.records import Record
 from keelmirror.client.facts import Facts, finding
+from keelmirror.verify.leaves import Entry
+from keelmirror.verify.records import Record
 from tests.support.signing import statement
 
 FILES = [Entry("npm", "a", str(n), "a.tgz", sha256(bytes([n])).digest(), 1) for n in range(4)]

@@ -5,9 +5,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.catalog.records import Record
 from keelmirror.errors import BadAnswer
-from keelmirror.trust import beats
+from keelmirror.verify import beats
+from keelmirror.verify.records import Record
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.pushes import Push
 from tests.support.signing import KEYS, ROOT, STRANGER, head, statement

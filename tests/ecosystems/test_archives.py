@@ -11,11 +11,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelmirror.catalog.model import Blob
 from keelmirror.ecosystems import unpack
 from keelmirror.ecosystems.archives import find_archives, inspect
 from keelmirror.ecosystems.manifest import CHUNK, decode_manifest
 from keelmirror.errors import KeelError, Rejected, UsageError
+from keelmirror.verify.leaves import Blob
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_bytes
 
 NOISE = random.Random(0).randbytes(5000)

@@ -6,13 +6,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.catalog.model import Blob, Entry, Project, Release, State
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.archives import inspect
 from keelmirror.ecosystems.listing import gather
 from keelmirror.ecosystems.npm import semver
 from keelmirror.ecosystems.npm.packument import ABBREVIATED, dist_tags
 from keelmirror.ecosystems.pypi.simple import HTML, JSON
+from keelmirror.verify.leaves import Blob, Entry, Project, Release, State
 from tests.support.packages import npm_tarball, wheel
 
 BASE = "http://127.0.0.1:7337/npm/"

@@ -6,10 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from packaging.version import Version
 
-from keelmirror.catalog.model import Entry, tombstone_key
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target, read_targets
 from keelmirror.errors import KeelError, UsageError
+from keelmirror.verify.leaves import Entry, tombstone_key
 
 ENTRY = Entry("pypi", "acme-data-tools", "1.0", "acme_data_tools-1.0.tar.gz", b"\xab" * 32, 1)
 versions = st.from_regex(

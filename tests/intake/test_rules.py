@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from keelmirror.authority.steps import Objection, step_of
 from keelmirror.authority.upstream import UpstreamPlan
 from keelmirror.catalog import store
-from keelmirror.catalog.model import Blob, Entry, Project, State
-from keelmirror.catalog.records import encode_delta
 from keelmirror.cluster.deployment import SCOPES
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import Grant
+from keelmirror.verify.leaves import Blob, Entry, Project, State
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.writes import Describe, Flag, Publish, Stop, Take
 
 ADMIN, INTAKE = Grant("admin", SCOPES["admin"]), Grant("intake", SCOPES["intake"])

@@ -9,11 +9,11 @@ import aiohttp
 import lmdb
 import pytest
 
-from keelmirror.catalog.model import PROJECT_BYTES, State
 from keelmirror.mirror.pushing import CALM_BURST, CALM_GAP
 from keelmirror.node.outlet import STALL_SECONDS
-from keelmirror.trust import stamps
-from keelmirror.trust.beats import period
+from keelmirror.verify import stamps
+from keelmirror.verify.beats import period
+from keelmirror.verify.leaves import PROJECT_BYTES, State
 from keelmirror.wire import messages
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.http import HttpError

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from keelmirror.catalog.model import State
 from keelmirror.mirror import branches
 from keelmirror.mirror.branches import Branches
+from keelmirror.verify.leaves import State
 from keelmirror.wire.messages import encode
 from tests.support.catalogs import entry, new_catalog, write
 

@@ -20,7 +20,7 @@ from keelmirror.cluster.ports import free_ports
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, Peer
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.node.ledger import AUDIT_FIRST_BYTES
-from keelmirror.trust import stamps
+from keelmirror.verify import stamps
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import frame
 from keelmirror.wire.http import HttpError

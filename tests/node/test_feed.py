@@ -4,10 +4,10 @@ from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 from keelmirror.catalog import store
-from keelmirror.catalog.records import encode_delta
 from keelmirror.config import NodeConfig
 from keelmirror.node.feed import follow
 from keelmirror.node.ledger import Keeper, catalog_folder
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire import frames
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import encode

@@ -9,10 +9,10 @@ from hashlib import shake_128
 from pathlib import Path
 
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.writer import Upload, Writer
-from keelmirror.trust import beats
-from keelmirror.trust.keys import Root
+from keelmirror.verify import beats
+from keelmirror.verify.leaves import Blob, Entry
+from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
 from keelmirror.wire.http import Caller, HttpError
 from keelmirror.wire.messages import Head, Known, Time, TimeAsk, decode

@@ -5,9 +5,9 @@ from hashlib import sha256
 import msgspec
 
 from keelmirror.catalog import store
-from keelmirror.catalog.model import Entry, file_key
-from keelmirror.catalog.proofs import Proof
-from keelmirror.catalog.records import encode_delta
+from keelmirror.verify.leaves import Entry, file_key
+from keelmirror.verify.proofs import Proof
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import decode, encode
 
 

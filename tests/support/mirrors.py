@@ -7,11 +7,10 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog import proofs
-from keelmirror.catalog.model import Entry, file_key
 from keelmirror.client.writer import Upload, Writer
-from keelmirror.trust import beats
-from keelmirror.trust.keys import Root
+from keelmirror.verify import beats, proofs
+from keelmirror.verify.leaves import Entry, file_key
+from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.http import Caller

@@ -3,10 +3,12 @@
 from datetime import timedelta
 
 from keelmirror.config import ClientConfig, Peer
-from keelmirror.trust import beats, stamps
+from keelmirror.trust import signing
 from keelmirror.trust.clock import Clock
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify import beats
+from keelmirror.verify.roots import Root
 from keelmirror.wire.messages import Head, Time
 
 OFFLINE = SigningKey(b"o" * 32)
@@ -23,12 +25,14 @@ def statement(index, version=1, dated=START, lifetime=85_000, record=None, keys=
 
 
 def head(says, signers=KEYS[:2], roots=(), records=()):
-    beat = beats.Beat(says, [beats.sign(says, key) for key in signers])
+    beat = beats.Beat(says, [signing.sign_beat(says, key) for key in signers])
     return Head(beat, list(roots), list(records))
 
 
 def time_answer(nonce, times, index=1):
-    made = [stamps.stamp(nonce, time, index, key) for time, key in zip(times, KEYS, strict=False)]
+    made = [
+        signing.sign_stamp(nonce, time, index, key) for time, key in zip(times, KEYS, strict=False)
+    ]
     return Time([], made, [])
 
 

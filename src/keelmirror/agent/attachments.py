@@ -8,11 +8,11 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.archives import inspect
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
+from keelmirror.verify.leaves import Blob, Entry
 
 MIRRORS_SECONDS = 3.0  # well within what installers wait for an answer
 MAX_REMADE_BYTES = 256 << 20

@@ -8,11 +8,11 @@ from aiohttp import web
 from keelmirror.agent.answers import Problem
 from keelmirror.agent.attachments import attachments
 from keelmirror.agent.requests import PROXIED, SERVICE
-from keelmirror.catalog.model import Entry
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, Refused
+from keelmirror.verify.leaves import Entry
 from keelmirror.wire.frames import INLINE_LIMIT
 
 

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from keelmirror.agent.attachments import attachments
-from keelmirror.catalog.model import Entry, Leaf, State
 from keelmirror.client.client import Client
 from keelmirror.client.verdicts import judge
 from keelmirror.ecosystems.manifest import decode_manifest
@@ -12,6 +11,7 @@ from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import wheel_tags
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, Refusal
+from keelmirror.verify.leaves import Entry, Leaf, State
 
 _STOPPED = (State.REVOKED, State.HELD)
 _REMEMBERED = 100_000

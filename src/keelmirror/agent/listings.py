@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from keelmirror.agent.attachments import attachments, from_mirrors
 from keelmirror.agent.withheld import Withheld
-from keelmirror.catalog.model import Entry, Leaf, Project, State
 from keelmirror.client.client import Client
 from keelmirror.client.verdicts import judge
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing, Page, gather, offered
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.verify.leaves import Entry, Leaf, Project, State
 
 if TYPE_CHECKING:
     from aiohttp import web

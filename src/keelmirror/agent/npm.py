@@ -9,11 +9,11 @@ from keelmirror.agent.answers import json_answer, read_json
 from keelmirror.agent.files import serve_file
 from keelmirror.agent.listings import base_url, unlisted
 from keelmirror.agent.requests import SERVICE, project_named
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.npm import semver
 from keelmirror.ecosystems.npm.packument import dist_tags, packument
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
+from keelmirror.verify.leaves import Entry
 
 routes = web.RouteTableDef()
 

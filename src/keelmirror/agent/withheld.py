@@ -3,9 +3,9 @@
 from collections import OrderedDict
 from collections.abc import Sequence
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
+from keelmirror.verify.leaves import Entry
 
 REMEMBERED = 2000
 

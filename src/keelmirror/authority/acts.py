@@ -6,9 +6,9 @@ import msgspec
 
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import Add, Flag, Notice, Rotate, Step, Stop, Tag
-from keelmirror.catalog.model import Act, Entry, State, Tombstone, act_key
 from keelmirror.config import MIRRORS_SETTING, Peer
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
+from keelmirror.verify.leaves import Act, Entry, State, Tombstone, act_key
 from keelmirror.wire.writes import Set
 
 ACT_KEYS = 256  # a leaf stays small, as it may be the neighbour in someone's proof of absence

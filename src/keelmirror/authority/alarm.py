@@ -4,12 +4,12 @@ import asyncio
 import logging
 from pathlib import Path
 
-from keelmirror.catalog.model import Packed
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
 from keelmirror.disk import replace_file, seal, sync_folder, unseal
 from keelmirror.errors import Damaged
-from keelmirror.trust.beats import Beat
+from keelmirror.verify.beats import Beat
+from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import decode, encode
 
 log = logging.getLogger(__name__)

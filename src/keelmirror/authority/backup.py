@@ -18,7 +18,7 @@ from keelmirror.disk import locked, replace_file, sync_folder
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.ledger import Keeper, is_sound
-from keelmirror.trust.keys import Root
+from keelmirror.verify.roots import Root
 from keelmirror.wire import writes
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 

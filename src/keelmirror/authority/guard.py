@@ -10,10 +10,10 @@ from aiohttp import web
 from keelmirror.authority.alarm import Cause, repaired_at
 from keelmirror.authority.member import Member
 from keelmirror.authority.sequencer import Deposed, Job
-from keelmirror.catalog.model import Packed
 from keelmirror.errors import BadAnswer
 from keelmirror.node.server import read_message
-from keelmirror.trust import beats
+from keelmirror.verify import beats
+from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import Head, decode, encode
 
 log = logging.getLogger(__name__)

@@ -13,8 +13,8 @@ from keelmirror.consensus.settings import Settings
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.ledger import Keeper
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Statement
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Statement
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 from keelmirror.wire.messages import decode, encode
 

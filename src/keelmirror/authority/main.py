@@ -29,7 +29,7 @@ from keelmirror.node.ledger import AUDIT_FIRST_BYTES, Keeper, is_sound
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.server import GRANT, Handler, Server, read_message, reply
 from keelmirror.node.serving import BlobService
-from keelmirror.trust import stamps
+from keelmirror.trust import signing
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.wire import inquiries, messages, writes
 from keelmirror.wire.http import Caller
@@ -157,7 +157,7 @@ class Authority:
         index, key = self.member.last_index(), self.member.signer.key(self.keeper.root())
         if index is None or key is None:
             raise web.HTTPServiceUnavailable(text="this replica is recovering, or has no key")
-        stamp = stamps.stamp(ask.nonce, SYSTEM.wall(), index, key)
+        stamp = signing.sign_stamp(ask.nonce, SYSTEM.wall(), index, key)
         return reply(Time([], [stamp], self.keeper.roots_after(ask.keys)))
 
     def _sequencer(self) -> Sequencer:

@@ -9,10 +9,10 @@ from contextlib import suppress
 
 from keelmirror.authority.vault import LOOKUP, Vault
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.model import Blob, Packed
 from keelmirror.disk import seal, unseal
 from keelmirror.errors import KeelError
-from keelmirror.trust import beats
+from keelmirror.verify import beats
+from keelmirror.verify.leaves import Blob, Packed
 from keelmirror.wire.messages import decode, encode
 
 FORMAT = 1

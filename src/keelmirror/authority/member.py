@@ -21,9 +21,9 @@ from keelmirror.consensus.driver import ReplicatedLog, Status
 from keelmirror.consensus.settings import Settings
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.ledger import Keeper, is_sound
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Beat, Statement
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Beat, Statement
 from keelmirror.wire.http import Caller
 
 log = logging.getLogger(__name__)

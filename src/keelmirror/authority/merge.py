@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 import msgspec
 
 from keelmirror.catalog import bulk
-from keelmirror.catalog.model import Act, Entry, Leaf, Setting, State, Tombstone, decode_leaf
-from keelmirror.catalog.records import encode_delta
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
+from keelmirror.verify.leaves import Act, Entry, Leaf, Setting, State, Tombstone, decode_leaf
+from keelmirror.verify.records import encode_delta
 
 _STRICTNESS = (State.SEEN, State.ALLOWED, State.HELD, State.REVOKED)
 

@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
-from keelmirror.catalog.model import PROJECT_BYTES, Entry, Leaf, State
 from keelmirror.catalog.view import View
+from keelmirror.verify.leaves import PROJECT_BYTES, Entry, Leaf, State
 
 
 class Overlay:

@@ -2,9 +2,9 @@
 
 from typing import Literal
 
-from keelmirror.catalog.model import Packed
 from keelmirror.catalog.view import View
 from keelmirror.consensus.messages import START, Position
+from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import decode
 
 

@@ -8,7 +8,11 @@ from msgspec.structs import replace
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.rotation import check_rotation
 from keelmirror.authority.steps import Add, Notice, Objection, Rotate, Step, Stop, Tag
-from keelmirror.catalog.model import (
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.npm.packument import dist_tags
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import (
     PROJECT_BYTES,
     RELEASE_BYTES,
     Entry,
@@ -22,11 +26,7 @@ from keelmirror.catalog.model import (
     setting_key,
     tombstone_key,
 )
-from keelmirror.catalog.view import View
-from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.npm.packument import dist_tags
-from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.keys import TUF_SETTINGS, Root
+from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.writes import Set
 
 SHOWN = 1000

@@ -8,12 +8,12 @@ from aiohttp import web
 
 from keelmirror.authority.sequencer import Deposed, Sequencer
 from keelmirror.authority.vault import LOOKUP, Vault
-from keelmirror.catalog.model import Blob, Packed
 from keelmirror.consensus.driver import Status
 from keelmirror.consensus.replica import Role
 from keelmirror.consensus.settings import Settings
 from keelmirror.errors import KeelError
 from keelmirror.node.server import read_message, reply
+from keelmirror.verify.leaves import Blob, Packed
 from keelmirror.wire import frames, uploads
 from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
 from keelmirror.wire.uploads import Watchdog

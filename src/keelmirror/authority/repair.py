@@ -14,8 +14,6 @@ from keelmirror.authority.member import log_path, settings_of
 from keelmirror.authority.merge import Merged, merge, save
 from keelmirror.authority.payload import position_of
 from keelmirror.catalog import bulk, store
-from keelmirror.catalog.model import Act, Setting, act_key, setting_key
-from keelmirror.catalog.records import Record
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, NodeConfig, Peer
 from keelmirror.consensus.log import Header, Save
@@ -25,9 +23,11 @@ from keelmirror.errors import BadAnswer, KeelError, UsageError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.ledger import Keeper, catalog_folder, is_sound
 from keelmirror.node.server import sole_use
-from keelmirror.trust import beats
 from keelmirror.trust.clock import SYSTEM
-from keelmirror.trust.keys import Root
+from keelmirror.verify import beats
+from keelmirror.verify.leaves import Act, Setting, act_key, setting_key
+from keelmirror.verify.records import Record
+from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 from keelmirror.wire.messages import Dump, Status, decode, encode

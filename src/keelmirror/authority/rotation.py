@@ -2,7 +2,7 @@
 
 from keelmirror.authority.steps import Objection, Rotate
 from keelmirror.errors import BadAnswer
-from keelmirror.trust.keys import Root
+from keelmirror.verify.roots import Root
 
 
 def check_rotation(previous: Root, step: Rotate, now: int) -> None:

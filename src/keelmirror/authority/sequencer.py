@@ -10,13 +10,13 @@ from keelmirror.authority.payload import Payload
 from keelmirror.authority.plan import Plan, Tally
 from keelmirror.authority.steps import Objection, Step, Stop
 from keelmirror.authority.upstream import UpstreamPlan
-from keelmirror.catalog.records import encode_delta
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog
 from keelmirror.consensus.messages import Position
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.node.ledger import Ledger
-from keelmirror.trust import beats
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.verify import beats
+from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import ENTRY_FILES, Problem
 

@@ -8,11 +8,13 @@ from pathlib import Path
 
 import lmdb
 
-from keelmirror.catalog.model import Packed
 from keelmirror.node.ledger import Keeper
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Beat, Signature, Statement
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.trust import signing
+from keelmirror.trust.signing import SigningKey
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Beat, Signature, Statement
+from keelmirror.verify.leaves import Packed
+from keelmirror.verify.roots import Root
 from keelmirror.wire.messages import decode, encode
 
 log = logging.getLogger(__name__)
@@ -64,7 +66,7 @@ class Signer:
             and says.index >= self.shown
             and (key := self.key(self._keeper.root(says.keys)))
         ):
-            signed = Signed(says, beats.sign(says, key))
+            signed = Signed(says, signing.sign_beat(says, key))
             self._newest = encode(signed)
             self._broadcast(self._newest)
             self._note(signed)

@@ -6,15 +6,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from keelmirror.catalog.model import Blob, Entry, State, file_key
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, Peer
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
 from keelmirror.ecosystems.npm import semver
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.trust.keys import TUF_SETTINGS
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
+from keelmirror.verify.leaves import Blob, Entry, State, file_key
+from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.wire import writes
 from keelmirror.wire.writes import MAX_FILE_BYTES, AnyOp, ProblemKind, Set
 

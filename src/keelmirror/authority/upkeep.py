@@ -11,12 +11,12 @@ from keelmirror.authority.mark import Mark
 from keelmirror.authority.receipts import KEPT_ENTRIES
 from keelmirror.authority.vault import LOOKUP, Vault
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.model import Blob, Entry, Leaf, State, decode_leaf
-from keelmirror.catalog.records import decode_delta
 from keelmirror.consensus.driver import Status
 from keelmirror.node import pulling
 from keelmirror.node.pace import Pace
 from keelmirror.node.serving import Arrival
+from keelmirror.verify.leaves import Blob, Entry, Leaf, State, decode_leaf
+from keelmirror.verify.records import decode_delta
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import Pull
 

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from keelmirror.authority.plan import MAX_TAGS, Plan, dropped, ruled
 from keelmirror.authority.steps import Add, Describe, Flag, Objection, Step, Stop
-from keelmirror.catalog.model import Entry, Project, Release, State, Tombstone, tombstone_key
 from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Entry, Project, Release, State, Tombstone, tombstone_key
 from keelmirror.wire import writes
 
 

@@ -11,11 +11,11 @@ from typing import TypeVar
 from aiohttp import web
 
 from keelmirror.blobs.store import BlobStore, DiskTrouble
-from keelmirror.catalog.model import Blob
 from keelmirror.errors import BadAnswer
 from keelmirror.node.custody import Custody
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.server import GRANT, REQUEST_SECONDS
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames
 from keelmirror.wire.uploads import GROUP_BYTES
 from keelmirror.wire.writes import MAX_FILE_BYTES

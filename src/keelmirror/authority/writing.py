@@ -10,11 +10,11 @@ from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.sequencer import Deposed, Job, Sequencer
 from keelmirror.authority.steps import Add, Objection, Step, Stop, step_of
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.records import decode_delta
 from keelmirror.catalog.view import View
 from keelmirror.node.pace import Pace
 from keelmirror.node.server import GRANT, read_message, start_stream
 from keelmirror.trust.tokens import Grant
+from keelmirror.verify.records import decode_delta
 from keelmirror.wire import frames, writes
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import encode

@@ -10,10 +10,8 @@ from pathlib import Path
 import lmdb
 import msgspec
 
-from keelmirror.catalog import top, trie
+from keelmirror.catalog import top
 from keelmirror.catalog.backlog import split
-from keelmirror.catalog.model import KEY_BYTES
-from keelmirror.catalog.records import Changes, Record, decode_delta
 from keelmirror.catalog.store import check_order, make_current, new_generation, put_head
 from keelmirror.catalog.tables import (
     FORMAT,
@@ -27,6 +25,9 @@ from keelmirror.catalog.tables import (
 from keelmirror.catalog.view import View
 from keelmirror.disk import unseal
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import KEY_BYTES
+from keelmirror.verify.records import Changes, Record, decode_delta
 
 PART_LEAVES = 2000
 SPILLS = 256  # by the first byte of a row
@@ -49,7 +50,7 @@ def _build(part: Changes) -> tuple[list[Row], list[Row]]:
     """The bucket rows and the node rows of a part, each in key order."""
     nodes: list[Row] = []
     buckets = [
-        (number, trie.merge(None, [*leaves], nodes.append))
+        (number, merkle.merge(None, [*leaves], nodes.append))
         for number, leaves in groupby(part, lambda row: row[0][:2])
     ]
     return buckets, sorted(nodes, key=itemgetter(0))
@@ -84,7 +85,7 @@ class Loader:
         check_order(part, self._after)
         self._after = part[-1][0][:2].ljust(KEY_BYTES, b"\xff")
         buckets, nodes = _build(part)
-        self._hashes.update((top.bucket_of(key), ref[trie.HASH]) for key, ref in buckets)
+        self._hashes.update((merkle.bucket_of(key), ref[merkle.HASH]) for key, ref in buckets)
         tables = self._tables
         with self._env.begin(write=True) as txn:
             txn.cursor(tables.leaves).putmulti([stored(*row) for row in part], append=True)
@@ -142,7 +143,7 @@ def audit(folder: Path, *, whole: bool = True) -> None:
     waiting = set(split(b"".join(view.backlog.cells)))
     for part in parts(view):
         buckets, nodes = _build(part)
-        hashes.update((top.bucket_of(key), ref[trie.HASH]) for key, ref in buckets)
+        hashes.update((merkle.bucket_of(key), ref[merkle.HASH]) for key, ref in buckets)
         leaves = [stored(*row) for row in part]
         derived = Derived(part)
         tombstones.update(derived.tombstones)

@@ -14,10 +14,8 @@ from typing import Any
 
 import msgspec
 
-from keelmirror.catalog import top, trie
+from keelmirror.catalog import top
 from keelmirror.catalog.backlog import DIRECT_ROWS, SLICES, split
-from keelmirror.catalog.model import KEY_BYTES, RELEASE_BYTES, TOMBSTONES, Entry, decode_leaf
-from keelmirror.catalog.records import Changes, Record, decode_delta
 from keelmirror.catalog.tables import (
     FORMAT,
     Derived,
@@ -34,6 +32,9 @@ from keelmirror.catalog.tables import (
 from keelmirror.catalog.view import View
 from keelmirror.disk import seal, sync_folder
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import KEY_BYTES, RELEASE_BYTES, TOMBSTONES, Entry, decode_leaf
+from keelmirror.verify.records import Changes, Record, decode_delta
 
 KEPT_VERSIONS = 20_000
 KEPT_DELTA_BYTES = 256 << 20
@@ -146,7 +147,9 @@ class Draft:
             buckets = self._merge(changes)
         except IndexError:
             raise Damaged("a node of the catalog is malformed") from None
-        self._top = top.updated(self._top, {top.bucket_of(k): v[trie.HASH] for k, v in buckets})
+        self._top = top.updated(
+            self._top, {merkle.bucket_of(k): v[merkle.HASH] for k, v in buckets}
+        )
         self.record = self.record.next(self._top[1], [*derived.stopped, *self._joined(changes)])
 
         version = version_key(self.record.version)
@@ -167,7 +170,7 @@ class Draft:
         buckets = []
         for number, group in groupby(changes, lambda change: change[0][:2]):
             load = plain if number < TOMBSTONES else crowned
-            buckets.append((number, trie.merge(bucket(number), [*group], nodes.append, load)))
+            buckets.append((number, merkle.merge(bucket(number), [*group], nodes.append, load)))
         for table, rows in node_tables(tables, nodes):
             txn.cursor(table).putmulti(rows)
         return buckets

@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 
 import lmdb
 
-from keelmirror.catalog.model import (
+from keelmirror.errors import Damaged
+from keelmirror.verify.leaves import (
     KEY_BYTES,
     TOMBSTONES,
     Act,
@@ -18,7 +19,6 @@ from keelmirror.catalog.model import (
     Tombstone,
     decode_leaf,
 )
-from keelmirror.errors import Damaged
 
 FORMAT = 1
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest

@@ -2,11 +2,8 @@
 
 from hashlib import sha256
 
-from keelmirror.catalog.native import twinned
-
-DEPTH = 16
-BUCKETS = 1 << DEPTH
-EMPTY = bytes(32)
+from keelmirror.native import twinned
+from keelmirror.verify.merkle import BUCKETS, DEPTH, EMPTY, bucket_of
 
 
 class Top:
@@ -19,10 +16,6 @@ class Top:
 
     def __getitem__(self, node: int) -> bytes:
         return bytes(self.hashes[32 * node : 32 * node + 32])
-
-
-def bucket_of(key: bytes) -> int:
-    return key[0] << 8 | key[1]
 
 
 def empty_top() -> Top:
@@ -61,23 +54,3 @@ def shared_path(hashes: bytearray, keys: list[bytes]) -> bytes:
         needed += [32 * (node ^ 1) for node in level if node ^ 1 not in level]
         level = dict.fromkeys([node >> 1 for node in level])
     return b"".join([hashes[at : at + 32] for at in needed])
-
-
-@twinned
-def climb(buckets: dict[int, bytes], path: bytes) -> bytes:
-    """The root that these bucket hashes lead to. Empty if the path is not of their length."""
-    level = {BUCKETS + bucket: buckets[bucket] for bucket in sorted(buckets)}
-    used = 0
-    for _ in range(DEPTH):
-        above = {}
-        for node, value in level.items():
-            sibling = level.get(node ^ 1)
-            if sibling is None:
-                sibling = path[used : used + 32]
-                used += 32
-            elif node & 1:
-                continue
-            pair = sibling + value if node & 1 else value + sibling
-            above[node >> 1] = sha256(b"\2" + pair).digest()
-        level = above
-    return level.get(1, b"") if used == len(path) else b""

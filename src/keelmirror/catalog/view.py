@@ -9,7 +9,19 @@ import msgspec
 
 from keelmirror.catalog import top, trie
 from keelmirror.catalog.backlog import Backlog, split
-from keelmirror.catalog.model import (
+from keelmirror.catalog.tables import (
+    DIGEST_HINT,
+    FORMAT,
+    Row,
+    Tables,
+    checked,
+    node_reader,
+    version_key,
+)
+from keelmirror.disk import unseal
+from keelmirror.errors import Damaged
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import (
     KEY_BYTES,
     TOMBSTONES,
     Entry,
@@ -22,19 +34,8 @@ from keelmirror.catalog.model import (
     settings_prefix,
     tombstone_key,
 )
-from keelmirror.catalog.proofs import Branch
-from keelmirror.catalog.records import Record, decode_record
-from keelmirror.catalog.tables import (
-    DIGEST_HINT,
-    FORMAT,
-    Row,
-    Tables,
-    checked,
-    node_reader,
-    version_key,
-)
-from keelmirror.disk import unseal
-from keelmirror.errors import Damaged
+from keelmirror.verify.proofs import Branch
+from keelmirror.verify.records import Record, decode_record
 
 
 class View:
@@ -61,8 +62,10 @@ class View:
         touched = self.touched(earlier.version) if earlier else None
         if earlier is None or touched is None:
             rows = self._txn.cursor(self._tables.buckets)
-            return top.updated(top.empty_top(), {top.bucket_of(k): v[trie.HASH] for k, v in rows})
-        hashes = {bucket: self._bucket(bucket.to_bytes(2))[trie.HASH] for bucket in touched}
+            return top.updated(
+                top.empty_top(), {merkle.bucket_of(k): v[merkle.HASH] for k, v in rows}
+            )
+        hashes = {bucket: self._bucket(bucket.to_bytes(2))[merkle.HASH] for bucket in touched}
         return top.updated(earlier.top, hashes) if hashes else earlier.top
 
     def _read_backlog(self, backlog: Backlog) -> Backlog:
@@ -197,9 +200,9 @@ class View:
             bits, siblings, subtree = trie.walk(bucket, prefix, load)
         except (IndexError, TypeError):
             raise Damaged("a node of the catalog is missing") from None
-        if subtree[0] < trie.KEY_BITS:
+        if subtree[0] < merkle.KEY_BITS:
             return Branch(bits, siblings, [(k[len(prefix) :], v) for k, v in self.rows(prefix)])
-        key = subtree[trie.KEY]
+        key = subtree[merkle.KEY]
         value = checked(key, self._txn.get(key, b"", self._tables.leaves))
         return Branch(bits, siblings, [(key.removeprefix(prefix), value)])
 

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import click
 
-from keelmirror.catalog.model import Entry
 from keelmirror.cli.options import FILE
 from keelmirror.ecosystems.targets import Target, parse_target, read_targets
 from keelmirror.errors import UsageError
+from keelmirror.verify.leaves import Entry
 
 SHOWN = 20
 

@@ -6,16 +6,16 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from hashlib import sha256
 
-from keelmirror.catalog import proofs
-from keelmirror.catalog.model import PROJECT_BYTES, Blob, Entry, State
-from keelmirror.catalog.proofs import Answer, Proof
 from keelmirror.client.cache import Basket
 from keelmirror.client.facts import Finding, finding
 from keelmirror.client.link import Link
 from keelmirror.client.race import Attempt, Job
 from keelmirror.client.sources import Sources
 from keelmirror.errors import BadAnswer, Refusal
-from keelmirror.trust.beats import Statement
+from keelmirror.verify import proofs
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import PROJECT_BYTES, Blob, Entry, State
+from keelmirror.verify.proofs import Answer, Proof
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import FAILURES
 from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames

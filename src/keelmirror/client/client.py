@@ -8,7 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from keelmirror.catalog.model import Blob, Entry, Leaf, Setting, State, setting_key
 from keelmirror.client.batch import Errand
 from keelmirror.client.cache import Basket, Cache, Progress
 from keelmirror.client.courier import Courier
@@ -20,8 +19,9 @@ from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, ClientConfig
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
-from keelmirror.trust.beats import Statement
 from keelmirror.trust.clock import SYSTEM, Clock
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Setting, State, setting_key
 
 
 class Client:

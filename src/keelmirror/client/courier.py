@@ -5,8 +5,6 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from keelmirror.catalog.model import RELEASE_BYTES, Blob, Entry
-from keelmirror.catalog.proofs import Answer
 from keelmirror.client.batch import Batch, Errand
 from keelmirror.client.cache import Basket, Cache
 from keelmirror.client.large import LargeFiles
@@ -16,6 +14,8 @@ from keelmirror.client.race import Race
 from keelmirror.client.sources import Sources
 from keelmirror.ecosystems.manifest import CHUNK, decode_manifest
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import RELEASE_BYTES, Blob, Entry
+from keelmirror.verify.proofs import Answer
 from keelmirror.wire.frames import INLINE_LIMIT
 
 T = TypeVar("T")

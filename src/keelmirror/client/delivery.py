@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from keelmirror.blobs.packs import write_all
-from keelmirror.catalog.model import Entry
 from keelmirror.client.cache import Basket, Bytes
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError
-from keelmirror.trust.beats import Statement
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Entry
 
 COPIES_AT_ONCE = 4
 

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.catalog.model import RELEASE_BYTES, Entry, Leaf, Packed, State
-from keelmirror.catalog.records import DOUBT_BYTES, Record
 from keelmirror.disk import replace_file, seal, unseal
 from keelmirror.errors import KeelError
-from keelmirror.trust.beats import Statement
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, State
+from keelmirror.verify.records import DOUBT_BYTES, Record
 
 FORMAT = 1
 MAX_FACTS = 100_000

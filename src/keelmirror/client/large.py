@@ -9,7 +9,6 @@ from hashlib import sha256
 from urllib.parse import quote
 
 from keelmirror.blobs.store import BlobStore, Spool
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.cache import Cache, Progress
 from keelmirror.client.link import Link
 from keelmirror.client.places import Place
@@ -17,6 +16,7 @@ from keelmirror.client.race import Attempt, Job, Race
 from keelmirror.client.sources import Sources
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.errors import BadAnswer
+from keelmirror.verify.leaves import Blob, Entry
 from keelmirror.wire import messages
 from keelmirror.wire.calls import HttpError, Response
 from keelmirror.wire.frames import read_at_least

@@ -18,11 +18,11 @@ from keelmirror.client.scouts import Scouts
 from keelmirror.client.trusted import Trusted
 from keelmirror.config import ClientConfig
 from keelmirror.errors import BadAnswer, Cause, Refusal, Refused
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Statement
 from keelmirror.trust.clock import Clock
-from keelmirror.trust.stamps import NONCE_BYTES
 from keelmirror.trust.tokens import reading_token
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import FAILURES
 from keelmirror.wire.frames import read_frames

@@ -7,9 +7,9 @@ from html.parser import HTMLParser
 from typing import TYPE_CHECKING
 from urllib.parse import quote, unquote, urldefrag, urljoin
 
-from keelmirror.catalog.model import Entry
 from keelmirror.client.race import Attempt
 from keelmirror.errors import BadAnswer
+from keelmirror.verify.leaves import Entry
 from keelmirror.wire.calls import Response, describe, tls_context
 from keelmirror.wire.frames import read_at_least
 

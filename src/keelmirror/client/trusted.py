@@ -7,14 +7,14 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.catalog.model import Packed
 from keelmirror.config import ClientConfig
 from keelmirror.disk import locked, replace_file, seal, sync_folder, unseal
 from keelmirror.errors import BadAnswer, Damaged, KeelError
-from keelmirror.trust import beats, stamps
-from keelmirror.trust.beats import Statement
 from keelmirror.trust.clock import Clock
-from keelmirror.trust.keys import Root
+from keelmirror.verify import beats, stamps
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Packed
+from keelmirror.verify.roots import Root
 from keelmirror.wire.messages import Head, Time
 
 FORMAT = 1

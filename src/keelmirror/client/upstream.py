@@ -5,7 +5,6 @@ import time
 from collections.abc import AsyncGenerator, Collection, Sequence
 from contextlib import aclosing
 
-from keelmirror.catalog.model import PROJECT_BYTES, RELEASE_BYTES, Entry, Project, State, own_key
 from keelmirror.client.batch import Errand
 from keelmirror.client.courier import Courier
 from keelmirror.client.link import Link
@@ -13,6 +12,7 @@ from keelmirror.client.places import in_order
 from keelmirror.client.verdicts import judge, unavailable
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import BadAnswer, Cause, Refusal
+from keelmirror.verify.leaves import PROJECT_BYTES, RELEASE_BYTES, Entry, Project, State, own_key
 from keelmirror.wire.calls import FAILURES, describe
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.messages import MAX_BATCH, decode

@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
-from keelmirror.catalog.model import Entry, Leaf, Project, Release, State, Tombstone
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
+from keelmirror.verify.leaves import Entry, Leaf, Project, Release, State, Tombstone
 
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",

@@ -6,7 +6,6 @@ from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.client.leader import Finder, Leader, cancel
 from keelmirror.client.spread import spread
 from keelmirror.config import ClientConfig
@@ -22,6 +21,7 @@ from keelmirror.errors import (
     UnknownFate,
     UsageError,
 )
+from keelmirror.verify.leaves import Blob, Entry
 from keelmirror.wire import frames, uploads, writes
 from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
 from keelmirror.wire.messages import decode, encode

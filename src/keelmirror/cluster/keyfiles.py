@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.disk import replace_file
-from keelmirror.trust.keys import SigningKey
+from keelmirror.trust.signing import SigningKey
 
 
 def key_file(folder: Path, public: bytes) -> Path:

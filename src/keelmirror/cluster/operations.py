@@ -24,9 +24,10 @@ from keelmirror.disk import locked
 from keelmirror.errors import Forbidden, KeelError, Rejected
 from keelmirror.node.health import ask_all
 from keelmirror.trust import certificates
-from keelmirror.trust.keys import TUF_SETTINGS, Root, SigningKey
+from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
+from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.messages import Status
 from keelmirror.wire.writes import ENTRY_FILES, Set
 

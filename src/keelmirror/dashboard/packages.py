@@ -4,10 +4,10 @@ import heapq
 import re
 from itertools import islice
 
-from keelmirror.catalog.model import Entry, State
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.pace import Pace
+from keelmirror.verify.leaves import Entry, State
 
 ECOSYSTEMS = ("npm", "pypi")
 MAX_PROJECTS = 20

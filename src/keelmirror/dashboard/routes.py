@@ -17,7 +17,7 @@ from keelmirror.dashboard.packages import project_files, search
 from keelmirror.node.health import Health, ask_all, assess
 from keelmirror.node.history import read_log
 from keelmirror.node.server import Server, mirrors_of, read_targets
-from keelmirror.trust.beats import lifetime_ms
+from keelmirror.verify.beats import lifetime_ms
 from keelmirror.wire.inquiries import LogAsk
 
 PAGE = "/ui"

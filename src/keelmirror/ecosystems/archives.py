@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelmirror.catalog.model import Blob, Entry
 from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.manifest import CHUNK, MAX_MANIFEST, Description, encode_manifest
 from keelmirror.ecosystems.unpack import NoMetadata
 from keelmirror.errors import KeelError, Rejected, UsageError
+from keelmirror.verify.leaves import Blob, Entry
 
 SUFFIXES = tuple(dict.fromkeys(each for kind in ECOSYSTEMS.values() for each in kind.suffixes))
 

@@ -4,9 +4,9 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from keelmirror.catalog.model import Entry, Leaf, Project, Release, State
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
+from keelmirror.verify.leaves import Entry, Leaf, Project, Release, State
 
 _NO_MANIFEST = Manifest()
 

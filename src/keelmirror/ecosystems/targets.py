@@ -6,16 +6,16 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
-from keelmirror.catalog.model import (
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.manifest import Manifest
+from keelmirror.errors import KeelError, UsageError
+from keelmirror.verify.leaves import (
     Entry,
     file_key,
     project_prefix,
     release_prefix,
     tombstone_key,
 )
-from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.manifest import Manifest
-from keelmirror.errors import KeelError, UsageError
 
 _DIGEST = re.compile(r"sha256:\s*([0-9a-f]{64})", re.IGNORECASE)
 _PURL = re.compile(

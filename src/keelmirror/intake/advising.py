@@ -4,12 +4,12 @@ import asyncio
 import time
 from collections.abc import Iterator, Sequence
 
-from keelmirror.catalog.model import Release, State, own_key
 from keelmirror.ecosystems.targets import Target
 from keelmirror.intake.books import IN_RANGE, Books, Known
 from keelmirror.intake.osv import Advisory, Claim
 from keelmirror.intake.refreshing import REMOVED
 from keelmirror.intake.saving import Saver
+from keelmirror.verify.leaves import Release, State, own_key
 from keelmirror.wire.wants import Doubt
 from keelmirror.wire.writes import ENTRY_FILES, Flag
 

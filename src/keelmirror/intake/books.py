@@ -7,7 +7,6 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from keelmirror.catalog.model import Blob, Entry, Project, Release, State, own_key
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
@@ -15,6 +14,7 @@ from keelmirror.intake.memory import Memory
 from keelmirror.intake.osv import within
 from keelmirror.intake.pages import Remote
 from keelmirror.node.ledger import Ledger
+from keelmirror.verify.leaves import Blob, Entry, Project, Release, State, own_key
 from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
 
 IN_RANGE = "in a range of malicious versions"

@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 from prometheus_client import Counter
 
-from keelmirror.catalog.model import Blob, State
 from keelmirror.client.writer import Source
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
@@ -19,6 +18,7 @@ from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent
 from keelmirror.intake.work import Flights
+from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
 
 LINGER_SECONDS = 1.0  # for this node's own catalog to catch up, and against repeated misses

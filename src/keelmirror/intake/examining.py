@@ -7,12 +7,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from keelmirror.catalog.model import Blob, State
 from keelmirror.ecosystems.archives import Package, hash_file, inspect
 from keelmirror.ecosystems.manifest import CHUNK, Manifest, decode_manifest, encode_manifest
 from keelmirror.errors import Rejected
 from keelmirror.intake.pages import Remote
 from keelmirror.intake.web import Trouble
+from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 MAX_INFLATION = 20  # an archive is compressed already, so a second gzip gains little

@@ -7,7 +7,6 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from keelmirror.catalog.model import Blob, Entry, Project, Release, State
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.ecosystems import ecosystem
@@ -20,6 +19,7 @@ from keelmirror.intake.registry import MALFORMED, Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent, Trouble, Web, shown
 from keelmirror.intake.work import Workers, each
+from keelmirror.verify.leaves import Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
 
 PROJECTS_AT_ONCE = 32

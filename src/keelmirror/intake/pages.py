@@ -6,7 +6,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-from keelmirror.catalog.model import Blob, Entry, State
+from keelmirror.verify.leaves import Blob, Entry, State
 
 HASHES = {"sha256": 64, "sha512": 128, "sha384": 96, "sha224": 56, "sha1": 40, "md5": 32}
 MAX_FILES = 100_000

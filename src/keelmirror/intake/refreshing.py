@@ -9,7 +9,6 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from keelmirror.catalog.model import State
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.intake.books import Books, Known, release_id
@@ -18,6 +17,7 @@ from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import each
+from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
 
 log = logging.getLogger(__name__)

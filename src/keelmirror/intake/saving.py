@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from keelmirror.catalog.model import Blob
 from keelmirror.client.writer import Source, Writer
 from keelmirror.errors import KeelError, Rejected
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire.writes import ENTRY_FILES, AnyOp
 
 LANES = 2

@@ -6,7 +6,6 @@ import msgspec
 from aiohttp import web
 
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog import top
 from keelmirror.catalog.view import View
 from keelmirror.mirror.admission import Admission
 from keelmirror.mirror.branches import Branches, check_size
@@ -16,6 +15,7 @@ from keelmirror.node.custody import Custody
 from keelmirror.node.outlet import Outlet
 from keelmirror.node.server import read_message, start_stream
 from keelmirror.node.serving import END, BlobService
+from keelmirror.verify import merkle
 from keelmirror.wire import frames
 from keelmirror.wire.frames import INLINE_LIMIT, frame
 from keelmirror.wire.messages import Ask, encode
@@ -88,7 +88,7 @@ class Answerer:
 
         def unchanged(prefix: bytes) -> bool:
             have = ask.have.get(prefix)
-            return have is not None and have == view.top[top.BUCKETS + top.bucket_of(prefix)]
+            return have is not None and have == view.top[merkle.BUCKETS + merkle.bucket_of(prefix)]
 
         needed = [prefix for prefix in ask.prove if not unchanged(prefix)]
         found = await self._branches.of(view, ask.files + needed)

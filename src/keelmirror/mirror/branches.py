@@ -11,10 +11,10 @@ from collections.abc import Sequence
 import msgspec
 from aiohttp import web
 
-from keelmirror.catalog import proofs, top
-from keelmirror.catalog.model import KEY_BYTES, Entry, State, decode_leaf
 from keelmirror.catalog.view import View
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.verify import merkle, proofs
+from keelmirror.verify.leaves import KEY_BYTES, Entry, State, decode_leaf
 from keelmirror.wire import frames
 from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.messages import decode, encode
@@ -60,7 +60,7 @@ class Branches:
         try:
             proofs.verify(view.record.root, prefixes, decode(proof, proofs.Proof), {})
         except BadAnswer as error:
-            for bucket in set(map(top.bucket_of, prefixes)):
+            for bucket in set(map(merkle.bucket_of, prefixes)):
                 self._forget(bucket)
             raise Damaged(str(error)) from None
 
@@ -81,7 +81,7 @@ class Branches:
             while self._bytes > CACHED_BYTES:
                 self._forget(next(iter(self._by_bucket)))
             self._proved[prefix] = proved
-            self._by_bucket.setdefault(top.bucket_of(prefix), []).append(prefix)
+            self._by_bucket.setdefault(merkle.bucket_of(prefix), []).append(prefix)
             self._bytes += len(proved.branch) + OVERHEAD
         return proved
 

@@ -15,8 +15,8 @@ from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.node.feed import follow, load_catalog, offered_version, show_beat
 from keelmirror.node.ledger import Keeper, catalog_folder
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Beat
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Beat
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
 from keelmirror.wire.messages import Status

@@ -25,7 +25,7 @@ from keelmirror.node.history import serve_log
 from keelmirror.node.server import Handler, Server, read_message, reply
 from keelmirror.node.serving import BlobService
 from keelmirror.node.tuf_routes import add_tuf_routes
-from keelmirror.trust.beats import Beat
+from keelmirror.verify.beats import Beat
 from keelmirror.wire import inquiries, messages
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Time, TimeAsk

@@ -14,7 +14,7 @@ from keelmirror.mirror.stamping import Batcher
 from keelmirror.mirror.supply import Errands
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.serving import Arrival
-from keelmirror.trust.beats import Beat
+from keelmirror.verify.beats import Beat
 from keelmirror.wire.messages import Time, encode
 
 NONCE_GAP = 0.002

@@ -19,8 +19,8 @@ from keelmirror.mirror.stamping import Stamper
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.mirror.worker import Workers, open_custody
 from keelmirror.node.ledger import AUDIT_FIRST_BYTES, Keeper, catalog_folder, is_sound
-from keelmirror.trust.beats import Beat
-from keelmirror.trust.stamps import NONCE_BYTES
+from keelmirror.verify.beats import Beat
+from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.http import Caller
 

@@ -10,7 +10,6 @@ from functools import partial
 from typing import NamedTuple
 
 from keelmirror.blobs.store import DiskTrouble, Spool
-from keelmirror.catalog.model import Blob
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.lanes import Contents, Lanes
 from keelmirror.mirror.neighbours import Neighbours
@@ -20,6 +19,7 @@ from keelmirror.node.custody import Custody
 from keelmirror.node.figures import FETCHED
 from keelmirror.node.pulling import fill, read_small
 from keelmirror.node.serving import Arrival
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
 from keelmirror.wire.messages import MAX_BATCH, Pull

@@ -10,7 +10,7 @@ from keelmirror.node.figures import WATCHERS
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.outlet import Outlet
 from keelmirror.node.server import read_message, start_stream
-from keelmirror.trust.beats import Beat, period
+from keelmirror.verify.beats import Beat, period
 from keelmirror.wire import frames
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import PUSHED_RECORD_BYTES, Known, encode

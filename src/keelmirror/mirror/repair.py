@@ -8,12 +8,12 @@ from itertools import count
 from aiohttp import web
 
 from keelmirror.blobs.store import BlobStore, DiskTrouble
-from keelmirror.catalog.model import Blob
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.node.custody import Custody
 from keelmirror.node.pulling import copy_blobs
 from keelmirror.node.server import read_message, reply
-from keelmirror.trust import beats
+from keelmirror.verify import beats
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import MAX_BATCH, Holdings

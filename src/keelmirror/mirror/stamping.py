@@ -9,9 +9,10 @@ from keelmirror.errors import BadAnswer
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.ledger import Ledger
-from keelmirror.trust import beats, stamps
-from keelmirror.trust.keys import Root
-from keelmirror.trust.stamps import Reading, Stamp
+from keelmirror.trust import signing
+from keelmirror.verify import beats, stamps
+from keelmirror.verify.roots import Root
+from keelmirror.verify.stamps import Reading, Stamp
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import Time, TimeAsk
@@ -47,7 +48,7 @@ class Batcher:
         await asyncio.sleep(self._next - loop.time())
         self._next = loop.time() + self._gap
         batch, self._waiting = self._waiting, []
-        top, paths = stamps.gather([nonce for nonce, _ in batch])
+        top, paths = signing.gather_nonces([nonce for nonce, _ in batch])
         found = None
         try:
             found = await self._ask(top)

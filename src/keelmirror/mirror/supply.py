@@ -6,11 +6,11 @@ from contextlib import ExitStack, aclosing, suppress
 from typing import Protocol
 
 from keelmirror.blobs.store import BlobStore
-from keelmirror.catalog.model import Blob
 from keelmirror.mirror.misses import PATIENCE, Growth, Stage
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.node.pulling import read_large
 from keelmirror.node.serving import Arrival
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import Time
 

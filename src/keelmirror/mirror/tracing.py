@@ -7,12 +7,12 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.targets import Target
 from keelmirror.mirror.trail import FLUSH_SECONDS, Trail
 from keelmirror.node.figures import UNRECORDED
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.server import read_message, read_targets, reply
+from keelmirror.verify.leaves import Entry
 from keelmirror.wire.inquiries import Fetchers, Who
 from keelmirror.wire.messages import decode, encode
 

@@ -14,11 +14,11 @@ from itertools import islice, takewhile
 from typing import TypeVar
 
 from keelmirror.blobs.store import BlobStore, DiskTrouble, Spool
-from keelmirror.catalog.model import State
-from keelmirror.catalog.records import DOUBT_BYTES, Record
 from keelmirror.catalog.view import View
 from keelmirror.node import soundness
 from keelmirror.node.ledger import Ledger
+from keelmirror.verify.leaves import State
+from keelmirror.verify.records import DOUBT_BYTES, Record
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

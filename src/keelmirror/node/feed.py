@@ -10,8 +10,8 @@ from keelmirror.catalog import bulk
 from keelmirror.errors import BadAnswer
 from keelmirror.node.ledger import Keeper, Ledger
 from keelmirror.node.server import read_message, start_stream
-from keelmirror.trust import beats
-from keelmirror.trust.beats import Beat, decode_beat
+from keelmirror.verify import beats
+from keelmirror.verify.beats import Beat, decode_beat
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import frame, read_frames
 from keelmirror.wire.http import Caller

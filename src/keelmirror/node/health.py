@@ -7,8 +7,8 @@ from collections.abc import Sequence
 import msgspec
 
 from keelmirror.config import ClientConfig, Peer
-from keelmirror.trust.beats import lifetime_ms, period
 from keelmirror.trust.tokens import reading_token
+from keelmirror.verify.beats import lifetime_ms, period
 from keelmirror.wire.calls import FAILURES, describe
 from keelmirror.wire.messages import STATUS, Status
 from keelmirror.wire.pool import Pool

@@ -8,7 +8,12 @@ from itertools import groupby
 
 from aiohttp import web
 
-from keelmirror.catalog.model import (
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems.targets import Target
+from keelmirror.node.ledger import Ledger
+from keelmirror.node.pace import Pace
+from keelmirror.node.server import read_message, read_targets, reply
+from keelmirror.verify.leaves import (
     KEY_BYTES,
     PROJECT_BYTES,
     RELEASE_BYTES,
@@ -20,11 +25,6 @@ from keelmirror.catalog.model import (
     Tombstone,
     own_key,
 )
-from keelmirror.catalog.view import View
-from keelmirror.ecosystems.targets import Target
-from keelmirror.node.ledger import Ledger
-from keelmirror.node.pace import Pace
-from keelmirror.node.server import read_message, read_targets, reply
 from keelmirror.wire.inquiries import MAX_EVENTS, Event, LogAsk, LogPage
 
 PAGE_SECONDS = 1  # a search that takes longer goes on in the next page

@@ -11,15 +11,15 @@ from pathlib import Path
 from typing import TypeVar
 
 from keelmirror.catalog import store
-from keelmirror.catalog.records import Record
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node.crashes import CRASHES
 from keelmirror.node.wedged import watch_audit
-from keelmirror.trust.beats import Beat, decode_beat
-from keelmirror.trust.keys import TUF_SETTINGS, Root
+from keelmirror.verify.beats import Beat, decode_beat
+from keelmirror.verify.records import Record
+from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.messages import TAIL_RECORD_BYTES, Head, Known, Roots, encode
 
 log = logging.getLogger(__name__)

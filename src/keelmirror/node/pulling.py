@@ -5,9 +5,9 @@ from contextlib import aclosing
 from hashlib import sha256
 
 from keelmirror.blobs.store import Spool
-from keelmirror.catalog.model import Blob
 from keelmirror.errors import BadAnswer
 from keelmirror.node.custody import Custody
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import INLINE_LIMIT, PROGRESS_BYTES, read_at_least, read_frames
 from keelmirror.wire.http import Caller, HttpError

@@ -10,7 +10,6 @@ from typing import Protocol
 from aiohttp import web
 
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.model import Blob
 from keelmirror.catalog.view import View
 from keelmirror.node import soundness
 from keelmirror.node.custody import Custody, reset
@@ -18,6 +17,7 @@ from keelmirror.node.figures import SERVED
 from keelmirror.node.outlet import Outlet, runs
 from keelmirror.node.server import Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import HEADER, INLINE_LIMIT, frame
 from keelmirror.wire.messages import Pull

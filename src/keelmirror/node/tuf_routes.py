@@ -6,7 +6,7 @@ from aiohttp import web
 
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.server import Server
-from keelmirror.trust.beats import decode_beat
+from keelmirror.verify.beats import decode_beat
 
 
 def add_tuf_routes(server: Server) -> None:

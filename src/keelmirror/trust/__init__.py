@@ -1,1 +1,1 @@
-"""What is signed, and how it is checked: roots, beats, the time and tokens."""
+"""Keys, certificates, tokens and clocks."""

@@ -8,8 +8,9 @@ from typing import Any
 from securesystemslib.signer import SSlibKey
 from tuf.api import metadata
 
-from keelmirror.trust.beats import Beat
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.trust.signing import SigningKey
+from keelmirror.verify.beats import Beat
+from keelmirror.verify.roots import Root
 
 ROOT_LIFETIME = timedelta(days=365)
 

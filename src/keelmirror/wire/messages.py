@@ -4,11 +4,11 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from keelmirror.catalog.model import KEY_BYTES, PROJECT_BYTES, Packed
-from keelmirror.catalog.records import Record
 from keelmirror.errors import BadAnswer
-from keelmirror.trust.beats import Beat, Count
-from keelmirror.trust.stamps import NONCE_BYTES, NoncePath, Stamp
+from keelmirror.verify.beats import Beat, Count
+from keelmirror.verify.leaves import KEY_BYTES, PROJECT_BYTES, Packed
+from keelmirror.verify.records import Record
+from keelmirror.verify.stamps import NONCE_BYTES, NoncePath, Stamp
 
 # The protocol's version is in its paths.
 FETCH = "/v1/fetch"  # Ask; frames: HEAD, PROOF if any prefix was asked, BLOB..., END

@@ -4,10 +4,10 @@ from typing import Annotated
 
 import msgspec
 
-from keelmirror.catalog.model import Packed
-from keelmirror.catalog.records import Record
-from keelmirror.trust.beats import Beat, Signature, Statement
-from keelmirror.trust.keys import Root
+from keelmirror.verify.beats import Beat, Signature, Statement
+from keelmirror.verify.leaves import Packed
+from keelmirror.verify.records import Record
+from keelmirror.verify.roots import Root
 from keelmirror.wire.messages import Head, Roots
 
 KEY_START = 4

@@ -5,8 +5,8 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from keelmirror.catalog.model import Blob
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames
 from keelmirror.wire.http import Caller
 from keelmirror.wire.writes import UPLOAD

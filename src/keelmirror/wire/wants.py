@@ -4,8 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from keelmirror.catalog.model import Packed
-from keelmirror.trust.beats import Count
+from keelmirror.verify.beats import Count
+from keelmirror.verify.leaves import Packed
 from keelmirror.wire import frames
 from keelmirror.wire.messages import Batch
 from keelmirror.wire.writes import OUTCOME, WORKING

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from keelmirror.catalog.model import Entry
+from keelmirror.verify.leaves import Entry
 
 LEADER = "/v1/leader"  # GET; Lead, or status 503 from a replica that does not lead
 UPLOAD = "/v1/upload"  # frames: BLOB..., END. A large blob is PUT to UPLOAD/HEX?size=BYTES

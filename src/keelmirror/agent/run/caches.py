@@ -15,12 +15,12 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.catalog.model import Entry
-from keelmirror.catalog.records import DOUBT_BYTES
 from keelmirror.client.client import Client
 from keelmirror.disk import replace_file, sync_folder
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause
+from keelmirror.verify.leaves import Entry
+from keelmirror.verify.records import DOUBT_BYTES
 
 HEADER = b"keel served 1\n"
 RETIRED_SECONDS = 24 * 3600  # a tool that `uvx` or `npx` started may still be running from one

@@ -13,12 +13,12 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.agent.attachments import attachments
-from keelmirror.catalog.model import Entry, State
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.holdings import archive, is_archive
 from keelmirror.ecosystems.pypi.references import in_archive, in_metadata, in_text
 from keelmirror.ecosystems.pypi.requirements import Wanted, expanded
+from keelmirror.verify.leaves import Entry, State
 
 _STOPPED = (State.REVOKED, State.HELD)
 

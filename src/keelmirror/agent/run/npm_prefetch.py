@@ -6,12 +6,12 @@ from itertools import chain
 
 from keelmirror.agent.installers.base import Plan
 from keelmirror.agent.service import Service
-from keelmirror.catalog.model import Entry, State
 from keelmirror.ecosystems.listing import offered
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.npm import semver, tarball_name
 from keelmirror.ecosystems.npm.specs import suits_this_machine
 from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.frames import INLINE_LIMIT
 
 FILLED_AT_ONCE = 100

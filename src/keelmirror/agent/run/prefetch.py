@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from keelmirror.agent.installers.base import Plan
 from keelmirror.agent.run.npm_prefetch import prefetch_npm
 from keelmirror.agent.service import Service
-from keelmirror.catalog.model import Blob, Entry, State
 from keelmirror.ecosystems.listing import offered
 from keelmirror.ecosystems.pypi.filenames import best_file
 from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Blob, Entry, State
 
 # The choice among a release's wheels is a guess, so a large one waits until it is asked for.
 LARGEST_GUESS = 16 << 20

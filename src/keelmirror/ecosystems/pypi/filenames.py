@@ -7,11 +7,11 @@ from functools import cache
 from itertools import product
 from urllib.parse import quote, unquote, urlsplit
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.pypi.simple import relative_url
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry
 
 PUBLIC_INDEX = "https://pypi.org/simple"
 _PUBLIC_FILES = "https://files.pythonhosted.org/"

@@ -10,9 +10,9 @@ from packaging.requirements import Requirement
 from packaging.specifiers import SpecifierSet
 from packaging.version import Version
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.pypi.filenames import best_file, release_of
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry
 
 
 class Need(NamedTuple):

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from email.parser import BytesHeaderParser
 from typing import Any
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.listing import Listing, iso_time
+from keelmirror.verify.leaves import Entry
 
 
 def release_page(

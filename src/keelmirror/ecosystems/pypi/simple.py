@@ -8,8 +8,8 @@ from urllib.parse import quote
 
 import msgspec
 
-from keelmirror.catalog.model import Entry
 from keelmirror.ecosystems.listing import Listing, Offer, Page, iso_time, negotiate
+from keelmirror.verify.leaves import Entry
 
 JSON = "application/vnd.pypi.simple.v1+json"
 HTML = "application/vnd.pypi.simple.v1+html"

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from tuf.api.metadata import Metadata
 
 from keelmirror.errors import BadAnswer
-from keelmirror.trust import beats, stamps, tokens
-from keelmirror.trust.keys import Root
+from keelmirror.trust import signing, tokens
 from keelmirror.trust.tuf_files import beat_file, make_root
+from keelmirror.verify import beats, stamps
+from keelmirror.verify.roots import Root
 from tests.support.signing import KEYS, OFFLINE, ROOT, STRANGER, head, statement
 
 PUBLICS = [key.public for key in KEYS]
@@ -76,8 +77,8 @@ def test_a_new_root_needs_the_old_and_the_new_offline_keys_and_the_next_number()
 @given(count=st.integers(1, 20))
 def test_each_nonce_of_a_batch_gets_the_time_and_no_other_does(count):
     nonces = [os.urandom(32) for _ in range(count)]
-    top, paths = stamps.gather(nonces)
-    made = [stamps.stamp(top, 5, 9, key) for key in KEYS]
+    top, paths = signing.gather_nonces(nonces)
+    made = [signing.sign_stamp(top, 5, 9, key) for key in KEYS]
     for nonce, path in zip(nonces, paths, strict=True):
         assert stamps.read(nonce, path, made, ROOT) == stamps.Reading(5, 9)
     with pytest.raises(BadAnswer):
@@ -87,7 +88,7 @@ def test_each_nonce_of_a_batch_gets_the_time_and_no_other_does(count):
 def test_one_wrong_clock_never_puts_the_bound_before_the_true_time():
     nonce = bytes(32)
     slow, true, fast = (
-        stamps.stamp(nonce, t, t, key) for t, key in zip((1, 50, 99), KEYS, strict=True)
+        signing.sign_stamp(nonce, t, t, key) for t, key in zip((1, 50, 99), KEYS, strict=True)
     )
     assert stamps.read(nonce, [], [slow, true], ROOT).time == 50
     assert stamps.read(nonce, [], [slow, true, fast], ROOT) == stamps.Reading(50, 99)

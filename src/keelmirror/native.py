@@ -10,7 +10,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 PLAIN: dict[str, Callable[..., Any]] = {}  # the references that the twins are tested against
 
 try:
-    BUILT: ModuleType | None = import_module("keelmirror.catalog._native")
+    BUILT: ModuleType | None = import_module("keelmirror._native")
 except ImportError:
     BUILT = None
 

@@ -9,9 +9,9 @@ from typing import Annotated, Any
 
 import msgspec
 
-from keelmirror.catalog.model import Packed
 from keelmirror.errors import BadAnswer
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.verify.leaves import Packed
+from keelmirror.verify.roots import Root
 
 SPEC_VERSION = "1.0.31"
 # A snapshot is only ever reached through a fresh timestamp, and only writes may raise its version.
@@ -85,11 +85,6 @@ class Beat(Packed, frozen=True):
 
 
 decode_beat = msgspec.msgpack.Decoder(Beat).decode
-
-
-def sign(says: Statement, key: SigningKey) -> Signature:
-    timestamp, snapshot = canonical(says.timestamp()), canonical(says.snapshot())
-    return Signature(key.public, key.sign(timestamp), key.sign(snapshot))
 
 
 def signers(beat: Beat, root: Root, *, whole: bool) -> set[bytes]:

@@ -5,23 +5,13 @@ from datetime import datetime
 from typing import Annotated, Final
 
 import msgspec
-from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
+from nacl.bindings import crypto_sign_open
 from nacl.exceptions import CryptoError
 
 from keelmirror.errors import BadAnswer
 
 MAX_ROOT_BYTES = 64 << 10
 TUF_SETTINGS = "tuf"  # the catalog's group for N.root.json and N.targets.json, from N = 2 on
-
-
-class SigningKey:
-    """An Ed25519 key."""
-
-    def __init__(self, seed: bytes) -> None:
-        self.public, self._secret = crypto_sign_seed_keypair(seed)
-
-    def sign(self, message: bytes) -> bytes:
-        return crypto_sign(message, self._secret)[:64]
 
 
 class _Role(msgspec.Struct):

@@ -5,7 +5,7 @@ from hashlib import sha256
 
 import msgspec
 
-from keelmirror.catalog.model import Leaf, Packed, encode_leaf
+from keelmirror.verify.leaves import Leaf, Packed, encode_leaf
 
 DOUBT_BYTES = 8
 

@@ -6,9 +6,9 @@ One kind of proof covers a file, a release, a listing and, with no leaves, absen
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
 
-from keelmirror.catalog import top, trie
-from keelmirror.catalog.model import KEY_BYTES, Leaf, Packed, decode_leaf
 from keelmirror.errors import BadAnswer
+from keelmirror.verify import merkle
+from keelmirror.verify.leaves import KEY_BYTES, Leaf, Packed, decode_leaf
 
 
 class Branch(Packed, frozen=True):
@@ -50,9 +50,9 @@ def verify(
         else:
             raise BadAnswer("a proof leaves out a branch")
         bucket = opened[-1][0]
-        if buckets.setdefault(top.bucket_of(prefix), bucket) != bucket:
+        if buckets.setdefault(merkle.bucket_of(prefix), bucket) != bucket:
             raise BadAnswer("a proof mixes two versions of a bucket")
-    if prefixes and not (reached := top.climb(buckets, proof.path)):
+    if prefixes and not (reached := merkle.climb(buckets, proof.path)):
         raise BadAnswer("a proof's shared path has the wrong length")
     if prefixes and reached != root:
         raise BadAnswer("a proof does not match the signed root")
@@ -65,11 +65,11 @@ def verify(
 def _open(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes]]]:
     """The bucket hash that a branch leads to, and the rows that it puts under the prefix."""
     if not branch.leaves:
-        return top.EMPTY, []
+        return merkle.EMPTY, []
     leaves, bits, siblings = branch.leaves, branch.bits, branch.siblings
     key = prefix[: KEY_BYTES - len(leaves[0][0])] + leaves[0][0]
     deepest = max(bits) if bits else 0
-    if len(key) != KEY_BYTES or deepest >= trie.KEY_BITS or len(siblings) != 32 * len(bits):
+    if len(key) != KEY_BYTES or deepest >= merkle.KEY_BITS or len(siblings) != 32 * len(bits):
         raise BadAnswer("a proof is malformed")
 
     limit = len(prefix) * 8
@@ -82,7 +82,7 @@ def _open(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes
             raise BadAnswer("a proof of absence turns away from the key that was asked for")
 
     if len(leaves) == 1:
-        value = trie.leaf_hash(key, leaves[0][1])
+        value = merkle.leaf_hash(key, leaves[0][1])
     else:
         leaves = [(prefix[: KEY_BYTES - len(end)] + end, value) for end, value in leaves]
         if not present or not all(
@@ -90,5 +90,5 @@ def _open(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes
             for (before, _), (after, _) in pairwise(leaves)
         ):
             raise BadAnswer("a proof's leaves are out of order")
-        value = trie.merge(None, leaves, save=id)[trie.HASH]
-    return trie.fold(value, key, bits, siblings), leaves if present else []
+        value = merkle.merge(None, leaves, save=id)[merkle.HASH]
+    return merkle.fold(value, key, bits, siblings), leaves if present else []

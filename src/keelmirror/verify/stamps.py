@@ -6,10 +6,10 @@ from typing import Annotated
 
 import msgspec
 
-from keelmirror.catalog.model import Packed
 from keelmirror.errors import BadAnswer
-from keelmirror.trust.beats import Count
-from keelmirror.trust.keys import Root, SigningKey
+from keelmirror.verify.beats import Count
+from keelmirror.verify.leaves import Packed
+from keelmirror.verify.roots import Root
 
 NONCE_BYTES = 32
 
@@ -31,42 +31,23 @@ class Reading(Packed, frozen=True):
     index: int  # at or above every write saved by then
 
 
-def _message(top: bytes, time: int, index: int) -> bytes:
+def message(top: bytes, time: int, index: int) -> bytes:
     return b"keel-time-1" + top + time.to_bytes(8) + index.to_bytes(8)
 
 
-def _parent(left: bytes, right: bytes) -> bytes:
+def parent(left: bytes, right: bytes) -> bytes:
     return sha256(b"\4" + left + right).digest()
-
-
-def stamp(top: bytes, time: int, index: int, key: SigningKey) -> Stamp:
-    return Stamp(key.public, time, index, key.sign(_message(top, time, index)))
-
-
-def gather(nonces: Sequence[bytes]) -> tuple[bytes, list[NoncePath]]:
-    """The top of a tree over some nonces, and each one's path. A top can be a nonce again."""
-    paths: list[NoncePath] = [[] for _ in nonces]
-    level, height = list(nonces), 0
-    while len(level) > 1:
-        if len(level) % 2:
-            level.append(bytes(32))
-        for position, path in enumerate(paths):
-            node = position >> height
-            path.append((bool(node & 1), level[node ^ 1]))
-        level = [_parent(*level[at : at + 2]) for at in range(0, len(level), 2)]
-        height += 1
-    return level[0], paths
 
 
 def read(nonce: bytes, path: NoncePath, stamps: Sequence[Stamp], root: Root) -> Reading:
     """What a majority of replicas said after this nonce was made."""
     top = nonce
     for on_left, sibling in path:
-        top = _parent(sibling, top) if on_left else _parent(top, sibling)
+        top = parent(sibling, top) if on_left else parent(top, sibling)
     good = {
         each.key: each
         for each in stamps
-        if root.signed(each.key, _message(top, each.time, each.index), each.signature)
+        if root.signed(each.key, message(top, each.time, each.index), each.signature)
     }
     if len(good) < root.threshold:
         raise BadAnswer("an answer about the time lacks the signatures of a majority")

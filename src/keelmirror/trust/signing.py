@@ -1,0 +1,42 @@
+"""Making what clients verify: signatures of beats, and stamps of the time."""
+
+from collections.abc import Sequence
+
+from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
+
+from keelmirror.verify.beats import Signature, Statement, canonical
+from keelmirror.verify.stamps import NoncePath, Stamp, message, parent
+
+
+class SigningKey:
+    """An Ed25519 key."""
+
+    def __init__(self, seed: bytes) -> None:
+        self.public, self._secret = crypto_sign_seed_keypair(seed)
+
+    def sign(self, message: bytes) -> bytes:
+        return crypto_sign(message, self._secret)[:64]
+
+
+def sign_beat(says: Statement, key: SigningKey) -> Signature:
+    timestamp, snapshot = canonical(says.timestamp()), canonical(says.snapshot())
+    return Signature(key.public, key.sign(timestamp), key.sign(snapshot))
+
+
+def sign_stamp(top: bytes, time: int, index: int, key: SigningKey) -> Stamp:
+    return Stamp(key.public, time, index, key.sign(message(top, time, index)))
+
+
+def gather_nonces(nonces: Sequence[bytes]) -> tuple[bytes, list[NoncePath]]:
+    """The top of a tree over some nonces, and each one's path. A top can be a nonce again."""
+    paths: list[NoncePath] = [[] for _ in nonces]
+    level, height = list(nonces), 0
+    while len(level) > 1:
+        if len(level) % 2:
+            level.append(bytes(32))
+        for position, path in enumerate(paths):
+            node = position >> height
+            path.append((bool(node & 1), level[node ^ 1]))
+        level = [parent(*level[at : at + 2]) for at in range(0, len(level), 2)]
+        height += 1
+    return level[0], paths

@@ -1,0 +1,1 @@
+"""All that a client trusts, with no network, disk or clock."""
