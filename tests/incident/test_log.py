@@ -3,8 +3,15 @@
 from datetime import datetime
 from time import time
 
+import pytest
+
 from keelmirror.client.writer import Writer
+from keelmirror.trust.tokens import auditing_token, reading_token
+from keelmirror.wire import inquiries
+from keelmirror.wire.http import Caller, HttpError
+from keelmirror.wire.inquiries import LogAsk
 from keelmirror.wire.writes import Notice, Tag
+from tests.support.liar import lying_mirror
 from tests.support.mirrors import files, probing
 from tests.support.operating import token
 from tests.support.packages import npm_tarball, wheel
@@ -59,6 +66,29 @@ async def test_it_tells_who_did_what_when_and_why(cluster, tmp_path):
     assert actions("--until", "2001-01-01") == actions("--since", "2999-01-01") == []
     assert log(cluster, "-n", "8")["more"] and not log(cluster, "-n", "9")["more"]
     assert "hold: odd\\x1b[2J" in cluster.keel("log").stdout
+
+
+async def test_only_a_token_that_may_audit_reads_it(cluster, tmp_path):
+    for scope in ("audit", "revoke"):
+        token(cluster, "issue", scope, "--scope", scope, "--out", tmp_path / f"{scope}.toml")
+    assert len(log(cluster, config=tmp_path / "audit.toml")["events"]) == 2
+    for config in (cluster.client_file, tmp_path / "revoke.toml"):
+        assert "scope audit" in log(cluster, config=config, code=1)["message"]
+
+    for weak in (cluster.token, reading_token(cluster.admin_config.token)):
+        caller = Caller(weak)
+        for name in cluster.names():
+            with pytest.raises(HttpError, match="403: this token lacks the scope audit"):
+                await caller.read(cluster.url(name), inquiries.LOG, LogAsk(), patience=60)
+        await caller.close()
+
+
+def test_a_mirror_that_is_asked_for_it_gets_no_token_that_writes(cluster):
+    cluster.kill("authority-0")
+    with lying_mirror(cluster) as mirror:
+        log(cluster, env={"KEEL_MIRRORS": mirror.url}, code=None)
+    secret = cluster.admin_config.token
+    assert mirror.tokens == {reading_token(secret), auditing_token(secret)}
 
 
 def test_a_write_that_changes_nothing_leaves_no_line_and_no_version(cluster, tmp_path):

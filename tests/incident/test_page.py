@@ -64,6 +64,23 @@ def test_it_shows_an_incident_as_it_unfolds(cluster, page, tmp_path):
     expect(page.locator("#trouble")).to_contain_text("out of date")
 
 
+def test_only_a_token_that_may_audit_sees_who_acted(cluster, page, tmp_path):
+    token(cluster, "issue", "anastasia", "--scope", "revoke", "--out", tmp_path / "a.toml")
+    cluster.publish(wheel(tmp_path, "stopped"))
+    cluster.revoke("pkg:pypi/stopped@1.0", reason="steals keys", config=tmp_path / "a.toml")
+    page.goto(cluster.url("authority-0") + "/ui")
+
+    sign_in(page, cluster.token)
+    expect(page.locator("#stops p")).to_have_text("steals keys")
+    for path in ("/nodes", "/stops", "/search?q=stopped", "/project?target=pkg:pypi/stopped"):
+        status, body = cluster.get("authority-0", "/ui" + path)
+        assert status == 200 and b"anastasia" not in body
+
+    page.click("#leave")
+    sign_in(page, cluster.admin_config.token)
+    expect(page.locator("#stops small")).to_contain_text("anastasia")
+
+
 def test_it_shows_nothing_without_a_token_and_puts_none_in_a_url(cluster, page, tmp_path):
     token(cluster, "issue", "viewer", "--out", tmp_path / "viewer.toml")
     line = next(x for x in (tmp_path / "viewer.toml").read_text().splitlines() if "keel_" in x)

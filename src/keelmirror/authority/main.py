@@ -80,7 +80,7 @@ class Authority:
         route("POST", messages.CATALOG, "node", self._catalog, always=True)
         route("POST", messages.STAMP, "node", self._stamp, always=True)
         route("POST", messages.WITNESS, "node", self.guard.serve, always=True)
-        route("POST", inquiries.LOG, "read", partial(serve_log, keeper))
+        route("POST", inquiries.LOG, "audit", partial(serve_log, keeper))
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         route("GET", writes.LEADER, None, self._leader, always=True)
         route("POST", writes.WRITE, None, self._write, always=True)

@@ -40,7 +40,10 @@ def log(
     as_json: bool,
     timeout: float,
 ) -> None:
-    """Show who published, held, released, revoked or set what, when and why; newest first."""
+    """Show who published, held, released, revoked or set what, when and why; newest first.
+
+    It takes the scope audit.
+    """
     ask = LogAsk(
         targets=[str(target) for target in gather(texts, [])] if texts else [],
         actions=list(actions),

@@ -6,11 +6,11 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from keelmirror.config import ClientConfig, Peer
-from keelmirror.errors import BadAnswer, KeelError
+from keelmirror.errors import BadAnswer, Forbidden, KeelError
 from keelmirror.node.health import ask_all
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import inquiries
-from keelmirror.wire.http import NODE_FAILURES, Caller, describe
+from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
 from keelmirror.wire.inquiries import Fetchers, LogAsk, LogPage, Who
 from keelmirror.wire.messages import Status, decode
 
@@ -68,7 +68,7 @@ async def ask_who(
 async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[Status, LogPage]:
     """Up to `ask.limit` events, from the replica that is furthest, or else such a mirror."""
     url, status = await _furthest(config, timeout)
-    caller, log = Caller(reading_token(config.token), config.ca), LogPage(status.version, [])
+    caller, log = Caller(auditing_token(config.token), config.ca), LogPage(status.version, [])
     try:
         while len(log.events) < ask.limit:
             rest = replace(ask, limit=ask.limit - len(log.events), before=log.rest)
@@ -83,6 +83,10 @@ async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[S
             if not page.rest:
                 break
     except NODE_FAILURES as error:
+        if isinstance(error, HttpError) and error.status == 403:
+            raise Forbidden(
+                "`keel log` needs a token with the scope audit, as admin.toml has"
+            ) from None
         raise KeelError(f"cannot read the log from {status.name}: {describe(error)}") from None
     finally:
         await caller.close()

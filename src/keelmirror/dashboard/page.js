@@ -89,7 +89,7 @@ function stop(event) {
   const what = names.slice(0, SUBJECTS).map(decodeURIComponent).join(", ") + (more ? ", …" : "");
   return make(
     "li", "",
-    make("small", "", make("bdi", "", event.who), ` · ${utc(event.time)}`),
+    make("small", "", ...(event.who ? [make("bdi", "", event.who), " · "] : []), utc(event.time)),
     pill(event.action), " ", make("code", "", what),
     make("p", "", make("bdi", "", event.detail)),
   );

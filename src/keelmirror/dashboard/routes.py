@@ -16,7 +16,7 @@ from keelmirror.config import ClientConfig
 from keelmirror.dashboard.packages import project_files, search
 from keelmirror.node.health import Health, ask_all, assess
 from keelmirror.node.history import read_log
-from keelmirror.node.server import Server, mirrors_of, read_targets
+from keelmirror.node.server import GRANT, Server, mirrors_of, read_targets
 from keelmirror.verify.beats import lifetime_ms
 from keelmirror.wire.inquiries import LogAsk
 
@@ -91,7 +91,10 @@ class Dashboard:
         return assess(peers, answers, node.max_age, now)
 
     async def _stops(self, request: web.Request) -> web.Response:
-        return _json((await read_log(self._ledger.view(), RECENT)).events)
+        events = (await read_log(self._ledger.view(), RECENT)).events
+        if "audit" not in request[GRANT].scopes:
+            events = [msgspec.structs.replace(event, who="") for event in events]
+        return _json(events)
 
     async def _search(self, request: web.Request) -> web.Response:
         return _json(await search(self._ledger.view(), request.query.get("q", "")[:300]))

@@ -66,7 +66,7 @@ class Front:
         server.route("POST", messages.CATALOG, "node", partial(serve_catalog, ledger), always=True)
         server.route("POST", messages.HOLDINGS, "node", partial(serve_holdings, custody.store))
         server.route("POST", inquiries.WHO, "audit", Tracer(ledger, trail).serve, always=True)
-        server.route("POST", inquiries.LOG, "read", partial(serve_log, ledger))
+        server.route("POST", inquiries.LOG, "audit", partial(serve_log, ledger))
         service.add_routes(server, "read", guard=admission.guard)
         add_tuf_routes(server)
 

@@ -9,7 +9,7 @@ import msgspec
 TOKEN_SETTINGS = "tokens"  # the catalog's group of grants by id, which override configured ones
 
 # `node` follows the catalog and repairs blobs; `replica` takes part in consensus; `intake` admits
-# upstream's files; `admin` changes settings; `revoke` covers holds too; `audit` asks who fetched.
+# upstream's files; `admin` changes settings; `revoke` covers holds; `audit` asks who did what.
 Scope = Literal["read", "audit", "publish", "revoke", "node", "replica", "intake", "admin"]
 
 
