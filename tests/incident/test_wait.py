@@ -5,9 +5,11 @@ import tomllib
 
 import pytest
 
+from keelmirror.cli.waiting import wait_for
 from keelmirror.wire import messages
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import Known
+from keelmirror.wire.writes import Outcome
 from tests.support.operating import admin, token
 from tests.support.packages import wheel
 
@@ -28,6 +30,23 @@ def test_it_shows_each_region_and_names_the_mirrors_that_lag(make_cluster, tmp_p
         (0, True),
     ]
     assert answer["changed"] == 1
+
+
+def test_it_does_not_speak_for_mirrors_that_it_did_not_ask(cluster, tmp_path):
+    cluster.publish(wheel(tmp_path, "partly"))
+    words = "hold", "pkg:pypi/partly", "--reason", "why", "--wait"
+    one = {"KEEL_MIRRORS": cluster.url("mirror-0")}
+    shown = cluster.keel(*words, env=one).output
+    assert "Every mirror" not in shown and "mirror-1 (region-0): not asked" in shown
+    assert not cluster.keel(*words, "--json", env=one).json["complete"]
+
+
+async def test_it_does_not_claim_every_mirror_without_the_list_of_them(cluster, tmp_path):
+    published = cluster.publish(wheel(tmp_path, "unsure"))
+    cluster.kill("authority-0")
+    fields, lines = await wait_for(cluster.admin_config, Outcome(published["version"], 0), 60)
+    assert fields["lagging"] == [] and not fields["complete"]
+    assert lines[0].startswith("2 mirrors confirmed it, and there may be others")
 
 
 async def test_it_waits_for_a_mirror_that_comes_back(cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 
 import msgspec
 import pytest
@@ -81,6 +82,31 @@ def test_it_outlasts_restarts_and_says_what_it_lacks(cluster, tmp_path):
     then, now = ({m["name"]: m["since"] for m in each["mirrors"]} for each in (before, after))
     assert now["mirror-0"] == then["mirror-0"] and now["mirror-1"] > then["mirror-1"]
     assert "LACKING late" in cluster.keel("who", target).stdout
+
+
+def test_it_names_the_mirrors_that_it_did_not_ask_and_says_when_there_may_be_more(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(authorities=3)
+    early = shutil.copy(cluster.admin_file, tmp_path / "early.toml")
+    admin(cluster, "add-mirror", "late")
+    target = cluster.publish(wheel(tmp_path, "traced"))["files"][0]["package"]
+    fetch(cluster, "of-late", target, "late")
+    assert who(cluster, target, config=early)["complete"]
+
+    one = {"KEEL_MIRRORS": cluster.url("mirror-0")}
+    answer = who(cluster, target, env=one)
+    assert answer["lacking"] == ["mirror-1", "late"] and not answer["complete"]
+    assert "1 of 3 mirrors answered" in cluster.keel("who", target, env=one).stdout
+
+    cluster.kill("authority-0", "authority-1")
+    assert machines(answer := who(cluster, target, config=early)) == {"of-late": 1}
+    assert not answer["complete"]
+
+    cluster.kill("authority-2")
+    answer = who(cluster, target, config=early)
+    assert answer["lacking"] == ["late"] and not answer["fetches"]
+    assert "3 mirrors answered, and there may be others" in cluster.keel("who", target).stdout
 
 
 def test_installs_go_on_when_the_trail_cannot_be_written(cluster, tmp_path):

@@ -12,9 +12,9 @@ from keelmirror.cli.options import json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, table, utc
 from keelmirror.cli.targets import from_option, gather, targets_argument
-from keelmirror.cluster.inquiry import ask_who
+from keelmirror.cluster.inquiry import ask_who, current_mirrors
 from keelmirror.config import load_client_config
-from keelmirror.errors import Cause, Forbidden, UsageError, inert
+from keelmirror.errors import Cause, Forbidden, KeelError, UsageError, inert
 from keelmirror.wire.http import HttpError, describe
 from keelmirror.wire.inquiries import Fetch, Fetchers, Who
 from keelmirror.wire.messages import MAX_BATCH
@@ -38,11 +38,14 @@ def who(
     targets = [str(target) for target in gather(texts, lists)]
     if len(targets) > MAX_BATCH:
         raise UsageError(f"one call takes at most {MAX_BATCH:,} targets, not {len(targets):,}")
+    config = load_client_config()
     with progress("Asking the mirrors"):
-        replies = uvloop.run(ask_who(load_client_config(), Who(targets, since or 0), timeout))
+        asked, unasked, doubt = uvloop.run(current_mirrors(config))
+        replies = uvloop.run(ask_who(config, asked, Who(targets, since or 0), timeout))
     named = {peer.name or peer.url: reply for peer, reply in replies.items()}
     answers = {name: each for name, each in named.items() if isinstance(each, Fetchers)}
     mirrors = [_coverage(name, reply) for name, reply in named.items()]
+    mirrors += [_coverage(peer.name or peer.url, KeelError(why)) for peer, why in unasked.items()]
     if not answers:
         if any(isinstance(e, HttpError) and e.status in (401, 403) for e in named.values()):
             raise Forbidden(
@@ -52,12 +55,14 @@ def who(
         raise Failure("\n".join(lines), Cause.UNAVAILABLE.value, mirrors=mirrors)
     # "Nobody fetched it" would be the wrong answer to a misspelt name.
     if unknown := [t for t in targets if all(t in each.unlisted for each in answers.values())]:
-        message = f"no mirror lists {', '.join(unknown[:10])}: check the name and the version"
+        names = ", ".join(unknown[:10])
+        message = f"no mirror that answered lists {names}: check the name and the version"
         raise Failure(message, Cause.UNLISTED.value, package=unknown[0])
     rows = _merged(answers)
     lacking = [each["name"] for each in mirrors if each["gaps"]]
     fields: Row = {"fetches": rows, "mirrors": mirrors, "lacking": lacking}
-    finish(as_json, fields, *_fetch_lines(rows), *_coverage_lines(mirrors))
+    fields["complete"] = not (lacking or doubt)
+    finish(as_json, fields, *_fetch_lines(rows), *_coverage_lines(mirrors, doubt))
 
 
 def _coverage(name: str, reply: Fetchers | Exception) -> Row:
@@ -99,13 +104,16 @@ def _fetch_lines(rows: list[Row]) -> list[str]:
     return [*table([heading, *cells]), "", f"{count(machines, 'machine')} fetched it."]
 
 
-def _coverage_lines(mirrors: list[Row]) -> list[str]:
+def _coverage_lines(mirrors: list[Row], doubt: str) -> list[str]:
     starts: defaultdict[str, list[str]] = defaultdict(list)
     for mirror in mirrors:
         if mirror["since"]:
             starts[mirror["since"]].append(mirror["name"])
+    answered = sum(map(len, starts.values()))
     return [
-        f"{sum(map(len, starts.values()))} of {count(len(mirrors), 'mirror')} answered.",
+        f"{count(answered, 'mirror')} answered, and there may be others: {doubt}."
+        if doubt
+        else f"{answered} of {count(len(mirrors), 'mirror')} answered.",
         *(f"  on record since {start}: {', '.join(starts[start])}" for start in sorted(starts)),
         *_gap_lines(mirrors),
     ]

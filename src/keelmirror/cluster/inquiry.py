@@ -1,7 +1,9 @@
 """Asking nodes what happened. Their answers are their own word, and no install relies on them."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,23 +21,51 @@ REPLICA_SECONDS = 10  # then the mirrors are asked
 ANSWER_BYTES = 256 << 20
 
 
-async def current_mirrors(config: ClientConfig) -> tuple[Peer, ...]:
+class MirrorList(NamedTuple):
+    asked: tuple[Peer, ...]
+    unasked: dict[Peer, str]  # each with why
+    doubt: str  # why the cluster may have others still, or empty if these are all
+
+
+async def current_mirrors(config: ClientConfig) -> MirrorList:
     """The authority's list, which a configuration may predate. Failing that, the configured one.
 
-    A mirror's list is not taken: it could name any host, to which a token would then be shown.
+    What only a mirror lists is not asked: it could be any host, and would be shown a token.
     """
-    if not config.learn_mirrors:
-        return config.mirrors
-    caller = Caller(reading_token(config.token), config.ca)
+    majority = len(config.authorities) // 2 + 1  # one replica may be cut off, and behind
+    lists, doubt = await _mirror_lists(config, config.authorities, majority), ""
+    listed = {peer.url: peer for each in lists for peer in each}
+    asked = {peer.url: peer for peer in config.mirrors}
+    why = "KEEL_MIRRORS or the configuration leaves it out"
+    if len(lists) >= majority:
+        asked = listed if config.learn_mirrors else asked
+    else:
+        doubt = "no majority of the replicas gave their list"
+        doubt = doubt if config.authorities else "this configuration names no replica to list them"
+        if config.learn_mirrors:
+            asked, why = asked | listed, "only another mirror lists it"
+        lists = await _mirror_lists(config, list(asked.values()), len(asked))
+        listed |= {peer.url: peer for each in lists for peer in each}
+    unasked = {peer: f"not asked: {why}" for url, peer in listed.items() if url not in asked}
+    return MirrorList(tuple(asked.values()), unasked, doubt)
+
+
+async def _mirror_lists(
+    config: ClientConfig, nodes: Sequence[Peer], enough: int
+) -> list[tuple[Peer, ...]]:
+    """From the first nodes to answer."""
+    caller, lists = Caller(reading_token(config.token), config.ca), []
     asks = [
-        asyncio.create_task(caller.read(peer.url, inquiries.MEMBERS, patience=MEMBERS_SECONDS))
-        for peer in config.authorities
+        asyncio.create_task(caller.read(node.url, inquiries.MEMBERS, patience=MEMBERS_SECONDS))
+        for node in nodes
     ]
     try:
         for ask in asyncio.as_completed(asks):
             with suppress(*NODE_FAILURES):
-                return decode(await ask, tuple[Peer, ...])
-        return config.mirrors
+                lists.append(decode(await ask, tuple[Peer, ...]))
+            if len(lists) == enough:
+                break
+        return lists
     finally:
         for task in asks:
             task.cancel()
@@ -44,9 +74,8 @@ async def current_mirrors(config: ClientConfig) -> tuple[Peer, ...]:
 
 
 async def ask_who(
-    config: ClientConfig, question: Who, timeout: float
+    config: ClientConfig, mirrors: Sequence[Peer], question: Who, timeout: float
 ) -> dict[Peer, Fetchers | Exception]:
-    mirrors = await current_mirrors(config)
     caller = Caller(auditing_token(config.token), config.ca)
 
     async def ask(url: str) -> Fetchers | Exception:
