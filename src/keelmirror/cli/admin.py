@@ -8,10 +8,10 @@ from typing import Any, TypeVar
 
 import click
 
-from keelmirror.cli.options import FOLDER, dir_option, timeout_option
+from keelmirror.cli.options import FOLDER, dir_option, timeout_option, was_given
 from keelmirror.cli.report import Failure, count, say
 from keelmirror.cluster.deployment import Deployment
-from keelmirror.cluster.local import LocalCluster, local_data, local_url
+from keelmirror.cluster.local import START_SECONDS, LocalCluster, local_data, local_url
 from keelmirror.cluster.operations import Operator, operating
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import Node
@@ -101,7 +101,7 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
     cluster.start(name)
     if url:
         _restart(cluster, [node for node in deployment.topology.nodes if node.name != name])
-    cluster.up([name])
+    cluster.up([name], _start_seconds())
     say(f"The new {name} is serving.")
 
 
@@ -128,7 +128,7 @@ def add_mirror(
             raise UsageError("--url is needed")
         node = operator.add_mirror(Node("mirror", name, url, region, listen, data, workers))
     if deployment.is_local:
-        LocalCluster(deployment).up([node.name])
+        LocalCluster(deployment).up([node.name], _start_seconds())
         say(f"{node.name} is serving at {node.url}.")
     else:
         say(f"Added {node.name}. Start its machine from {deployment.node_folder(node.name)}.")
@@ -182,7 +182,16 @@ def resend(**where: Any) -> None:
 
 def _restart(cluster: LocalCluster, nodes: Sequence[Node]) -> None:
     for node in nodes:
-        cluster.up(cluster.down([node.name]))
+        if cluster.down([node.name]):
+            cluster.start(node.name)  # `up` would stop it again if it were slow
+            cluster.write_manifest()
+            cluster.wait([node.name], _start_seconds())
+
+
+def _start_seconds() -> float:
+    """A node gets as long to start as `keel up` gives it, unless --timeout says otherwise."""
+    timeout: float = click.get_current_context().params["timeout"]
+    return timeout if was_given("timeout") else START_SECONDS
 
 
 def _in_force(operator: Operator) -> str:

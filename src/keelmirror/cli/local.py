@@ -5,10 +5,9 @@ from pathlib import Path
 from typing import Any
 
 import click
-from click.core import ParameterSource
 from msgspec.structs import replace
 
-from keelmirror.cli.options import Seconds, dir_option
+from keelmirror.cli.options import Seconds, dir_option, was_given
 from keelmirror.cli.report import count, note, say, table
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import (
@@ -85,11 +84,15 @@ def up(
     given = {name: value for name, value in intake_options.items() if value not in (None, ())}
     if "upstreams" in given:
         given["upstreams"] = _upstreams(given["upstreams"])
-    intake = _intake(None, given) if given and not Deployment.exists(folder) else None
+    existed = Deployment.exists(folder)
+    intake = _intake(None, given) if given and not existed else None
     deployment = Deployment.open_or_create(
         folder, lambda: local_topology(authorities, mirrors, regions, max_age, workers, tls, intake)
     )
-    _note_ignored_options(deployment.topology)
+    if existed:
+        _note_ignored_options(deployment.topology)
+    elif (filled := _regions(deployment.topology)) < regions:
+        note(f"keel: the nodes fill only {filled} of the {regions} regions: raise --mirrors")
     cluster = LocalCluster(deployment)
     if given:
         _change_intake(cluster, given, timeout)
@@ -146,17 +149,21 @@ def _change_intake(cluster: LocalCluster, given: dict[str, Any], timeout: float)
             cluster.down([node.name])
 
 
+def _regions(topology: Topology) -> int:
+    return len({node.region for node in topology.nodes})
+
+
 def _note_ignored_options(topology: Topology) -> None:
     context = click.get_current_context()
     for name, value in {
         "authorities": len(topology.of("authority")),
         "mirrors": len(topology.of("mirror")),
+        "regions": _regions(topology),
         "max_age": topology.max_age,
         "workers": topology.of("mirror")[0].workers,
         "tls": topology.tls,
     }.items():
-        given = context.get_parameter_source(name) is ParameterSource.COMMANDLINE
-        if given and context.params[name] != value:
+        if was_given(name) and context.params[name] != value:
             note(f"keel: this cluster exists, so --{name.replace('_', '-')} stays at {value}")
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
 from keelmirror.errors import UsageError
 
@@ -58,6 +59,11 @@ timeout_option = click.option(
 dir_option = click.option(
     "--dir", "folder", type=FOLDER, default=".keel", show_default=True, help="The cluster's folder."
 )
+
+
+def was_given(name: str) -> bool:
+    """Whether the running command has this option from the user, and not by default."""
+    return click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE
 
 
 def invoke(command: click.Command, name: str, arguments: list[str]) -> int:

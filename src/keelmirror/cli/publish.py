@@ -10,7 +10,7 @@ import uvloop
 
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import count, finish
+from keelmirror.cli.report import count, finish, note
 from keelmirror.cli.targets import SHOWN, file_fields, file_lines
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.config import ClientConfig, load_client_config
@@ -39,6 +39,8 @@ def publish(paths: Sequence[str], tag: str, as_json: bool, timeout: float) -> No
     uploads = _inspect_all(files)
     outcome = uvloop.run(_send(config, uploads, tag.strip(), timeout))
     entries = [upload.entry for upload in uploads]
+    if tag.strip() and not any(entry.ecosystem == "npm" for entry in entries):
+        note("keel: --tag has no effect on these files, as only npm's installers follow tags")
     finish(
         as_json,
         {"version": outcome.version, "changed": outcome.changed}

@@ -25,6 +25,8 @@ from keelmirror.errors import KeelError, UsageError
 def setup(undo: bool, yes: bool, dry_run: bool, files: Sequence[Path], show_env: bool) -> None:
     """Give every new shell the protection of `keel run`, by a few lines in its start-up files."""
     if show_env:
+        if undo or dry_run or files:
+            raise UsageError("--env changes no file, so it takes no --undo, --dry-run or --file")
         sys.stdout.buffer.write(os.fsencode(_exports()))
         return
     command = None if undo else _command()
@@ -42,9 +44,11 @@ def setup(undo: bool, yes: bool, dry_run: bool, files: Sequence[Path], show_env:
         raise KeelError("nothing was changed")
     for each in edits:
         each.apply()
-    say(f"Done. New shells are {'no longer ' if undo else ''}protected.")
+    shells = f"New shells that read {' or '.join(map(str, files))}" if files else "New shells"
+    say(f"Done. {shells} are {'no longer ' if undo else ''}protected.")
     if not undo:
-        say("`keel setup --undo` takes the lines out again.")
+        named = "".join(f" --file {shlex.quote(str(file.absolute()))}" for file in files)
+        say(f"`keel setup --undo{named}` takes the lines out again.")
 
 
 def _command() -> str:
