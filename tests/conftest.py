@@ -1,11 +1,12 @@
 """Fixtures for all the tests."""
 
 import os
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from pathlib import Path
 
 import pytest
 
+from tests.options.marker import marked, requiring
 from tests.support.cluster import running_cluster
 
 
@@ -26,6 +27,13 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if "small_disk" in item.fixturenames:
             item.add_marker("mounts")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    """What a test's fixtures run does not count as its use of an option."""
+    with requiring(usages) if (usages := marked(item)) else nullcontext():
+        return (yield)
 
 
 @pytest.fixture(scope="session", autouse=True)

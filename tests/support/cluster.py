@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -32,6 +33,11 @@ def eventually(condition, seconds=60, what=None):
         assert time.monotonic() < deadline, f"never happened: {what or condition}"
         time.sleep(0.05)
     return result
+
+
+def listens(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def clean_environment():

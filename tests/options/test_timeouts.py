@@ -1,0 +1,94 @@
+"""`--timeout`, against nodes that take connections and never answer."""
+
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from tests.options.marker import for_commands
+from tests.support.operating import admin
+from tests.support.packages import wheel
+
+SECONDS = 2
+DEFAULT_SECONDS = 30  # a command that ignored the option would wait at least this long
+TARGET = "pkg:pypi/demo@1.0"
+UNKNOWN_FATE = 1, f"no progress for {SECONDS} s"
+
+# The arguments, the exit code and part of the message.
+CLIENTS = {
+    "fetch": (f"{TARGET} --to out", 4, "no answer in time"),
+    "check": ("requirements.txt", 4, "no answer in time"),
+    "publish": ("dist", *UNKNOWN_FATE),
+    "import": ("dist", 4, "no answer in time"),
+    "revoke": (f"{TARGET} --reason why --yes", *UNKNOWN_FATE),
+    "hold": (f"{TARGET} --reason why", *UNKNOWN_FATE),
+    "release": (TARGET, *UNKNOWN_FATE),
+    "who": (TARGET, 6, "no mirror answered"),
+    "log": ("", 1, "no node can show the log"),
+    "status": ("", 4, "no node gave its status"),
+    "vouch": ("a1", 1, "cannot vouch for a1"),
+}
+CHANGES = {
+    "admin renew-root": ("", *UNKNOWN_FATE),
+    "admin rotate-root": ("", *UNKNOWN_FATE),
+    "admin rotate-key": ("a1", 1, "gives no status"),
+    "admin replace-replica": ("a1", 1, "other replicas must be serving"),
+    "admin add-mirror": ("m3 --url https://m3.example.invalid", *UNKNOWN_FATE),
+    "admin remove-mirror": ("m2", *UNKNOWN_FATE),
+    "token issue": ("ci --out ci.toml", *UNKNOWN_FATE),
+    "token withdraw": ("client", *UNKNOWN_FATE),
+}
+
+
+@contextmanager
+def waiting_only_as_told():
+    began = time.monotonic()
+    yield
+    assert SECONDS <= time.monotonic() - began < DEFAULT_SECONDS
+
+
+@pytest.fixture
+def silent(keel, silent_port, tmp_path):
+    """Runs a command in a folder whose .keel is a deployment of silent nodes."""
+    roles = dict.fromkeys(("a1", "a2", "a3"), "authority") | dict.fromkeys(("m1", "m2"), "mirror")
+    (tmp_path / "topology.toml").write_text(
+        "".join(
+            f'[[node]]\nrole="{role}"\nname="{name}"\nurl="https://127.0.0.1:{silent_port()}"\n'
+            for name, role in roles.items()
+        )
+    )
+    keel("deploy", "topology.toml", "--dir", ".keel", "--offline", "vault")
+    (tmp_path / "vault").rename(tmp_path / ".keel/offline")
+    env = {"KEEL_CONFIG": str(tmp_path / ".keel/admin.toml")}
+    return lambda line, **options: keel(*line.split(), env=env, **options)
+
+
+@for_commands(CLIENTS | CHANGES, "--timeout")
+def test_a_command_gives_up_on_silent_nodes(silent, command, tmp_path):
+    arguments, code, says = (CLIENTS | CHANGES)[command]
+    wheel(tmp_path / "dist")
+    (tmp_path / "requirements.txt").write_text("demo==1.0\n")
+    with waiting_only_as_told():
+        assert says in silent(f"{command} {arguments} --timeout {SECONDS}", code=code).stderr
+
+
+@for_commands(["admin resume", "admin resend", "admin renew-certificates"], "--timeout")
+def test_a_command_gives_up_on_finishing_an_interrupted_change(silent, command):
+    silent("admin renew-root --timeout 0.1", code=1)
+    with waiting_only_as_told():
+        assert UNKNOWN_FATE[1] in silent(f"{command} --timeout {SECONDS}", code=1).stderr
+
+
+@pytest.mark.option("up --timeout")
+def test_up_gives_up_on_a_silent_node(cluster):
+    cluster.pause("mirror-1")
+    with waiting_only_as_told():
+        shown = cluster.keel("up", "--dir", cluster.folder, "--timeout", SECONDS, code=1).stderr
+    assert "mirror-1 is paused" in shown
+
+
+@pytest.mark.option("admin add-mirror --timeout")
+def test_a_change_gives_up_on_a_node_that_it_has_started(cluster, silent_port):
+    url, listen = f"http://127.0.0.1:{silent_port()}", cluster.spare_url().partition("//")[2]
+    words = "extra", "--url", url, "--listen", listen, "--timeout", "10"
+    assert "extra is not serving after 10 s" in admin(cluster, "add-mirror", *words, code=1).stderr
