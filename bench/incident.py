@@ -13,7 +13,7 @@ from typing import Any
 
 from aiohttp.test_utils import make_mocked_request
 
-from keelmirror.authority.acts import Acts
+from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import step_of
 from keelmirror.catalog import store
@@ -23,7 +23,7 @@ from keelmirror.mirror.trail import Trail
 from keelmirror.node.history import read_log
 from keelmirror.node.server import GRANT
 from keelmirror.trust.tokens import Grant
-from keelmirror.verify.leaves import Act, Entry, encode_leaf
+from keelmirror.verify.leaves import AuditEvent, Entry, encode_value
 from keelmirror.verify.records import encode_delta
 from keelmirror.wire.inquiries import LogAsk
 from keelmirror.wire.writes import ENTRY_FILES, Publish
@@ -94,14 +94,14 @@ async def logging(folder: Path, versions: int) -> None:
     no_root: Any = None
     spent, logged, sent, began = 0.0, 0, 0, time.perf_counter()
     for first in range(0, versions, ENTRY_FILES):
-        acts = Acts(plan := Plan(catalog.view(), no_root, 1), grant.name)
+        acts = AuditLog(plan := Plan(catalog.view(), no_root, 1), grant.name)
         for number in range(first, first + ENTRY_FILES):
             plan.take(step := step_of(publish(number), grant, ()))
             start = time.perf_counter()
             acts.note(step)
             spent += time.perf_counter() - start
         acts.save()
-        logged += sum(len(encode_leaf(x)) for x in plan.changes.values() if type(x) is Act)
+        logged += sum(len(encode_value(x)) for x in plan.changes.values() if type(x) is AuditEvent)
         draft = catalog.begin()
         draft.apply(delta := encode_delta(plan.changes))
         draft.commit()

@@ -180,7 +180,7 @@ def _check_state(folder: Path, files: Sequence[File], state: State) -> None:
     with closing(Catalog(folder / "catalog")) as catalog:
         view = catalog.view()
         for file in files:
-            entry, digest = view.get(target_of(file).prefix), file.digest()
+            (entry,), digest = view.at(target_of(file).prefix), file.digest()
             right = isinstance(entry, Entry) and (entry.digest, entry.state) == (digest, state)
             if not right or bool(view.tombstone(digest)) != (state is State.REVOKED):
                 raise KeelError(f"{file.filename} should be {state.name}, and is {entry}")

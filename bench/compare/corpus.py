@@ -17,11 +17,22 @@ from bench.generate.shapes import Shape
 from bench.workload import File
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog import bulk, top
+from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import Blob, Entry, Project, encode_leaf, own_key, project_prefix
+from keelmirror.verify.leaves import (
+    FORMAT,
+    Blob,
+    Entry,
+    Project,
+    Setting,
+    encode_value,
+    own_key,
+    project_prefix,
+    setting_key,
+)
 from keelmirror.verify.records import Changes, Record
 from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.messages import BLOB, encode
@@ -57,17 +68,18 @@ def leaf_of(file: File, digest: bytes | None = None) -> tuple[bytes, bytes]:
         Blob(sha256(seed + b" manifest").digest(), 600),
         Blob(sha256(seed + b" data").digest(), 6000) if file.filename.endswith(".whl") else None,
     )
-    return Target.of(entry).prefix, encode_leaf(entry)
+    return Target.of(entry).prefix, encode_value(entry)
 
 
 def project_leaves(files: Iterable[File]) -> Iterator[tuple[bytes, bytes]]:
     for names in {(file.ecosystem, file.name) for file in files}:
-        yield own_key(project_prefix(*names)), encode_leaf(Project(*names))
+        yield own_key(project_prefix(*names)), encode_value(Project(*names))
 
 
 def load_catalog(folder: Path, leaves: Changes) -> None:
     """Make these leaves version 2 of a catalog, without going through an authority."""
-    leaves.sort()
+    format = Setting(*FORMAT_SETTING, b"%d" % FORMAT)
+    leaves = sorted([*leaves, (setting_key(*FORMAT_SETTING), encode_value(format))])
     buckets = [list(group) for _, group in groupby(leaves, lambda leaf: leaf[0][:2])]
     hashes = {merkle.bucket_of(b[0][0]): merkle.merge(None, b, id)[merkle.HASH] for b in buckets}
     loader = bulk.Loader(folder, Record(2, top.updated(top.empty_top(), hashes)[1], bytes(32), b""))

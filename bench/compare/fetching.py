@@ -35,7 +35,7 @@ from keelmirror.ecosystems.manifest import CHUNK, Manifest, encode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.trust.tokens import reading_token
-from keelmirror.verify.leaves import Blob, Entry, decode_leaf, encode_leaf
+from keelmirror.verify.leaves import Blob, Entry, decode_leaves, encode_value
 from keelmirror.wire.messages import BLOB, encode
 from tests.support.tools import CURL
 
@@ -80,7 +80,7 @@ class Shelf(corpus.Corpus):
         leaves = [corpus.leaf_of(file, digests.get(line)) for line, file in enumerate(files)]
         store, entries = BlobStore(data / "blobs", durable=False), {}
         for line in used:
-            entry = decode_leaf(leaves[line][1])
+            (entry,) = decode_leaves(leaves[line][1])
             assert type(entry) is Entry
             if entry.size > CHUNK:
                 with (self.files / BLOB.strip("/") / entry.digest.hex()).open("rb") as file:
@@ -88,7 +88,7 @@ class Shelf(corpus.Corpus):
                 manifest = encode_manifest(Manifest(chunks=tuple(chunks)))
                 entry = replace(entry, manifest=(blob := Blob.of(manifest)))
                 store.put_many([(blob.digest, manifest)])
-            entries[line], leaves[line] = entry, (leaves[line][0], encode_leaf(entry))
+            entries[line], leaves[line] = entry, (leaves[line][0], encode_value(entry))
         store.close()
         corpus.load_catalog(data / "catalog", [*leaves, *corpus.project_leaves(files)])
         return {

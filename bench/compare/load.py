@@ -146,7 +146,7 @@ class Installer:
             self._check(await self.request(f"/{number}"), lockfile)
         for first in range(0, len(lockfile) if speaks == "keel" else 0, MAX_BATCH):
             batch = lockfile[first : first + MAX_BATCH]
-            ask = Ask(Known(1, 0), [item.key for item in batch], [], [], machine="bench")
+            ask = Ask(Known.of(1, 0), [item.key for item in batch], [], [], machine="bench")
             self._check(await self.request(messages.FETCH, encode(ask)), batch)
         queue = iter(singles)
         lanes = singles[: GET_CONNECTIONS if speaks == "get" else LARGE_CONNECTIONS]

@@ -52,7 +52,7 @@ class Watchers(AsyncExitStack):
         self._server, self._streams = server, [_Stream() for _ in range(count)]
 
     async def __aenter__(self) -> Self:
-        server, body, loop = self._server, encode(Known(1, 0)), asyncio.get_running_loop()
+        server, body, loop = self._server, encode(Known.of(1, 0)), asyncio.get_running_loop()
         tls = ssl.create_default_context(cadata=server.ca) if server.ca else None
         request = (
             f"POST {messages.WATCH} HTTP/1.1\r\nHost: bench\r\nContent-Length: {len(body)}\r\n"

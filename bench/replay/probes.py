@@ -78,7 +78,7 @@ class Prober:
     async def _round(self, batch: list[Suspect]) -> set[Suspect]:
         """Those that the mirror still serves."""
         self._rounds += 1
-        known, digests = Known(1, 0), [each.digest for each in batch]
+        known, digests = Known.of(1, 0), [each.digest for each in batch]
         ways: list[tuple[str, str, msgspec.Struct]] = [
             ("batch by name", messages.FETCH, Ask(known, [each.prefix for each in batch], [], [])),
             ("batch by digest", messages.FETCH, Ask(known, [], [], digests)),

@@ -44,12 +44,16 @@ def seal(format_version: int, payload: bytes) -> bytes:
 
 
 def unseal(format_version: int, data: bytes, what: object) -> bytes:
-    """The payload of sealed data. `what` names the data in errors."""
+    """The payload of data in this format or an earlier one. `what` names it in errors."""
     if len(data) < 5 or zlib.crc32(memoryview(data)[4:]) != int.from_bytes(data[:4]):
         raise Damaged(f"{what} is damaged: its checksum does not match")
-    if data[4] != format_version:
+    if not 0 < data[4] <= format_version:
         raise KeelError(f"{what} has format {data[4]}, and this release reads {format_version}")
     return data[5:]
+
+
+def format_of(sealed: bytes) -> int:
+    return sealed[4]
 
 
 @contextmanager

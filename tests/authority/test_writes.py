@@ -188,7 +188,7 @@ def test_a_feed_ends_when_its_token_is_withdrawn(replicas):
 
     async def listen(caller):
         url = cluster.url("authority-0")
-        async with caller.open(url, messages.FEED, Known(1, 1), patience=60) as feed:
+        async with caller.open(url, messages.FEED, Known.of(1, 1), patience=60) as feed:
             await asyncio.to_thread(write, cluster, withdrawal)
             with pytest.raises(aiohttp.ClientError):
                 await asyncio.wait_for(feed.read(), 60)

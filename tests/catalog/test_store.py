@@ -9,7 +9,7 @@ import pytest
 from keelmirror.catalog import bulk, store
 from keelmirror.errors import BadAnswer
 from keelmirror.node.ledger import is_sound
-from keelmirror.verify.leaves import Blob, State, Tombstone, encode_leaf, tombstone_key
+from keelmirror.verify.leaves import Blob, State, Tombstone, encode_value, tombstone_key
 from keelmirror.verify.proofs import verify
 from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
@@ -59,7 +59,7 @@ def test_a_delta_cannot_carry_a_leaf_that_the_root_does_not_cover(tmp_path):
     forged = msgspec.structs.replace(leaf, digest=DIGEST)
     draft = new_catalog(tmp_path).begin()
     with pytest.raises(BadAnswer):
-        draft.apply(encode([(key, encode_leaf(leaf)), (key, encode_leaf(forged))]))
+        draft.apply(encode([(key, encode_value(leaf)), (key, encode_value(forged))]))
     draft.abort()
 
 

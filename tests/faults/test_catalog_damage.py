@@ -120,7 +120,7 @@ async def test_a_mirror_that_has_lost_a_digest_from_its_index_is_repaired(start,
         async with client_of(cluster) as client:
             await install(client, [file])
     else:
-        await probe.fetch(M0, blobs=[file.digest], known=Known(1, outcome.version))
+        await probe.fetch(M0, blobs=[file.digest], known=Known.of(1, outcome.version))
     eventually(lambda: "failed its audit" in cluster.log(M0))
 
 

@@ -72,8 +72,8 @@ async def test_a_stream_ends_when_its_token_is_withdrawn(cluster, tmp_path, path
     url = cluster.url("mirror-0")
     async with (
         asyncio.timeout(120),
-        caller.open(url, path, Known(1, 1), patience=60) as stream,
-        stays.open(url, messages.WATCH, Known(1, 1), patience=60) as other,
+        caller.open(url, path, Known.of(1, 1), patience=60) as stream,
+        stays.open(url, messages.WATCH, Known.of(1, 1), patience=60) as other,
     ):
         assert await stream.content.readany()
         if path == messages.WATCH:

@@ -144,7 +144,7 @@ async def test_a_revocation_stops_a_file_late_in_a_long_batch(probe):
     batch = files("long", 60, 1 << 20)
     await probe.publish(batch, [M])
     await probe.fetch(M, batch)
-    ask = messages.Ask(Known(1, 0), [file.key for file in batch], [], [])
+    ask = messages.Ask(Known.of(1, 0), [file.key for file in batch], [], [])
     async with probe.open(M, messages.FETCH, ask) as response:
         await probe.stop("hold", batch[-1:], [M])  # a hold, so that no erasing hides the bytes
         body = await response.read()
@@ -154,7 +154,7 @@ async def test_a_revocation_stops_a_file_late_in_a_long_batch(probe):
 async def test_a_stream_of_publishes_is_pushed_in_few_beats_that_leave_out_no_record(probe):
     some, pushed = files("streamed", 60), 0
     version = (await probe.publish([File("streamed")], [M])).version
-    async with probe.open(M, messages.WATCH, Known(1, version, 1 << 14)) as response:
+    async with probe.open(M, messages.WATCH, Known.of(1, version, 1 << 14)) as response:
         began = time.monotonic()
         for file in some:
             last = (await probe.publish([file], [M])).version
@@ -177,7 +177,7 @@ async def test_watchers_get_each_revocation_with_an_unbroken_chain_of_records(pr
 
     async def watch():
         doubts, at = set(), version
-        async with probe.open(M, messages.WATCH, Known(1, version, 1 << 14)) as response:
+        async with probe.open(M, messages.WATCH, Known.of(1, version, 1 << 14)) as response:
             await connected.wait()
             async for arrived in read_frames(response.content, PATIENCE):
                 for push in (decode(content, Push) for _, content in arrived):

@@ -99,7 +99,7 @@ def as_mirror(cluster, work):
 
 def newest_beat(cluster, name):
     """A replica's newest beat, verified."""
-    known = Known(1, status(cluster, name)["version"])
+    known = Known.of(1, status(cluster, name)["version"])
 
     async def work(caller):
         async with caller.open(cluster.url(name), messages.FEED, known, patience=60) as response:

@@ -86,7 +86,9 @@ class Probe:
             return await response.read()
 
     async def fetch(self, name, some=(), prove=(), blobs=(), known=None, **options):
-        ask = Ask(known or Known(1, 0), [f.key for f in some], list(prove), list(blobs), **options)
+        ask = Ask(
+            known or Known.of(1, 0), [f.key for f in some], list(prove), list(blobs), **options
+        )
         fetched = Fetched()
         async with self.open(name, messages.FETCH, ask) as response:
             async for arrived in read_frames(response.content, PATIENCE):

@@ -121,7 +121,7 @@ async def test_a_refusal_brings_its_reason_and_its_delay():
     answer = b"HTTP/1.1 503 No\r\nRetry-After: 2\r\nContent-Length: 4\r\n\r\nbusy"
     async with serving(answer) as (pool, url, _):
         with pytest.raises(HttpError, match="HTTP 503: busy") as caught:
-            await pool.read(url, "/", Known(1, 1), patience=60)
+            await pool.read(url, "/", Known.of(1, 1), patience=60)
     assert caught.value.retry_after == 2
 
 
@@ -131,7 +131,7 @@ async def test_a_mirror_must_show_a_trusted_certificate_for_its_name(make_cluste
     pool = Pool(cluster.token, cluster.client_config.ca * trusted)
     url = cluster.url("mirror-0").replace("127.0.0.1", host)
     with pytest.raises(ConnectionError, match="CERTIFICATE_VERIFY_FAILED"):
-        await pool.read(url, "/v1/watch", Known(1, 1), patience=60)
+        await pool.read(url, "/v1/watch", Known.of(1, 1), patience=60)
 
 
 def test_fetch_starts_without_aiohttp():

@@ -37,13 +37,16 @@ async def attachments(
 ) -> dict[bytes, bytes]:
     """The manifests of some entries, or else their metadata, by the digests that they state."""
     wanted = {it: blob for it in entries if (blob := it.metadata if metadata else it.manifest)}
-    blobs = list(set(wanted.values()))
-    if (found := await from_mirrors(client, blobs)) is not None:
-        return found
-    if sum(it.size for it in wanted) > MAX_REMADE_BYTES or any(it.state for it in wanted):
-        return await client.blobs(blobs, client.timeout - _patience(client))
+    # No mirror has a manifest whose bytes were stopped.
+    blobs = {blob for entry, blob in wanted.items() if blob in entry.attachments}
+    if (found := await from_mirrors(client, list(blobs))) is not None:
+        wanted = {entry: blob for entry, blob in wanted.items() if blob.digest not in found}
+    elif sum(it.size for it in wanted) > MAX_REMADE_BYTES or any(it.state for it in wanted):
+        return await client.blobs(set(wanted.values()), client.timeout - _patience(client))
+    if not wanted:
+        return found or {}
     delivery = await client.fetch([Target.of(entry) for entry in wanted], wasted=_patience(client))
-    found = {}
+    found = found or {}
     for entry, blob in wanted.items():
         content = delivery.content(entry)
         content = content if isinstance(content, Path) else bytes(content)

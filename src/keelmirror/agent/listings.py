@@ -135,7 +135,8 @@ class Listings:
         if project.ecosystem == "npm":
             return leaves, await attachments(self._client, entries)
         blobs = {entry.manifest for entry in entries if entry.manifest}
-        if (manifests := await from_mirrors(self._client, list(blobs))) is not None:
+        served = not any(entry.manifest_stopped for entry in entries)
+        if served and (manifests := await from_mirrors(self._client, list(blobs))) is not None:
             return leaves, manifests
         # Python's installers can read all that they need from the files.
         bare = {"manifest": None, "metadata": None}

@@ -23,6 +23,7 @@ from keelmirror.wire import writes
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 
 ATTEMPTS = 3  # a revocation can erase a blob that the version being copied still names
+FORMAT = 2
 LABEL = "keel-backup"
 
 
@@ -32,13 +33,13 @@ class Backup(NamedTuple):
     bytes: int
 
 
-def _label(config: NodeConfig) -> bytes:
-    return f"format 1, cluster {Root(config.root.encode()).cluster}\n".encode()
+def _label(config: NodeConfig, format: int = FORMAT) -> bytes:
+    return f"format {format}, cluster {Root(config.root.encode()).cluster}\n".encode()
 
 
 def _check_label(config: NodeConfig, folder: Path) -> None:
     with suppress(FileNotFoundError, NotADirectoryError):
-        if (folder / LABEL).read_bytes() == _label(config):
+        if (folder / LABEL).read_bytes() in (_label(config, 1), _label(config)):
             return
     raise KeelError(f"{folder} is not a backup of this cluster")
 
@@ -63,6 +64,7 @@ async def backup(config: NodeConfig, folder: Path) -> Backup:
             (folder / "catalog").mkdir(exist_ok=True)
             tombstones = list(keeper.view().tombstones())
             keeper.catalog.close()
+            replace_file(folder / LABEL, _label(config))
             make_current(source.rename(folder / "catalog" / source.name))
             sync_folder(folder)
             await vault.custody.erase(tombstones)

@@ -15,6 +15,7 @@ from keelmirror.node.feed import load_catalog
 from keelmirror.node.ledger import Keeper
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.http import NODE_FAILURES, Caller, describe
 from keelmirror.wire.messages import decode, encode
 
@@ -52,7 +53,7 @@ class Machine:
             return position_of(self._keeper.view())
 
     def opening(self) -> bytes:
-        return encode(Payload(1, beats.lifetime_ms(self._keeper.config.max_age)))
+        return encode(Payload(FORMAT, beats.lifetime_ms(self._keeper.config.max_age)))
 
     async def apply(self, entry: Entry, signable: bool) -> None:
         keeper, payload = self._keeper, decode(entry.payload, Payload)
@@ -61,14 +62,13 @@ class Machine:
                 async with keeper.writing:
                     await keeper.apply([payload.delta], mark=encode(entry.position))
             record, keys = keeper.view().record, keeper.root().version
+            format = keeper.view().format
             while not keeper.tuf_file("root", keys):  # a catalog that is being rebuilt
                 keys -= 1
         self.applied = entry.index
         if entry.index + SIGNED_BEHIND >= self._status().commit:
-            lifetime, version = payload.lifetime, record.version
-            says = Statement(
-                entry.index, entry.dated_ms, lifetime, version, record.root, record.hash, keys
-            )
+            when = entry.index, entry.dated_ms, payload.lifetime
+            says = Statement(*when, record.version, record.root, record.hash, keys, format)
             self._signer.applied(says, signable)
 
     async def load_snapshot(self, at_least: int) -> None:

@@ -1,19 +1,40 @@
 """Joining catalogs whose histories have parted, so that nothing stopped in either gets through."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
+from keelmirror.authority.marking import active, mark, sweep
+from keelmirror.authority.plan import Plan
+from keelmirror.authority.steps import Step, Sweep
+from keelmirror.authority.stopping import with_hold
 from keelmirror.catalog import bulk
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
-from keelmirror.verify.leaves import Act, Entry, Leaf, Setting, State, Tombstone, decode_leaf
+from keelmirror.verify.leaves import (
+    Entry,
+    HeldBytes,
+    Hold,
+    Leaf,
+    Project,
+    Release,
+    Setting,
+    Source,
+    State,
+    Status,
+    Tombstone,
+    decode_leaves,
+)
 from keelmirror.verify.records import encode_delta
+from keelmirror.verify.roots import Root
+from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.writes import ENTRY_FILES
 
-_STRICTNESS = (State.SEEN, State.ALLOWED, State.HELD, State.REVOKED)
+_Holder = Entry | Release | Project | HeldBytes
 
 
 @dataclass
@@ -23,62 +44,118 @@ class Merged:
     clashes: list[str] = field(default_factory=list)  # file names with other bytes in another
 
 
-def merge(catalog: Catalog, other: View, merged: Merged) -> None:
-    for changes in _differences(catalog, other, merged):
-        save(catalog, changes)
-    # Either side may have files with bytes that only the other has revoked.
-    changes = {}
-    view = catalog.view()
-    for digest in view.tombstones():
-        for key, entry in view.entries_of(digest):
-            if entry.state is not State.REVOKED and (tombstone := view.tombstone(digest)):
-                changes[key] = _ruled(entry, State.REVOKED, tombstone.reason)
-    save(catalog, changes)
+class Editor:
+    """Changes a catalog that no log is writing."""
+
+    def __init__(self, catalog: Catalog, root: Root) -> None:
+        self._catalog, self._root = catalog, root
+        self.plan = Plan(catalog.view(), root, 0)
+
+    def catch_up(self) -> None:
+        """Finish its sweeps, and bring it to this release's format."""
+        self._finish(self.plan.left_over())
+
+    def save(self) -> None:
+        self._finish([Sweep(target, None) for target in self.plan.unfinished])
+
+    def save_if_full(self) -> None:
+        if len(self.plan.changes) >= ENTRY_FILES:
+            self.save()
+
+    def _finish(self, steps: list[Step]) -> None:
+        while True:
+            if self.plan.changes:
+                draft = self._catalog.begin()
+                try:
+                    draft.apply(encode_delta(self.plan.changes))
+                except BaseException:
+                    draft.abort()
+                    raise
+                draft.commit()
+            self.plan = Plan(self._catalog.view(), self._root, 0)
+            if not steps:
+                return
+            steps += self.plan.take(steps.pop())
 
 
-def save(catalog: Catalog, changes: dict[bytes, Leaf]) -> None:
-    if changes:
-        draft = catalog.begin()
-        try:
-            draft.apply(encode_delta(changes))
-        except BaseException:
-            draft.abort()
-            raise
-        draft.commit()
-
-
-def _differences(catalog: Catalog, other: View, merged: Merged) -> Iterator[dict[bytes, Leaf]]:
+def merge(ours: Editor, other: View, merged: Merged) -> None:
+    """Both catalogs must be in this release's format."""
+    stops: dict[Target, None] = {}  # that have changed, and so may change files on either side
+    held: list[tuple[bytes, Entry]] = []
     for part in bulk.parts(other):
-        view, changes = catalog.view(), {}
-        for key, value in part:
-            ours, theirs = view.get(key), decode_leaf(value)
-            if ours is None:
-                merged.added += 1
-                changes[key] = theirs
-            elif ours != theirs and (stricter := _stricter(ours, theirs, merged)):
-                changes[key] = stricter
-        yield changes
+        for key, theirs in ((key, it) for key, value in part for it in decode_leaves(value)):
+            if theirs == (old := ours.plan.find(key, theirs)):
+                continue
+            merged.added += old is None
+            leaf = _stricter(old, theirs, merged) if old else _without_exemptions(theirs)
+            if type(theirs) is Entry and theirs.standing is State.HELD:
+                held.append((key, theirs))
+                if type(old) is Entry and not is_stopped(old):
+                    _note_held(merged, theirs)
+            if type(leaf) is Entry and leaf != old:
+                mark(ours.plan, key, leaf)
+            elif ours.plan.put(key, leaf):
+                if isinstance(leaf, Tombstone | HeldBytes):
+                    stops[Target(digest=leaf.digest)] = None
+                elif isinstance(leaf, Project | Release) and (leaf.holds or leaf.state):
+                    stops[Target.of(leaf)] = None
+        ours.save()
+    for target in stops:
+        sweep(ours.plan, target)
+        ours.save_if_full()
+    ours.save()
+    for key, theirs in held:  # our history may exempt it from the hold that both have
+        if (entry := ours.plan.find(key, theirs)) and not (is_stopped(entry) or entry.dropped):
+            mark(ours.plan, key, with_hold(entry, Hold(Source.PERSON, "", theirs.reason)))
+            ours.save_if_full()
+    ours.save()
 
 
-def _stricter(ours: Leaf, theirs: Leaf, merged: Merged) -> Leaf | None:
-    if isinstance(ours, Setting | Tombstone | Act) or isinstance(theirs, Setting | Tombstone | Act):
-        if isinstance(theirs, Setting) and theirs.group == TOKEN_SETTINGS:
-            return None if msgspec.json.decode(theirs.value, type=Grant).scopes else theirs
-        return None
-    name = str(Target(ours.ecosystem, ours.project, getattr(ours, "version", None)))
-    if isinstance(ours, Entry) and isinstance(theirs, Entry) and ours.digest != theirs.digest:
-        if State.SEEN not in (ours.state, theirs.state):
-            merged.clashes.append(str(Target.of(ours)))
-        return theirs if ours.state is State.SEEN else None
-    if isinstance(ours, Entry) and isinstance(theirs, Entry) and ours.state is State.SEEN:
-        stricter = _STRICTNESS.index(theirs.standing) > _STRICTNESS.index(ours.standing)
-        return theirs if stricter else None
-    if _STRICTNESS.index(theirs.state) <= _STRICTNESS.index(ours.state):
-        return None
-    if theirs.state is State.HELD and name not in merged.held_again[-1:]:
+def _without_exemptions(leaf: Leaf) -> Leaf:
+    if isinstance(leaf, _Holder):
+        return replace(leaf, holds=tuple(h for h in leaf.holds if h.status is not Status.EXEMPT))
+    return leaf
+
+
+def _stricter(ours: Leaf, theirs: Leaf, merged: Merged) -> Leaf:
+    if isinstance(theirs, Setting) and theirs.group == TOKEN_SETTINGS:
+        return ours if msgspec.json.decode(theirs.value, type=Grant).scopes else theirs
+    if isinstance(ours, HeldBytes) and isinstance(theirs, Tombstone):
+        return theirs
+    if not (isinstance(ours, _Holder) and isinstance(theirs, _Holder)):
+        return ours
+    holds = _joined(ours.holds, theirs.holds)
+    if isinstance(ours, Entry) and isinstance(theirs, Entry):
+        if ours.state is State.SEEN and (theirs.state is not State.SEEN or ours.dropped):
+            return replace(theirs, holds=holds)
+        if ours.digest != theirs.digest and theirs.digest:
+            if State.SEEN not in (ours.state, theirs.state):
+                merged.clashes.append(str(Target.of(ours)))
+            return ours
+    if isinstance(ours, Project | Release) and active(holds) != active(ours.holds):
+        _note_held(merged, ours)
+    if isinstance(theirs, Entry | Release) and theirs.state is State.REVOKED:
+        assert isinstance(ours, Entry | Release)
+        if ours.state is not State.REVOKED:
+            return replace(ours, state=State.REVOKED, reason=theirs.reason, holds=holds)
+    return replace(ours, holds=holds)
+
+
+def _joined(ours: Iterable[Hold], theirs: Iterable[Hold]) -> tuple[Hold, ...]:
+    holds = {(hold.owner, hold.via): hold for hold in ours}
+    for hold in active(theirs):
+        old = holds.get(place := (hold.owner, hold.via))
+        if old is None or old.status is not Status.ACTIVE:
+            holds[place] = hold
+        elif not (hold.versions or hold.ranges):
+            holds[place] = replace(old, versions=(), ranges=())
+        elif old.versions or old.ranges:
+            versions = tuple(dict.fromkeys(old.versions + hold.versions))
+            ranges = tuple(dict.fromkeys(old.ranges + hold.ranges))
+            holds[place] = replace(old, versions=versions, ranges=ranges)
+    return tuple(holds.values())
+
+
+def _note_held(merged: Merged, leaf: Entry | Release | Project) -> None:
+    if (name := str(Target.of(leaf).release)) not in merged.held_again[-1:]:
         merged.held_again.append(name)
-    return _ruled(ours, theirs.state, theirs.reason)
-
-
-def _ruled(leaf: Leaf, state: State, reason: str) -> Leaf:
-    return msgspec.structs.replace(leaf, state=state, reason=reason)

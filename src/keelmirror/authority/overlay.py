@@ -1,50 +1,201 @@
 """A version of the catalog, read together with changes that are not saved yet."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from heapq import merge
+from itertools import groupby
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
-from keelmirror.verify.leaves import PROJECT_BYTES, Entry, Leaf, State
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import (
+    PROJECT_BYTES,
+    RELEASE_BYTES,
+    Collision,
+    Entry,
+    HeldBytes,
+    Leaf,
+    Project,
+    Release,
+    Setting,
+    Tombstone,
+    Value,
+    leaves_in,
+    own_key,
+    setting_key,
+    tombstone_key,
+)
+
+SHOWN = 1000
+L = TypeVar("L", bound=Leaf)
+Files = list[tuple[bytes, Entry]]  # with their keys
+
+
+@dataclass
+class Tally:
+    """What one write has done so far."""
+
+    changed: int = 0  # files
+    leaves: int = 0  # changed, of any kind
+    hits: list[Entry] = field(default_factory=list)
+    hit_names: set[Target] = field(default_factory=set)
+    settled: set[bytes] = field(default_factory=set)  # leaves that were already as it wants them
+    released: set[Target] = field(default_factory=set)  # for which it has ended a hold
+
+    def hit(self, files: Files) -> None:
+        for _, entry in files:
+            if (name := Target.of(entry)) not in self.hit_names:
+                self.hit_names.add(name)
+                if len(self.hits) < SHOWN:
+                    self.hits.append(entry)
 
 
 class Overlay:
+    """Whatever it finds absent or complete has been checked, since a stop must miss nothing."""
+
     def __init__(self, view: View) -> None:
         self.view = view
-        self.changes: dict[bytes, Leaf] = {}  # may be replaced by an earlier copy of itself
+        self.changes: dict[bytes, Value] = {}  # may be replaced by an earlier copy of itself
+        self.tally = Tally()  # of the write whose steps are being taken
+        self.files = 0  # looked at, which is what a plan costs
+        self.amended: list[tuple[bytes, Leaf]] = []  # since the audit log last looked
+        self.unfinished: list[Target] = []  # sweeps that go on in the next version
         # Where to look for leaves that the view lacks.
-        self._by_project: defaultdict[bytes, list[bytes]] = defaultdict(list)
-        self._by_digest: defaultdict[bytes, list[bytes]] = defaultdict(list)
-        self.attached: set[bytes] = set()  # digests that were seen to be a file's attachment
+        self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
+        self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)
+        self._saved: dict[bytes, list[Leaf]] = {}
+        self._indexed: dict[bytes, list[bytes]] = {}
 
-    def get(self, key: bytes) -> Leaf | None:
-        return self.changes.get(key) or self.view.get(key)
+    def at(self, key: bytes) -> list[Leaf]:
+        if (changed := self.changes.get(key)) is not None:
+            return leaves_in(changed)
+        if (saved := self._saved.get(key)) is None:
+            saved = self._saved[key] = self.view.surely_at(key)
+        return saved
 
-    def put(self, key: bytes, leaf: Leaf, *, new: bool = False) -> None:
-        """`new` is for a project's leaves that `under` and `entries_of` must find from now on."""
-        self.changes[key] = leaf
-        if new:
-            self._by_project[key[:PROJECT_BYTES]].append(key)
-            if isinstance(leaf, Entry):
-                self._by_digest[leaf.digest].append(key)
-                for blob in leaf.attachments:
-                    self._by_digest[blob.digest].append(key)
+    def forget(self) -> None:
+        """Drop what is remembered of the view, where many targets are each looked at once."""
+        self._saved, self._indexed = {}, {}
 
-    def under(self, prefix: bytes) -> dict[bytes, Leaf]:
-        changes = self.changes
-        leaves = {key: changes.get(key, leaf) for key, leaf in self.view.leaves(prefix)}
+    def find(self, key: bytes, like: L) -> L | None:
+        """The leaf that has the same names as another."""
+        for leaf in self.at(key):
+            if same_name(leaf, like):
+                return leaf  # type: ignore[return-value]  # the same name implies the same type
+        return None
+
+    def put(self, key: bytes, leaf: Leaf) -> bool:
+        """Add a leaf, or replace the one of its names. False if that changes nothing."""
+        if leaf in (leaves := self.at(key)):
+            return False
+        place = next((at for at, it in enumerate(leaves) if same_name(it, leaf)), len(leaves))
+        leaves = [*leaves[:place], leaf, *leaves[place + 1 :]]
+        self.changes[key] = leaf if len(leaves) == 1 else Collision(leaves)
+        self._by_project[key[:PROJECT_BYTES]].add(key)
+        if type(leaf) is Entry:
+            for digest in _digests(leaf):
+                self._by_digest[digest].add(key)
+        return True
+
+    def amend(self, key: bytes, leaf: Leaf) -> bool:
+        """As `put`, on the account of the write."""
+        old = self.find(key, leaf)
+        if not self.put(key, leaf):
+            self.tally.settled.add(key)
+            return False
+        self.tally.leaves += 1
+        if type(leaf) is Entry:
+            self.tally.changed += type(old) is not Entry or replace(old, holds=leaf.holds) != leaf
+        self.amended.append((key, leaf))
+        return True
+
+    def setting(self, group: str, name: str) -> bytes | None:
+        leaf = self.find(setting_key(group, name), Setting(group, name, b""))
+        return leaf.value if leaf else None
+
+    def put_setting(self, group: str, name: str, value: bytes) -> None:
+        self.put(setting_key(group, name), Setting(group, name, value))
+
+    def project(self, target: Target | Entry, prefix: bytes) -> tuple[bytes, Project | None]:
+        key = own_key(prefix[:PROJECT_BYTES])
+        return key, self.find(key, Project(target.ecosystem, target.project))
+
+    def release(self, target: Target | Entry, prefix: bytes) -> tuple[bytes, Release]:
+        """A version that has no leaf of its own reads as one that says nothing."""
+        key = own_key(prefix[:RELEASE_BYTES])
+        blank = Release(target.ecosystem, target.project, target.version or "")
+        return key, self.find(key, blank) or blank
+
+    def owners(self, prefix: bytes) -> list[Leaf]:
+        """The leaves at the keys of a prefix's version and project."""
+        keys = dict.fromkeys(own_key(prefix[:length]) for length in (RELEASE_BYTES, PROJECT_BYTES))
+        return [leaf for key in keys for leaf in self.at(key) if type(leaf) is not Entry]
+
+    def stop_of(self, digest: bytes) -> Tombstone | HeldBytes | None:
+        return self.find(tombstone_key(digest), HeldBytes(digest))
+
+    def within(self, target: Target) -> list[tuple[bytes, Leaf]]:
+        """A target's own leaf, and those of its versions and files, in key order."""
+        prefix = target.prefix
+        found: defaultdict[bytes, list[Leaf]] = defaultdict(list)
+        for key, leaf in self.view.proved(prefix):
+            found[key].append(leaf)
         for key in self._by_project.get(prefix[:PROJECT_BYTES], ()):
-            if key.startswith(prefix) and key in changes:
-                leaves[key] = changes[key]
-        return leaves
+            if key.startswith(prefix):
+                found[key] = self.at(key)
+        self.files += len(found) // 8  # reading is cheap, but a project can be large
+        return [(key, it) for key in sorted(found) for it in found[key] if target.includes(it)]
 
-    def entries_of(self, digest: bytes) -> dict[bytes, Entry]:
-        naming: dict[bytes, Leaf | None] = dict.fromkeys(self._by_digest.get(digest, ()))
-        naming.update(self.view.naming(digest))
-        entries = {}
-        for key, saved in naming.items():
-            if not isinstance(entry := self.changes.get(key, saved), Entry):
-                continue
-            if entry.digest == digest:
-                entries[key] = entry
-            elif entry.state is not State.REVOKED:
-                self.attached.update(blob.digest for blob in entry.attachments)
-        return entries
+    def naming(self, digest: bytes) -> Files:
+        """The entries that have these bytes as their file or an attachment, in key order."""
+        if digest not in self._indexed:
+            self._indexed[digest] = self.view.keys_naming(digest)
+        return [
+            (key, leaf)
+            for key in sorted({*self._indexed[digest], *self._by_digest.get(digest, ())})
+            for leaf in self.at(key)
+            if type(leaf) is Entry and digest in _digests(leaf)
+        ]
+
+    def files_of(self, target: Target) -> Files:
+        leaves = self.within(target) if target.project else self.naming(target.digest or b"")
+        return [(key, it) for key, it in leaves if type(it) is Entry and target.names(it)]
+
+    def files_from(self, target: Target, start: bytes) -> Iterator[tuple[bytes, Entry]]:
+        """The files of a project or a version, from a key on."""
+        prefix = target.prefix
+        changed = self._by_project.get(prefix[:PROJECT_BYTES], ())
+        new = sorted(key for key in changed if key >= start and key.startswith(prefix))
+        for key, _ in groupby(merge(new, (key for key, _ in self.view.rows(prefix, start)))):
+            yield from ((key, it) for it in self.at(key) if type(it) is Entry and target.names(it))
+
+
+def _digests(entry: Entry) -> list[bytes]:
+    return [entry.digest, *(blob.digest for blob in entry.attachments)]
+
+
+def same_name(one: Leaf, other: Leaf) -> bool:
+    """Whether two leaves at one key are about the same thing, or only collide."""
+    if isinstance(one, Tombstone | HeldBytes) and isinstance(other, Tombstone | HeldBytes):
+        return one.digest == other.digest
+    if isinstance(one, Setting) and isinstance(other, Setting):
+        return (one.group, one.name) == (other.group, other.name)
+    if not (isinstance(one, _NAMED) and isinstance(other, _NAMED)):
+        return not isinstance(one, _KEYED) and not isinstance(other, _KEYED)  # keyed by content
+    if type(one) is not type(other):
+        return False
+    ours, theirs = Target.of(one), Target.of(other)
+    if ours == theirs:
+        return True
+    identity = ecosystem(one.ecosystem).release_id
+    return (ours.whole, ours.filename) == (theirs.whole, theirs.filename) and (
+        identity(ours.version or "") == identity(theirs.version or "")
+    )
+
+
+_NAMED = Entry | Release | Project
+_KEYED = _NAMED | Tombstone | HeldBytes | Setting

@@ -9,9 +9,10 @@ from pathlib import Path
 
 import msgspec
 
+from keelmirror.authority import auditing
 from keelmirror.authority.alarm import REPAIRED, Alarm, Cause
 from keelmirror.authority.member import log_path, settings_of
-from keelmirror.authority.merge import Merged, merge, save
+from keelmirror.authority.merge import Editor, Merged, merge
 from keelmirror.authority.payload import position_of
 from keelmirror.catalog import bulk, store
 from keelmirror.catalog.view import View
@@ -25,7 +26,7 @@ from keelmirror.node.ledger import Keeper, catalog_folder, is_sound
 from keelmirror.node.server import sole_use
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
-from keelmirror.verify.leaves import Act, Setting, act_key, setting_key
+from keelmirror.verify.leaves import AuditEvent, setting_key
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
@@ -157,15 +158,20 @@ async def rebuild(config: NodeConfig, caller: Caller, offers: list[Offer], say: 
         else:
             holders = [offer for offer in usable if offer.record == record]
             other = await _load(config, caller, holders, folder, say)
+        Editor(other.catalog, other.root(1)).catch_up()
         if base:
-            merge(base.catalog, other.view(), result)
+            merge(Editor(base.catalog, base.root(1)), other.view(), result)
             other.catalog.close()
             shutil.rmtree(folder, ignore_errors=True)
         base = base or other
     assert base
+    editor, now = Editor(base.catalog, base.root(1)), SYSTEM.wall() // 1000
     key, detail = setting_key(*REPAIRED), f"{result.added:,} leaves from other histories"
-    act = Act(start, 0, SYSTEM.wall() // 1000, f"node:{config.name}", "repair", detail, key)
-    save(base.catalog, {key: Setting(*REPAIRED, b"%d" % start), act_key(act): act})
+    editor.plan.put_setting(*REPAIRED, b"%d" % start)
+    auditing.record(
+        editor.plan, AuditEvent(start, 0, now, f"node:{config.name}", "repair", detail, key)
+    )
+    editor.save()
     _install(config, base.view(), Position(start, start))
     base.catalog.close()
     shutil.rmtree(scratch, ignore_errors=True)

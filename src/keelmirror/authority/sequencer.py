@@ -5,17 +5,19 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
-from keelmirror.authority.acts import Acts
+from keelmirror.authority import migration
+from keelmirror.authority.auditing import AuditLog
+from keelmirror.authority.overlay import Tally
 from keelmirror.authority.payload import Payload
-from keelmirror.authority.plan import Plan, Tally
+from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import Objection, Step, Stop
-from keelmirror.authority.upstream import UpstreamPlan
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog
 from keelmirror.consensus.messages import Position
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.node.ledger import Ledger
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import ENTRY_FILES, Problem
@@ -37,10 +39,15 @@ class Job:
     advanced: Callable[[], None] = lambda: None
     who: str = ""  # the name of its token, for the audit log
     taken: int = 0
+    rest: list[Step] = field(default_factory=list)  # of steps that one version could not finish
     tally: Tally = field(default_factory=Tally)
     problem: Problem | None = None
     version: int = 0  # the last that it changed
     index: int = 0  # of the last entry that it was part of
+
+    @property
+    def finished(self) -> bool:
+        return self.taken == len(self.steps) and not self.rest
 
 
 class Sequencer:
@@ -50,10 +57,11 @@ class Sequencer:
         self._others: dict[Job, asyncio.Event] = {}
         self._arrived = asyncio.Event()
         self._over = self._urgent_alone = False
+        self._upkeep = Job()
 
     def plan(self) -> Plan:
         """Starts from every write saved so far, provided that a job returns afterwards."""
-        return UpstreamPlan(self.ledger.view(), self.ledger.root(1), SYSTEM.wall() // 1000)
+        return Plan(self.ledger.view(), self.ledger.root(1), SYSTEM.wall() // 1000)
 
     async def submit(self, job: Job) -> None:
         """Return once an entry has committed, and the job is done, has a problem or is not backed.
@@ -74,6 +82,9 @@ class Sequencer:
         loop, period = asyncio.get_running_loop(), beats.period(self.ledger.config.max_age)
         due = loop.time() + period
         try:
+            if steps := self.plan().left_over():
+                self._others[self._upkeep] = asyncio.Event()
+                self._upkeep.steps = steps
             with suppress(NotAppended, UnknownFate):
                 while (after := self.log.ready()) and after.term == self.term:
                     if self._urgent or self._others or loop.time() >= due:
@@ -94,7 +105,13 @@ class Sequencer:
         included: list[tuple[Job, dict[Job, asyncio.Event], bool]] = []
         # Urgent jobs do not wait for others' work as well, but only every second entry is theirs.
         self._urgent_alone = bool(self._urgent) and not self._urgent_alone
-        for queue in (self._urgent,) if self._urgent_alone else (self._urgent, self._others):
+        queues = [self._urgent] if self._urgent_alone else [self._urgent, self._others]
+        if migration.blocks_writes(plan):
+            _take_part(plan, self._upkeep)
+            for job in (*self._urgent, *self._others):
+                job.advanced()
+            queues = []
+        for queue in queues:
             full = plan.files + ENTRY_FILES
             for job in queue:
                 if plan.files >= full:
@@ -102,11 +119,11 @@ class Sequencer:
                 backed = job.backed(index)
                 if backed:
                     _take_part(plan, job)
-                done = not backed or job.problem is not None or job.taken == len(job.steps)
+                done = not backed or job.problem is not None or job.finished
                 included.append((job, queue, done))
         lifetime = beats.lifetime_ms(self.ledger.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
-        await self.log.propose(encode(Payload(1, lifetime, delta)), after)
+        await self.log.propose(encode(Payload(FORMAT, lifetime, delta)), after)
         for job, queue, done in included:
             job.index = index
             job.advanced()
@@ -121,16 +138,23 @@ def _take_part(plan: Plan, job: Job) -> None:
     """Add a job's next steps to a plan: all that fit, or none if one of them has a problem."""
     changes, before = dict(plan.changes), replace(job.tally)
     plan.tally, full = job.tally, plan.files + ENTRY_FILES
-    acts = Acts(plan, job.who)
+    log = AuditLog(plan, job.who)
     try:
-        while job.taken < len(job.steps) and plan.files < full:
-            plan.take(step := job.steps[job.taken])
-            acts.note(step)
-            job.taken += 1
+        while not job.finished and plan.files < full:
+            step = job.rest[-1] if job.rest else job.steps[job.taken]
+            following = plan.take(step)
+            log.note(step)
+            if job.rest:
+                job.rest.pop()
+            else:
+                job.taken += 1
+            job.rest += following
+            if following:
+                break  # they read what this version saves
     except Objection as objection:
         job.problem = Problem(job.taken, objection.kind, str(objection))
         plan.changes, job.tally = changes, before
         return
-    acts.save()
+    log.save()
     if job.tally.leaves > before.leaves or not changes.keys().isdisjoint(job.tally.settled):
         job.version = plan.view.version + 1

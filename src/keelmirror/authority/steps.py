@@ -74,12 +74,29 @@ class Describe(NamedTuple):
     target: Target
 
 
-class Flag(NamedTuple):
-    op: writes.Flag
+class Advise(NamedTuple):
+    op: writes.Advise
     target: Target
 
 
-Step = Add | Stop | Tag | Notice | Rotate | Set | Describe | Flag
+class Removal(NamedTuple):
+    op: writes.Removal
+    target: Target
+
+
+class Sweep(NamedTuple):
+    """The rest of a step that changes more files than one version should."""
+
+    target: Target
+    cause: "Step | None"
+
+
+class Migrate(NamedTuple):
+    """The next part of bringing the catalog to this release's format."""
+
+
+Step = Add | Stop | Tag | Notice | Rotate | Set | Describe | Advise | Removal | Sweep | Migrate
+_IntakeOp = writes.Take | writes.Describe | writes.Advise | writes.Removal
 
 
 def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
@@ -88,7 +105,7 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
         if isinstance(op, writes.Publish):
             project = _owned(op.entry.ecosystem, op.entry.project, grant)
             return _add(msgspec.structs.replace(op.entry, dropped=False), project, op.tag)
-        if isinstance(op, writes.Take | writes.Describe | writes.Flag):
+        if isinstance(op, _IntakeOp):
             return _from_upstream(op, grant)
         if isinstance(op, writes.Stop):
             return _stop(op, grant)
@@ -133,17 +150,17 @@ def _tag(tag: str) -> str:
     return tag
 
 
-def _from_upstream(op: writes.Take | writes.Describe | writes.Flag, grant: Grant) -> Step:
+def _from_upstream(op: _IntakeOp, grant: Grant) -> Step:
     _require(grant, "intake")
-    if isinstance(op, writes.Flag):
-        target = parse_target(op.target)
-        if target.digest or (op.action == "revoke" and target.version is None):
-            raise KeelError(f"intake may not {op.action} {target}")
-        return Flag(op, target)
+    if isinstance(op, writes.Removal):
+        if (target := parse_target(op.target)).version is None:
+            raise KeelError(f"{target} is no version and no file")
+        return Removal(op, target)
     if isinstance(op, writes.Take):
         project = ecosystem(op.entry.ecosystem).normalize(op.entry.project)
         return _add(op.entry, project, upstream=True)
-    return Describe(op, Target(op.ecosystem, ecosystem(op.ecosystem).normalize(op.project)))
+    target = Target(op.ecosystem, ecosystem(op.ecosystem).normalize(op.project))
+    return Describe(op, target) if isinstance(op, writes.Describe) else Advise(op, target)
 
 
 def _add(entry: Entry, project: str, tag: str = "", *, upstream: bool = False) -> Add:
@@ -162,15 +179,16 @@ def _add(entry: Entry, project: str, tag: str = "", *, upstream: bool = False) -
                 f" and a size of at most {limit >> 20} MiB"
             )
     key = file_key(kind.name, project, kind.release_id(entry.version), entry.filename)
-    if project != entry.project:
-        entry = msgspec.structs.replace(entry, project=project)
+    entry = msgspec.structs.replace(
+        entry, project=project, reason="", holds=(), manifest_stopped=False
+    )
     return Add(key, entry, _tag(tag) if tag and kind.name == "npm" else "", upstream)
 
 
 def _stop(op: writes.Stop, grant: Grant) -> Stop:
     _require(grant, "revoke")
     target = parse_target(op.target)
-    if op.action == "revoke" and target.digest is None and target.version is None:
+    if op.action == "revoke" and not (target.digest or target.version or op.all_versions):
         raise UsageError(
             f"{target} names no version. A revocation is for good, so name each version,"
             " or stop the whole project with `keel hold`"

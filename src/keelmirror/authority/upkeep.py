@@ -15,7 +15,7 @@ from keelmirror.consensus.driver import Status
 from keelmirror.node import pulling
 from keelmirror.node.pace import Pace
 from keelmirror.node.serving import Arrival
-from keelmirror.verify.leaves import Blob, Entry, Leaf, State, decode_leaf
+from keelmirror.verify.leaves import Blob, Entry, Leaf, State, decode_leaves
 from keelmirror.verify.records import decode_delta
 from keelmirror.wire.http import NODE_FAILURES, Caller
 from keelmirror.wire.messages import Pull
@@ -116,14 +116,16 @@ class Stock:
         """Meanwhile it keeps up, so that no recent blob waits for the count."""
         version, start, overflowed = self._ledger.view().version, b"", False
         turn, restarts = time.monotonic(), self._restarts
-        while leaves := list(islice(self._ledger.view().leaves(b"", start), STEP)):
+        while rows := list(islice(self._ledger.view().rows(b"", start), STEP)):
             if time.monotonic() > turn + RETRY_SECONDS:
                 await self._keep_up(LOOKUP, [])
                 turn = time.monotonic()
             elif 0 < self._checked < self._ledger.view().version:
                 await self._keep_up(0, [])
-            overflowed |= not await self._check(leaf for _, leaf in leaves)
-            start = leaves[-1][0] + b"\0"
+            overflowed |= not await self._check(
+                it for _, value in rows for it in decode_leaves(value)
+            )
+            start = rows[-1][0] + b"\0"
             await asyncio.sleep(0)  # a run of tombstones has nothing else to wait for
         if overflowed:
             self.start_over()
@@ -136,7 +138,7 @@ class Stock:
         for version in range(checked + 1, newest + 1):
             if not (delta := self._ledger.view().delta(version)):
                 return 0
-            leaves += [decode_leaf(value) for _, value in decode_delta(delta)]
+            leaves += [leaf for _, value in decode_delta(delta) for leaf in decode_leaves(value)]
             if len(leaves) >= STEP or version == newest:  # a fetch for each would take far longer
                 if not await self._check(leaves):
                     return 0

@@ -1,122 +1,101 @@
-"""The rules for intake's writes. None of them can touch an internal project or undo a stop."""
+"""The rules for intake's writes. None of them can revoke, touch an internal project, or end a
+hold that is not its own.
+"""
 
 from msgspec.structs import replace
 
-from keelmirror.authority.plan import MAX_TAGS, Plan, dropped, ruled
-from keelmirror.authority.steps import Add, Describe, Flag, Objection, Step, Stop
+from keelmirror.authority.marking import mark, sweep
+from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.publishing import MAX_TAGS, dropped
+from keelmirror.authority.steps import Add, Advise, Describe, Objection, Removal
+from keelmirror.authority.stopping import with_hold
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, Project, Release, State, Tombstone, tombstone_key
-from keelmirror.wire import writes
+from keelmirror.verify.leaves import Entry, Hold, Project, Range, Release, Source, State, Status
+from keelmirror.verify.verdict import is_stopped
 
 
-class UpstreamPlan(Plan):
-    def take(self, step: Step) -> None:
-        if isinstance(step, Describe | Flag):
-            named: Target = step.target
-        elif isinstance(step, Add) and step.upstream:
-            named = Target.of(step.entry)
-        else:
-            return super().take(step)
-        self.files += 1
-        key, known = self._project(named, named.prefix)
-        if known and not known.upstream:
-            return None
-        project = known or Project(named.ecosystem, named.project, upstream=True)
-        if not known:
-            self._amend(key, None, project)
-        if isinstance(step, Add):
-            return self._bring(step, project)
-        if isinstance(step, Describe):
-            return self._describe(step, key, project)
-        return self._flag(step, key, project)
+def take(plan: Overlay, step: Add | Describe | Advise | Removal, now: int) -> None:
+    named = Target.of(step.entry) if isinstance(step, Add) else step.target
+    key, known = plan.project(named, named.prefix)
+    if known and not known.upstream:
+        return
+    project = known or Project(named.ecosystem, named.project, upstream=True)
+    if isinstance(step, Advise):
+        _advise(plan, step, key, project)
+        return
+    plan.put(key, project)
+    if isinstance(step, Add):
+        _bring(plan, step, now)
+    elif isinstance(step, Describe):
+        _describe(plan, step, key, project)
+    else:
+        _hold_removed(plan, step)
 
-    def _bring(self, step: Add, project: Project) -> None:
-        key, entry, old = step.key, step.entry, self.get(step.key)
-        if old is not None and not isinstance(old, Entry):
-            raise Objection("rejected", f"{entry.filename} has the key of another name")
-        if old and old.state is not State.SEEN:
-            return  # a file name never changes its bytes
-        if entry.dropped:
-            if old:
-                self._amend(key, old, dropped(old))
-            return
-        published = entry.published or (old and old.published) or self.now
-        state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
-        entry = replace(entry, published=published, state=state, reason="")
-        tombstone = self.get(tombstone_key(entry.digest)) if entry.digest else None
-        _, release = self._release(entry, key)
-        if isinstance(tombstone, Tombstone):
-            entry = ruled(entry, State.REVOKED, tombstone.reason)
-        elif release.state is State.REVOKED:
-            entry = ruled(entry, State.REVOKED, release.reason)
-        elif old and not old.dropped:
-            entry = ruled(entry, State.HELD, old.reason) if old.reason else entry
-        elif holder := next((it for it in (release, project) if it.state is State.HELD), None):
-            entry = ruled(entry, State.HELD, holder.reason)
-        self._amend(key, old, entry)
-        if entry.state is State.REVOKED and entry.digest and not tombstone:
-            self._revoke(Target(digest=entry.digest), entry.reason)
 
-    def _revoke(self, target: Target, reason: str) -> None:
-        self._stop(Stop(writes.Stop("revoke", str(target), reason, True), target, target.prefix))
-
-    def _describe(self, step: Describe, key: bytes, project: Project) -> None:
-        op = step.op
-        self.files += len(op.notices)
-        for version, text in op.notices.items():
-            target = Target(project.ecosystem, project.project, version)
-            release_key, release = self._release(target, target.prefix)
-            self._amend(release_key, release, replace(release, notice=text))
-        if op.tags is not None:
-            if len(op.tags) > MAX_TAGS:
-                raise Objection("rejected", f"{step.target} has more than {MAX_TAGS} tags")
-            self._amend(key, project, replace(project, tags=op.tags, listed=True))
-
-    def _flag(self, step: Flag, key: bytes, project: Project) -> None:
-        op, target = step
-        owner: Project | Release = project
-        if target.version is not None:
-            key, owner = self._release(target, target.prefix)
-        cause = f"{op.cause}/{target.filename}" if target.filename else op.cause
-        # A cause that holds may still revoke. One that a person has released has no reason left.
-        spent = owner.flags.get(cause) == "" if op.action == "revoke" else cause in owner.flags
-        if spent != (op.action == "lift"):
-            return None
-        flags = {name: reason for name, reason in owner.flags.items() if name != cause}
-        if op.action != "lift":
-            flags[cause] = op.reason or op.cause
-        self._amend(key, owner, flagged := replace(owner, flags=flags))
-        if op.action == "revoke":
-            return self._revoke(target, flags[cause])
-        entries = self._entries(target, target.prefix)
-        self.files += len(entries)
-        if op.action == "hold":
-            self.tally.hit(entries)
-            if not target.filename and owner.state is State.ALLOWED:
-                self._amend(key, flagged, replace(flagged, state=State.HELD, reason=flags[cause]))
-            for at, entry in entries.items():
-                if entry.standing is not State.HELD:
-                    self._amend(at, entry, ruled(entry, State.HELD, flags[cause]))
-        elif reason := owner.flags[cause]:
-            self._lift(key, flagged, entries, reason)
+def _bring(plan: Overlay, step: Add, now: int) -> None:
+    key, entry = step.key, step.entry
+    old = plan.find(key, entry)
+    if old and old.state is State.REVOKED and not old.digest and not entry.dropped:
+        return mark(plan, key, replace(old, digest=entry.digest, size=entry.size))
+    if old and old.state is not State.SEEN:
+        return None  # a file name never changes its bytes
+    if old and is_stopped(old) and old.digest not in (b"", entry.digest):
+        return None  # its holds on those bytes could never end
+    holds = old.holds if old else ()
+    if entry.dropped:
+        if old:
+            plan.amend(key, replace(dropped(old), holds=holds))
         return None
-
-    def _lift(
-        self, key: bytes, owner: Project | Release, entries: dict[bytes, Entry], reason: str
-    ) -> None:
-        """End the holds that have this reason, unless another cause or a person's hold remains."""
-        if owner.state is State.HELD and owner.reason == reason:
-            other = _cause_left(owner, "")
-            state = State.HELD if other else State.ALLOWED
-            self._amend(key, owner, replace(owner, state=state, reason=other))
-        for at, entry in entries.items():
-            if entry.standing is State.HELD and entry.reason == reason:
-                owners = self._release(entry, at)[1], self._project(entry, at)[1]
-                holds = [it.reason or "held" for it in owners if it and it.state is State.HELD]
-                other = holds[0] if holds else _cause_left(owners[0], entry.filename)
-                self._amend(at, entry, ruled(entry, State.HELD if other else State.ALLOWED, other))
+    published = entry.published or (old and old.published) or now
+    state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
+    return mark(plan, key, replace(entry, published=published, state=state, holds=holds))
 
 
-def _cause_left(owner: Project | Release, filename: str) -> str:
-    reasons = (text for cause, text in owner.flags.items() if cause.partition("/")[2] == filename)
-    return next(filter(None, reasons), "")
+def _describe(plan: Overlay, step: Describe, key: bytes, project: Project) -> None:
+    op = step.op
+    plan.files += len(op.notices)
+    for version, text in op.notices.items():
+        target = Target(project.ecosystem, project.project, version)
+        release_key, release = plan.release(target, target.prefix)
+        if text != release.notice:
+            plan.amend(release_key, replace(release, notice=text))
+    if op.tags is not None:
+        if len(op.tags) > MAX_TAGS:
+            raise Objection("rejected", f"{step.target} has more than {MAX_TAGS} tags")
+        plan.amend(key, replace(project, tags=op.tags, listed=True))
+
+
+def _advise(plan: Overlay, step: Advise, key: bytes, project: Project) -> None:
+    op, owner = step.op, (Source.ADVISORY, step.op.id)
+    old = next((hold for hold in project.holds if hold.owner == owner), None)
+    hold = Hold(*owner, op.reason or op.id)
+    if Range("") not in op.ranges:
+        hold = replace(hold, versions=op.versions, ranges=op.ranges)
+    if not (op.versions or op.ranges):
+        changed = replace(project, holds=tuple(it for it in project.holds if it is not old))
+    elif old and old.status is Status.ENDED and _takes_in(old, hold):
+        changed = project  # a person's word stands until the advisory names more
+    else:
+        changed = with_hold(project, hold)
+    if changed != project:
+        plan.amend(key, changed)
+        sweep(plan, step.target)
+
+
+def _takes_in(old: Hold, new: Hold) -> bool:
+    named = {*old.versions, *old.ranges}
+    return not named or set() < {*new.versions, *new.ranges} <= named
+
+
+def _hold_removed(plan: Overlay, step: Removal) -> None:
+    op, target = step
+    files = plan.files_of(target)
+    if not files:
+        return
+    leaf: Entry | Release
+    key, leaf = files[0] if target.filename else plan.release(target, target.prefix)
+    others = tuple(hold for hold in leaf.holds if hold.source is not Source.REMOVAL)
+    if bool(op.reason) != (others != leaf.holds):  # once a person has ended it, it stays ended
+        new = (Hold(Source.REMOVAL, "", op.reason),) if op.reason else ()
+        plan.amend(key, replace(leaf, holds=others + new))
+        sweep(plan, target, files)

@@ -105,6 +105,6 @@ class Vault:
         with await self.in_thread(self.store.spool, digest, int(stated)) as spool:
             while chunks := await frames.read_at_least(request.content, 1 << 20, REQUEST_SECONDS):
                 # Revoked bytes are read and dropped: the write that follows says why.
-                if not self.ledger.view().banned(digest):
+                if not self.ledger.view().tombstone(digest):
                     await self.in_thread(spool.write, b"".join(chunks))
             await self.custody.commit(spool)

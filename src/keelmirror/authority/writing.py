@@ -4,8 +4,11 @@ import asyncio
 from collections.abc import Callable
 
 from aiohttp import web
+from msgspec.structs import replace
 
-from keelmirror.authority.plan import SHOWN, Tally
+from keelmirror.authority import migration, stopping
+from keelmirror.authority.overlay import SHOWN, Tally
+from keelmirror.authority.plan import Plan
 from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.sequencer import Deposed, Job, Sequencer
 from keelmirror.authority.steps import Add, Objection, Step, Stop, step_of
@@ -15,10 +18,11 @@ from keelmirror.node.pace import Pace
 from keelmirror.node.server import GRANT, read_message, start_stream
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.records import decode_delta
+from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import Outcome, Problem, Write
+from keelmirror.wire.writes import Outcome, Problem, Stopped, Write
 
 REPORT_SECONDS = 0.25
 LOOK_BACK_BYTES = 32 << 20
@@ -47,16 +51,13 @@ async def serve_write(
     return response
 
 
-def _fits_one_entry(write: Write) -> bool:
-    """Then it is saved whole or not at all, and needs no trial."""
-    return len(write.ops) <= writes.ENTRY_FILES and all(
+def _needs_trial(write: Write) -> bool:
+    """Not if no op can object, nor if it is saved whole or not at all."""
+    if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
+        return False
+    return len(write.ops) > writes.ENTRY_FILES or not all(
         type(op) is writes.Publish and not op.tag for op in write.ops
     )
-
-
-def _only_revokes(write: Write) -> bool:
-    """Then no op can object to another, and it needs no trial."""
-    return all(type(op) is writes.Stop and op.action == "revoke" for op in write.ops)
 
 
 class Writing:
@@ -65,44 +66,99 @@ class Writing:
         self._pace = Pace(advanced)
         self._problems: list[Problem] = []
         self._places: list[bytes] = []  # for each revocation, a key that it will change
+        self._releases: dict[int, Stop] = {}  # by position
+        self._report = Outcome()  # of the targets of its Stop ops
 
     async def run(self, write: Write, grant: Grant) -> Outcome:
-        steps, tally = await self._check(write, grant)
+        if migration.blocks_writes(self._sequencer.plan()):
+            await self._sequencer.submit(Job(advanced=self._advanced))
+        steps, plan = await self._check(write, grant)
         adds = {at: step for at, step in enumerate(steps) if type(step) is Add}
         if self._problems:
             return await self._unchanged(Tally())
         if write.preview:
-            return await self._unchanged(tally, await self._lacking(adds))
-        if len(steps) > writes.ENTRY_FILES and _only_revokes(write):
+            await self._report_releases(plan, plan.tally)
+            return await self._unchanged(plan.tally, await self._lacking(adds))
+        if len(steps) == len(self._places) > writes.ENTRY_FILES:
             # Neighbours share tree nodes and pages, and the order of revocations does not matter.
             steps = [steps[at] for at in sorted(range(len(steps)), key=self._places.__getitem__)]
         job = Job(steps, advanced=self._advanced, who=grant.name)
-        while not job.index or (job.taken < len(steps) and not job.problem):
+        while not job.index or not (job.finished or job.problem):
             if adds and not await self._back(job, adds):
                 return await self._unchanged(Tally(job.tally.changed))
             await self._sequencer.submit(job)
         if job.problem:
             return self._outcome(job, Tally(job.tally.changed), [job.problem])
         job.version = job.version or await self._first_holding(job.tally.settled)
+        await self._report_releases(self._sequencer.plan(), job.tally)
         return self._outcome(job, job.tally, [])
 
-    async def _check(self, write: Write, grant: Grant) -> tuple[list[Step], Tally]:
-        plan, steps, pace = self._sequencer.plan(), [], self._pace
-        trial = write.preview or not (_only_revokes(write) or _fits_one_entry(write))
+    async def _check(self, write: Write, grant: Grant) -> tuple[list[Step], Plan]:
+        plan, steps, pace = self._sequencer.plan(), list[Step](), self._pace
+        trial = write.preview or _needs_trial(write)
         for position, op in enumerate(write.ops):
             try:
-                steps.append(step := step_of(op, grant, write.ops))
-                if trial:
-                    plan.take(step)
-                elif isinstance(step, Stop):
-                    self._places.append(next(iter(plan.find(step)), step.prefix))
+                step = step_of(op, grant, write.ops)
+                new = self._survey(plan, position, step, write) if type(step) is Stop else [step]
+                steps += new
+                waiting = new[::-1] if trial else []
+                while waiting:
+                    waiting += plan.take(waiting.pop())
+                    if pace.due():
+                        await pace.rest()
             except Objection as objection:
                 self._problems.append(Problem(position, objection.kind, str(objection)))
                 if len(self._problems) == SHOWN:
                     break
+            if not trial:
+                plan.forget()
             if pace.due():
                 await pace.rest()
-        return steps, plan.tally
+        return steps, plan
+
+    def _survey(self, plan: Plan, position: int, step: Stop, write: Write) -> list[Step]:
+        """Note what the catalog has of a stop's target. Returns the steps that stop it."""
+        op, target, prefix = step
+        files = plan.files_of(target)
+        presence = stopping.presence(plan, step, files)
+        if presence in ("new", "unlisted"):
+            if not write.partial:
+                raise Objection("unlisted", str(target))
+            self._report.unlisted.append(position)
+        if presence in ("new", "named"):
+            self._report.by_name.append(position)
+        if presence == "unlisted":
+            return []
+        if op.action == "release":
+            self._releases[position] = step
+        if op.action != "revoke":
+            return [step]
+        if target.project and target.version is None:
+            versions = stopping.each_version(step, files)
+            self._places += [each.prefix for each in versions]
+            return [*versions]
+        self._places.append(files[0][0] if files else prefix)
+        return [step]
+
+    async def _report_releases(self, plan: Plan, tally: Tally) -> None:
+        """Count as released only the files that install again, and name what does not."""
+        stopped: dict[Stopped, None] = {}
+        for position, (_, target, _) in self._releases.items():
+            files = plan.files_of(target)
+            if target in tally.released:
+                tally.hit([row for row in files if not is_stopped(row[1])])
+            else:
+                self._report.unheld.append(position)
+            for subject, (state, reason, _) in stopping.still_stopped(plan, target, files):
+                stopped[Stopped(position, str(subject), state, reason)] = None
+            if self._pace.due():
+                await self._pace.rest()
+        self._report = replace(
+            self._report,
+            stopped=list(stopped)[:SHOWN],
+            stopped_count=len(stopped),
+            blocked=sorted({each.position for each in stopped}),
+        )
 
     async def _lacking(self, adds: dict[int, Add]) -> list[int]:
         blobs = [blob for step in adds.values() for blob in step.blobs]
@@ -129,13 +185,18 @@ class Writing:
         await self._sequencer.submit(job)
         return self._outcome(job, tally, self._problems, lacking)
 
-    @staticmethod
     def _outcome(
-        job: Job, tally: Tally, problems: list[Problem], lacking: list[int] | None = None
+        self, job: Job, tally: Tally, problems: list[Problem], lacking: list[int] | None = None
     ) -> Outcome:
-        hit_count = len(tally.hit_keys)
-        return Outcome(
-            job.version, job.index, tally.changed, tally.hits, hit_count, problems, lacking or []
+        return replace(
+            self._report,
+            version=job.version,
+            index=job.index,
+            changed=tally.changed,
+            hits=tally.hits,
+            hit_count=len(tally.hit_names),
+            problems=problems,
+            lacking=lacking or [],
         )
 
     async def _first_holding(self, keys: set[bytes]) -> int:

@@ -15,15 +15,19 @@ from keelmirror.catalog.backlog import split
 from keelmirror.catalog.store import check_order, make_current, new_generation, put_head
 from keelmirror.catalog.tables import (
     FORMAT,
+    SUM_BYTES,
     Derived,
     Row,
+    add_sums,
+    checksum,
+    committed,
     node_tables,
     open_tables,
     put_keys,
     stored,
 )
 from keelmirror.catalog.view import View
-from keelmirror.disk import unseal
+from keelmirror.disk import format_of, unseal
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import KEY_BYTES
@@ -51,7 +55,7 @@ def _build(part: Changes) -> tuple[list[Row], list[Row]]:
     nodes: list[Row] = []
     buckets = [
         (number, merkle.merge(None, [*leaves], nodes.append))
-        for number, leaves in groupby(part, lambda row: row[0][:2])
+        for number, leaves in groupby(committed(part), lambda row: row[0][:2])
     ]
     return buckets, sorted(nodes, key=itemgetter(0))
 
@@ -111,8 +115,10 @@ class Loader:
         self._spill()
         for spill in self._spills:
             spill.seek(0)
+            rows = sorted(set(split(spill.read())))
             with self._env.begin(write=True) as txn:
-                put_keys(txn, self._tables.digests, split(spill.read()), append=True)
+                put_keys(txn, self._tables.digests, rows, append=True)
+                add_sums(txn, self._tables, rows)
             Path(spill.name).unlink()
         with self._env.begin(write=True) as txn:
             put_head(txn, self._tables, self._record, mark, beat)
@@ -150,6 +156,7 @@ def audit(folder: Path, *, whole: bool = True) -> None:
         expected = [(tables.buckets, buckets), (tables.leaves, leaves), *node_tables(tables, nodes)]
         expected.append((tables.digests, [(k, b"") for k in derived.digests if k not in waiting]))
         expected.append((tables.acts, [(key, b"") for key in derived.acts]))
+        expected.append((tables.holds, [(key, b"") for key in derived.held]))
         for table, rows in expected:
             # Looking each row up also tests the pages that lead to it.
             if any(txn.get(key, None, table) != value for key, value in rows):
@@ -158,6 +165,15 @@ def audit(folder: Path, *, whole: bool = True) -> None:
         raise Damaged("the catalog's leaves do not match its root")
     if tombstones != set(view.tombstones()):
         raise Damaged("the catalog's list of tombstones does not match its leaves")
+    if format_of(txn.get(b"record", db=tables.meta)) > 1:
+        indexed = groupby(
+            txn.cursor(tables.digests).iternext(values=False), lambda r: r[:SUM_BYTES]
+        )
+        sums = [(start, checksum(rows).to_bytes(8)) for start, rows in indexed]
+        if sums != list(txn.cursor(tables.sums)) or any(
+            txn.get(start, None, tables.sums) != total for start, total in sums
+        ):
+            raise Damaged("the catalog's index of digests does not match its checksums")
     for table in (tables.records, tables.deltas, tables.touched, tables.beats):
         for _, row in txn.cursor(table):
             unseal(FORMAT, row, "the catalog's history")
@@ -169,5 +185,5 @@ if __name__ == "__main__":
         audit(Path(sys.argv[1]), whole=sys.argv[2] == "whole")
     except (lmdb.DiskError, lmdb.MemoryError, lmdb.ReadersFullError):
         raise
-    except (Damaged, lmdb.Error, msgspec.DecodeError, IndexError) as damage:
+    except (BadAnswer, Damaged, lmdb.Error, msgspec.DecodeError, IndexError) as damage:
         print(damage)

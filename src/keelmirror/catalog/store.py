@@ -21,24 +21,34 @@ from keelmirror.catalog.tables import (
     Derived,
     Row,
     Tables,
+    add_sums,
     checked,
+    committed,
     node_reader,
     node_tables,
     open_tables,
-    put_keys,
+    put_digests,
     stored,
     version_key,
 )
 from keelmirror.catalog.view import View
-from keelmirror.disk import seal, sync_folder
+from keelmirror.disk import format_of, seal, sync_folder, unseal
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import KEY_BYTES, RELEASE_BYTES, TOMBSTONES, Entry, decode_leaf
+from keelmirror.verify.leaves import (
+    KEY_BYTES,
+    RELEASE_BYTES,
+    TOMBSTONES,
+    Collision,
+    Entry,
+    decode_leaves,
+)
 from keelmirror.verify.records import Changes, Record, decode_delta
 
 KEPT_VERSIONS = 20_000
 KEPT_DELTA_BYTES = 256 << 20
 LOCK_FILE_BYTES = 68 << 10  # a header, and 64 bytes for each of 1,024 readers
+_COLLISION_TAG = Collision.__struct_config__.tag
 
 
 def new_generation(folder: Path) -> Path:
@@ -94,6 +104,18 @@ def reset(folder: Path) -> None:
     with env, env.begin(write=True) as txn:
         put_head(txn, tables, Record(1, top.empty_top()[1], bytes(32), b""), b"", None)
     make_current(generation)
+
+
+def upgrade(folder: Path) -> None:
+    """Bring the tables of a sound catalog to this format, in one transaction."""
+    env, tables = open_tables((folder / "current").resolve())
+    with env, env.begin(write=True) as txn:
+        head = txn.get(b"record", b"", tables.meta)
+        record = unseal(FORMAT, head, "the catalog")
+        if format_of(head) == FORMAT:
+            return
+        add_sums(txn, tables, txn.cursor(tables.digests).iternext(values=False))
+        txn.put(b"record", seal(FORMAT, record), db=tables.meta)
 
 
 class Catalog:
@@ -168,7 +190,7 @@ class Draft:
         crowned = node_reader(txn, tables)
         nodes: list[Row] = []
         buckets = []
-        for number, group in groupby(changes, lambda change: change[0][:2]):
+        for number, group in groupby(committed(changes), lambda change: change[0][:2]):
             load = plain if number < TOMBSTONES else crowned
             buckets.append((number, merkle.merge(bucket(number), [*group], nodes.append, load)))
         for table, rows in node_tables(tables, nodes):
@@ -179,9 +201,10 @@ class Draft:
         txn, tables, version = self._txn, self._tables, self.record.version
         direct, waiting = (rows, []) if len(rows) <= DIRECT_ROWS else ([], rows)
         self._backlog, due = self._backlog.advance(version, waiting)
-        put_keys(txn, tables.digests, direct + split(due))
+        put_digests(txn, tables, direct + split(due))
         if waiting:
-            txn.put(version_key(version), seal(FORMAT, b"".join(waiting)), db=tables.backlog)
+            key = version_key(version)
+            txn.put(key, seal(FORMAT, b"".join([key, *waiting])), db=tables.backlog)
         oldest = txn.cursor(tables.backlog)
         while oldest.first() and int.from_bytes(oldest.key()) <= version - SLICES:
             oldest.delete()
@@ -196,8 +219,8 @@ class Draft:
             if not (cursor.set_range(release) and cursor.key().startswith(release)):
                 continue
             old = dict(takewhile(lambda row: row[0].startswith(release), cursor))  # noqa: B023
-            if any(key not in old for key, _ in group):
-                leaves = (decode_leaf(checked(*row)) for row in old.items())
+            if any(key not in old or value[1] == _COLLISION_TAG for key, value in group):
+                leaves = (leaf for row in old.items() for leaf in decode_leaves(checked(*row)))
                 allowed = (e.digest for e in leaves if type(e) is Entry and not e.state)
                 yield from islice(allowed, 1)
 

@@ -2,28 +2,36 @@
 
 import zlib
 from collections.abc import Callable, Iterable
-from itertools import repeat
+from hashlib import sha256
+from itertools import groupby, repeat
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import lmdb
 
-from keelmirror.errors import Damaged
+from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify.leaves import (
     KEY_BYTES,
     TOMBSTONES,
-    Act,
+    AuditEvent,
+    Concealed,
     Entry,
+    HeldBytes,
     Project,
+    Release,
     State,
     Tombstone,
-    decode_leaf,
+    decode_leaves,
+    encode_value,
 )
 
-FORMAT = 1
+FORMAT = 2
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest
 INDEX_ROW = DIGEST_HINT + KEY_BYTES
+SUM_BYTES = 2  # rows of the index that start with the same such bytes share a checksum
 Row = tuple[bytes, bytes]
+_EVENT_TAG = AuditEvent.__struct_config__.tag
+_HOLDERS = Entry, Release, Project, HeldBytes
 _CROWN_END = bytes(KEY_BYTES - 3)
 
 
@@ -34,7 +42,9 @@ class Tables(NamedTuple):
     crowns: Any  # the same, for the nodes that `in_crown` names
     buckets: Any  # bucket number: the reference to its trie
     digests: Any  # start of a digest, and the key of an entry that names it: nothing
-    backlog: Any  # version: rows for `digests` that it left waiting; sealed
+    sums: Any  # SUM_BYTES of a digest: the checksum of those rows of `digests`
+    backlog: Any  # version: itself, and rows for `digests` that it left waiting; sealed
+    holds: Any  # the key of a leaf that has or had holds: nothing
     names: Any  # ecosystem/project: nothing
     tombstones: Any  # version and digest: nothing
     acts: Any  # action, 0, version, number and key: nothing. Each is also under the action ""
@@ -98,6 +108,35 @@ def checked(key: bytes, row: bytes) -> bytes:
     return value
 
 
+def committed(rows: Iterable[Row]) -> list[Row]:
+    """Leaves as the tree has them. Any of them can be the neighbour in a proof of absence, which
+    every machine may ask for, so a line of the audit log is there only by its hash.
+    """
+    return [
+        (row[0], encode_value(Concealed(sha256(row[1]).digest())))
+        if row[1][1] == _EVENT_TAG
+        else row
+        for row in rows
+    ]
+
+
+def checksum(rows: Iterable[bytes]) -> int:
+    return sum(map(zlib.crc32, rows))
+
+
+def add_sums(txn: Any, tables: Tables, rows: Iterable[bytes]) -> None:
+    """Count sorted rows that are new in the index of digests."""
+    cursor = txn.cursor(tables.sums)
+    for start, group in groupby(rows, lambda row: row[:SUM_BYTES]):
+        total = int.from_bytes(cursor.get(start, b"")[:8]) + checksum(group)
+        cursor.put(start, (total % 2**64).to_bytes(8))
+
+
+def put_digests(txn: Any, tables: Tables, rows: Iterable[bytes]) -> None:
+    put = txn.cursor(tables.digests).put
+    add_sums(txn, tables, [row for row in sorted(rows) if put(row, b"", overwrite=False)])
+
+
 class Derived:
     """The index rows that follow from some leaves, and the digests that they stop."""
 
@@ -107,8 +146,10 @@ class Derived:
         self.tombstones: list[bytes] = []
         self.acts: list[bytes] = []
         self.stopped: list[bytes] = []
-        for key, value in leaves:
-            leaf = decode_leaf(value)
+        self.held: list[bytes] = []
+        for key, leaf in ((key, it) for key, value in leaves for it in decode_leaves(value)):
+            if isinstance(leaf, _HOLDERS) and leaf.holds:
+                self.held.append(key)
             if type(leaf) is Entry:
                 if leaf.digest:
                     self.digests.append(leaf.digest[:DIGEST_HINT] + key)
@@ -120,15 +161,20 @@ class Derived:
             elif type(leaf) is Tombstone:
                 self.tombstones.append(leaf.digest)
                 self.stopped.append(leaf.digest)
+            elif type(leaf) is HeldBytes:
+                self.stopped.append(leaf.digest)
+            elif type(leaf) is Concealed:
+                raise BadAnswer("a line of the audit log was sent as its hash alone")
             elif type(leaf) is Project:
                 self.names.append(f"{leaf.ecosystem}/{leaf.project}".encode()[:500])
-            elif type(leaf) is Act:
+            elif isinstance(leaf, AuditEvent):
                 row = b"\0" + version_key(leaf.version % 2**64) + (leaf.number % 2**32).to_bytes(4)
                 self.acts += [row + key, leaf.action.encode()[:100] + row + key]
 
     def write_small_indexes(self, txn: Any, tables: Tables, version: int) -> None:
         put_keys(txn, tables.names, self.names)
         put_keys(txn, tables.acts, self.acts)
+        put_keys(txn, tables.holds, self.held)
         put_keys(txn, tables.tombstones, [version_key(version) + d for d in self.tombstones])
 
 

@@ -12,14 +12,17 @@ from keelmirror.catalog.backlog import Backlog, split
 from keelmirror.catalog.tables import (
     DIGEST_HINT,
     FORMAT,
+    SUM_BYTES,
     Row,
     Tables,
     checked,
+    checksum,
+    committed,
     node_reader,
     version_key,
 )
-from keelmirror.disk import unseal
-from keelmirror.errors import Damaged
+from keelmirror.disk import format_of, unseal
+from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
     KEY_BYTES,
@@ -29,13 +32,16 @@ from keelmirror.verify.leaves import (
     Setting,
     State,
     Tombstone,
-    decode_leaf,
+    decode_leaves,
     setting_key,
     settings_prefix,
     tombstone_key,
 )
-from keelmirror.verify.proofs import Branch
+from keelmirror.verify.proofs import Branch, open_branch
 from keelmirror.verify.records import Record, decode_record
+from keelmirror.verify.verdict import Question, allowed_files, verdict
+
+FORMAT_SETTING = "catalog", "format"
 
 
 class View:
@@ -46,7 +52,6 @@ class View:
     def __init__(self, txn: Any, tables: Tables, earlier: "View | None" = None) -> None:
         self._txn, self._tables = txn, tables
         self._node = txn.cursor(tables.nodes).get  # a cursor looks on its last page first
-        self._leaf = txn.cursor(tables.leaves)
         self.record = decode_record(self._sealed(tables.meta, b"record") or b"")
         self.version = self.record.version
         self.mark = self._sealed(tables.meta, b"mark") or b""
@@ -70,8 +75,10 @@ class View:
 
     def _read_backlog(self, backlog: Backlog) -> Backlog:
         for key, row in self._range(self._tables.backlog, b"", version_key(backlog.version + 1)):
-            rows = split(unseal(FORMAT, row, "the catalog"))
-            backlog, _ = backlog.advance(int.from_bytes(key), rows)
+            content, own = unseal(FORMAT, row, "the catalog"), key if format_of(row) > 1 else b""
+            if not content.startswith(own):
+                raise Damaged("rows of the index of digests wait under the wrong version")
+            backlog, _ = backlog.advance(int.from_bytes(key), split(content[len(own) :]))
         return backlog.advance(self.version)[0]
 
     def _bucket(self, number: bytes) -> bytes:
@@ -92,9 +99,26 @@ class View:
 
     # Leaves.
 
-    def get(self, key: bytes) -> Leaf | None:
+    def at(self, key: bytes) -> list[Leaf]:
+        """The leaves with this key: one at most, unless names collide."""
         row = self._txn.get(key, db=self._tables.leaves)
-        return None if row is None else decode_leaf(checked(key, row))
+        return [] if row is None else decode_leaves(checked(key, row))
+
+    def proved(self, prefix: bytes) -> list[tuple[bytes, Leaf]]:
+        """The leaves under a prefix, checked against the root. A damaged key could hide one."""
+        try:
+            bucket, rows = open_branch(prefix, self.branch(prefix))
+        except BadAnswer as error:
+            raise Damaged(str(error)) from None
+        if bucket != self.top[merkle.BUCKETS + merkle.bucket_of(prefix)]:
+            raise Damaged("the catalog's leaves do not match its root")
+        return [(key, leaf) for key, value in rows for leaf in decode_leaves(value)]
+
+    def surely_at(self, key: bytes) -> list[Leaf]:
+        """As `at`, but the tree has to agree that there are none."""
+        if not (leaves := self.at(key)) and self._walk(key)[2][merkle.KEY] == key:
+            raise Damaged("a leaf of the catalog is missing")
+        return leaves
 
     def rows(self, prefix: bytes = b"", start: bytes = b"") -> Iterator[Row]:
         """Keys and encoded leaves under a prefix, in key order, from the key `start` on."""
@@ -102,14 +126,16 @@ class View:
             yield key, checked(key, row)
 
     def leaves(self, prefix: bytes = b"", start: bytes = b"") -> Iterator[tuple[bytes, Leaf]]:
-        return ((key, decode_leaf(value)) for key, value in self.rows(prefix, start))
+        return ((key, it) for key, value in self.rows(prefix, start) for it in decode_leaves(value))
 
-    def first(self, prefix: bytes) -> Leaf | None:
-        """The first leaf under a prefix."""
-        cursor = self._leaf
-        if cursor.set_range(prefix) and cursor.key().startswith(prefix):
-            return decode_leaf(checked(*cursor.item()))
-        return None
+    def held(self, start: bytes = b"") -> Iterator[tuple[bytes, Leaf]]:
+        """The leaves that have holds, ended ones too, in key order from the key `start` on."""
+        for key, _ in self._range(self._tables.holds, b"", start):
+            yield from ((key, leaf) for leaf in self.at(key) if getattr(leaf, "holds", ()))
+
+    @property
+    def format(self) -> int:
+        return int(self.setting(*FORMAT_SETTING) or 1)
 
     def __len__(self) -> int:
         return int(self._txn.stat(self._tables.leaves)["entries"])
@@ -118,8 +144,10 @@ class View:
         return True
 
     def setting(self, group: str, name: str) -> bytes | None:
-        leaf = self.get(setting_key(group, name))
-        return leaf.value if isinstance(leaf, Setting) else None
+        for leaf in self.at(setting_key(group, name)):
+            if type(leaf) is Setting and (leaf.group, leaf.name) == (group, name):
+                return leaf.value
+        return None
 
     def settings(self, group: str) -> dict[str, bytes]:
         leaves = self.leaves(settings_prefix(group))
@@ -143,12 +171,8 @@ class View:
     # Digests.
 
     def tombstone(self, digest: bytes) -> Tombstone | None:
-        leaf = self.get(tombstone_key(digest))
-        return leaf if isinstance(leaf, Tombstone) else None
-
-    def banned(self, digest: bytes) -> bool:
-        """Whether these bytes may be neither kept nor passed on."""
-        return (tombstone := self.tombstone(digest)) is not None and not tombstone.shared
+        """If there is one, these bytes may be neither kept nor passed on (P4)."""
+        return next((it for it in self.at(tombstone_key(digest)) if type(it) is Tombstone), None)
 
     def tombstones(self, after_version: int = 0) -> Iterator[bytes]:
         """The digests revoked since a version; after a bulk load, maybe earlier ones too."""
@@ -159,52 +183,63 @@ class View:
         """Every entry with these bytes as its file or an attachment, and maybe others, or twice."""
         hint = digest[:DIGEST_HINT]
         indexed = (row for row, _ in self._range(self._tables.digests, hint))
-        for row in chain(indexed, self.backlog.find(hint)):
-            entry = self.get(row[DIGEST_HINT:])
-            if isinstance(entry, Entry):
-                yield row[DIGEST_HINT:], entry
+        for key in (row[DIGEST_HINT:] for row in chain(indexed, self.backlog.find(hint))):
+            yield from ((key, leaf) for leaf in self.at(key) if type(leaf) is Entry)
+
+    def keys_naming(self, digest: bytes) -> list[bytes]:
+        """The keys of those entries. No proof covers the index, so its checksum is tested."""
+        hint, start = digest[:DIGEST_HINT], digest[:SUM_BYTES]
+        rows = [row for row, _ in self._range(self._tables.digests, start)]
+        if checksum(rows) != int.from_bytes(self._txn.get(start, b"", self._tables.sums)):
+            raise Damaged("the index of digests does not match its checksum")
+        rows += self.backlog.find(hint)
+        return [row[DIGEST_HINT:] for row in rows if row.startswith(hint)]
 
     def entries_of(self, digest: bytes) -> list[tuple[bytes, Entry]]:
         """Every entry whose file has these bytes, with its key."""
-        return [
-            (k, entry) for k, entry in dict(self.naming(digest)).items() if entry.digest == digest
-        ]
+        return list(dict.fromkeys(row for row in self.naming(digest) if row[1].digest == digest))
 
     def blob(self, digest: bytes) -> tuple[State, int] | None:
-        """The most permissive state that any entry gives these bytes, and their size.
+        """The verdict on some bytes, and their size. None if no node is meant to have them.
 
-        None if the catalog does not name them. A tombstone overrides every entry.
+        An attachment goes with its file, and is needed before that is admitted.
         """
-        if self.banned(digest):
-            return State.REVOKED, 0
-        best = None
+        stops, files = self.at(tombstone_key(digest)), []
         for _, entry in self.naming(digest):
-            admitted = entry.state is not State.SEEN
-            for blob in (*entry.attachments, entry.blob) if admitted else entry.attachments:
-                if blob.digest == digest:
-                    found = (entry.state if admitted else State.ALLOWED), blob.size
-                    if found[0] is State.ALLOWED:
-                        return found
-                    best = min(best or found, found)
-        return best
+            if entry.digest == digest and entry.state is not State.SEEN:
+                files.append(entry)
+            elif blob := next((it for it in entry.attachments if it.digest == digest), None):
+                state = State.ALLOWED if entry.state is State.SEEN else entry.state
+                files.append(Entry("", "", "", "", digest, blob.size, state=state))
+            if allowed_files(files[-1:]):  # a million files may share one manifest
+                break
+        found = verdict(Question(digest=digest), [*stops, *files], None).state
+        return (found, files[0].size if files else 0) if files or found is State.REVOKED else None
 
     # Proofs.
 
-    def branch(self, prefix: bytes) -> Branch:
-        """The leaves under a prefix of at least two bytes, with their path to its bucket."""
-        bucket = self._bucket(prefix[:2])
-        if not bucket:
-            return Branch()
+    def _walk(self, prefix: bytes) -> tuple[bytes, bytes, bytes]:
+        if not (bucket := self._bucket(prefix[:2])):
+            return b"", b"", b""
         load = self._node if prefix < TOMBSTONES else node_reader(self._txn, self._tables)
         try:
-            bits, siblings, subtree = trie.walk(bucket, prefix, load)
+            return trie.walk(bucket, prefix, load)
         except (IndexError, TypeError):
             raise Damaged("a node of the catalog is missing") from None
+
+    def branch(self, prefix: bytes) -> Branch:
+        """The leaves under a prefix of at least two bytes, with their path to its bucket."""
+        bits, siblings, subtree = self._walk(prefix)
+        if not subtree:
+            return Branch()
+        rows: Iterable[Row]
         if subtree[0] < merkle.KEY_BITS:
-            return Branch(bits, siblings, [(k[len(prefix) :], v) for k, v in self.rows(prefix)])
-        key = subtree[merkle.KEY]
-        value = checked(key, self._txn.get(key, b"", self._tables.leaves))
-        return Branch(bits, siblings, [(key.removeprefix(prefix), value)])
+            rows = ((key[len(prefix) :], value) for key, value in self.rows(prefix))
+        else:
+            key = subtree[merkle.KEY]
+            value = checked(key, self._txn.get(key, b"", self._tables.leaves))
+            rows = [(key.removeprefix(prefix), value)]
+        return Branch(bits, siblings, committed(rows))
 
     def proof(self, prefixes: Iterable[bytes], branches: list[msgspec.Raw]) -> bytes:
         """An encoded Proof, from the encoded branches of these prefixes."""

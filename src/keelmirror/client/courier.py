@@ -218,7 +218,9 @@ class Courier:
     ) -> dict[bytes, Sequence[bytes]]:
         """By digest, for the large files whose manifests can be had at once."""
         manifests = [
-            (entry, entry.manifest) for entry in entries if entry.manifest and entry.size > CHUNK
+            (entry, entry.manifest)
+            for entry in entries
+            if entry.manifest and entry.size > CHUNK and not entry.manifest_stopped
         ]
         errand = self.errand(Basket(self._cache), min(MANIFEST_SECONDS, call.optional_seconds()))
         await self.obtain(errand, [blob for _, blob in manifests if blob.size <= INLINE_LIMIT])

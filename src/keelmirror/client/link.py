@@ -79,7 +79,7 @@ class Link:
     # Taking beats in.
 
     def known(self, record_bytes: int = messages.PUSHED_RECORD_BYTES) -> Known:
-        return Known(self.trusted.root.version, self.facts.version, record_bytes)
+        return Known.of(self.trusted.root.version, self.facts.version, record_bytes)
 
     def take(self, content: memoryview, *, pushed: bool = False) -> Statement:
         """Verify a Head. What it says may be older than this client's head."""

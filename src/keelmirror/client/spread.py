@@ -28,7 +28,7 @@ async def spread(
     With `reached`, a mirror that fails is tried again. Without, nobody waits for it.
     """
     caller = Caller(reading_token(config.token), config.ca)
-    ask = Ask(Known(0, 0), [], [], [], index=outcome.index)
+    ask = Ask(Known.of(0, 0), [], [], [], index=outcome.index)
     lagging = dict.fromkeys(mirrors, describe(TimeoutError()))
 
     async def version_at(url: str) -> int:

@@ -3,7 +3,7 @@
 import re
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from keelmirror.errors import KeelError
 
@@ -29,6 +29,10 @@ class Ecosystem(ABC):
     @abstractmethod
     def release_id(self, version: str) -> str:
         """The identity of a version, which all its spellings share. Never fails."""
+
+    @abstractmethod
+    def version_order(self, version: str) -> Any | None:
+        """A sort key, or None for a version that the ecosystem's rules give no place."""
 
     @abstractmethod
     def describe(self, path: Path, filename: str) -> "Description":

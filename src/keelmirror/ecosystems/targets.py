@@ -1,21 +1,28 @@
 """What users name on the command line: package URLs and digests."""
 
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
-import msgspec
-
-from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.manifest import Manifest
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.verify.leaves import (
+    PROJECT_BYTES,
+    RELEASE_BYTES,
     Entry,
+    Hold,
+    Leaf,
+    Project,
+    Release,
     file_key,
+    own_key,
     project_prefix,
     release_prefix,
     tombstone_key,
 )
+from keelmirror.verify.verdict import Question, Verdict, concerns, holds_on, ruling, verdict
 
 _DIGEST = re.compile(r"sha256:\s*([0-9a-f]{64})", re.IGNORECASE)
 _PURL = re.compile(
@@ -25,30 +32,34 @@ _PURL = re.compile(
 _COMMENT = re.compile(r"(^|\s)#.*")
 
 
-class Target(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
-    """A project, one of its versions, one file of a version, or a digest."""
-
-    ecosystem: str = ""
-    project: str = ""  # in the ecosystem's normal form
-    version: str | None = None
-    filename: str | None = None  # only with a version
-    digest: bytes | None = None  # instead of all the above
+class Target(Question, frozen=True):
+    """A question, with its ecosystem's rules at hand: where its leaves are, and what they say."""
 
     @classmethod
-    def of(cls, entry: Entry) -> "Target":
-        """The target that names exactly this file."""
-        return cls(entry.ecosystem, entry.project, entry.version, entry.filename)
+    def of(cls, leaf: Entry | Release | Project) -> "Target":
+        """The target that names exactly this file, version or project."""
+        if isinstance(leaf, Entry):
+            return cls(leaf.ecosystem, leaf.project, leaf.version, leaf.filename)
+        return cls(leaf.ecosystem, leaf.project, getattr(leaf, "version", None))
 
     @property
     def release(self) -> "Target":
         """The target that names all the files of this one's version."""
-        return Target(self.ecosystem, self.project, self.version, None, self.digest)
+        return Target(self.ecosystem, self.project, self.version) if self.project else self
+
+    @property
+    def whole(self) -> "Target":
+        """The target that names this one's project."""
+        return Target(self.ecosystem, self.project)
+
+    def with_digest(self, digest: bytes) -> "Target":
+        return Target(self.ecosystem, self.project, self.version, self.filename, digest or None)
 
     @property
     def prefix(self) -> bytes:
-        """Where in the catalog its entries are. For a digest, the key of its tombstone."""
-        if self.digest is not None:
-            return tombstone_key(self.digest)
+        """Where in the catalog its entries are. For a digest alone, the key of its tombstone."""
+        if not self.project:
+            return tombstone_key(self.digest or b"")
         if self.version is None:
             return project_prefix(self.ecosystem, self.project)
         release = ecosystem(self.ecosystem).release_id(self.version)
@@ -56,21 +67,40 @@ class Target(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, g
             return release_prefix(self.ecosystem, self.project, release)
         return file_key(self.ecosystem, self.project, release, self.filename)
 
+    @property
+    def wider_keys(self) -> list[bytes]:
+        """Where else a stop of it may be: with its bytes, its version or its project."""
+        prefix = self.prefix
+        keys = [tombstone_key(self.digest)] if self.project and self.digest else []
+        if self.project:
+            keys += [own_key(prefix[:n]) for n in (RELEASE_BYTES, PROJECT_BYTES) if n < len(prefix)]
+        return keys
+
+    def concerns(self, leaf: Leaf) -> bool:
+        return concerns(self, leaf, ECOSYSTEMS.get(self.ecosystem))
+
     def names(self, entry: Entry) -> bool:
-        """Whether an entry belongs to this target. Keys are too short to settle that."""
-        if self.digest is not None:
-            return entry.digest == self.digest
-        if entry.project != self.project or entry.ecosystem != self.ecosystem or entry.dropped:
-            return False
-        if self.filename is not None and entry.filename != self.filename:
-            return False
-        if self.version is None or entry.version == self.version:
-            return True
-        release_id = ecosystem(self.ecosystem).release_id
-        return release_id(entry.version) == release_id(self.version)
+        """Whether an entry is one of this target's files. Keys are too short to settle that."""
+        return self.concerns(entry)
+
+    def includes(self, leaf: Leaf) -> bool:
+        """Whether a leaf is this target's own, or that of a version or a file within it."""
+        if type(leaf) is Release and self.version is None:
+            return self.whole == Target.of(leaf).whole
+        wider = (Project, Release) if self.filename else (Project,) if self.version else ()
+        return self.concerns(leaf) and not isinstance(leaf, wider)
+
+    def verdict(self, leaves: Sequence[Leaf]) -> Verdict:
+        return verdict(self, leaves, ECOSYSTEMS.get(self.ecosystem))
+
+    def ruling(self, leaves: Sequence[Leaf]) -> Verdict:
+        return ruling(self, leaves, ECOSYSTEMS.get(self.ecosystem))
+
+    def holds(self, leaves: Sequence[Leaf]) -> list[Hold]:
+        return holds_on(self, leaves, ECOSYSTEMS.get(self.ecosystem))
 
     def __str__(self) -> str:
-        if self.digest is not None:
+        if self.digest and not self.project:
             return f"sha256:{self.digest.hex()}"
         text = f"pkg:{self.ecosystem}/{quote(self.project)}"
         if self.version is not None:

@@ -44,7 +44,7 @@ class Advisory(NamedTuple):
 
 class Batch(NamedTuple):
     advisories: list[Advisory]
-    modified: dict[str, str]  # by id, of every record: to the second
+    modified: dict[str, str]  # by id, of every record
     unreadable: int
 
 
@@ -118,9 +118,9 @@ def _batch(documents: Iterator[object]) -> Batch:
         except msgspec.ValidationError:
             unreadable += 1
             continue
-        if record.modified[:19] < modified.get(record.id, ""):
+        if record.modified[:19] < modified.get(record.id, "")[:19]:
             continue
-        modified[record.id] = record.modified[:19]
+        modified[record.id] = record.modified
         weaknesses = str((record.database_specific or {}).get("cwe_ids"))
         if record.id.startswith("MAL-") or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses:
             name = record.id.replace("/", "-")[:200]

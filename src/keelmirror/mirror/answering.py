@@ -13,7 +13,7 @@ from keelmirror.mirror.pushing import Heads
 from keelmirror.mirror.trail import Trail
 from keelmirror.node.custody import Custody
 from keelmirror.node.outlet import Outlet
-from keelmirror.node.server import read_message, start_stream
+from keelmirror.node.server import read_message, require_format, start_stream
 from keelmirror.node.serving import END, BlobService
 from keelmirror.verify import merkle
 from keelmirror.wire import frames
@@ -45,6 +45,7 @@ class Answerer:
 
     async def fetch(self, request: web.Request) -> web.StreamResponse:
         ask = await read_message(request, Ask)
+        require_format(self._ledger, ask.known)
         await self._ledger.briefly(INDEX_SECONDS, index=ask.index)
         if not (ask.files or ask.prove or ask.blobs):
             return web.Response(body=self._head(self._ledger.view(), ask) + END)

@@ -14,7 +14,8 @@ from aiohttp import web
 from keelmirror.catalog.view import View
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle, proofs
-from keelmirror.verify.leaves import KEY_BYTES, Entry, State, decode_leaf
+from keelmirror.verify.leaves import KEY_BYTES, decode_leaves
+from keelmirror.verify.verdict import allowed_files
 from keelmirror.wire import frames
 from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.messages import decode, encode
@@ -71,10 +72,8 @@ class Branches:
         branch, files = view.branch(prefix), []
         # A proof of absence shows a neighbour, under its whole key.
         if branch.leaves and len(prefix) + len(branch.leaves[0][0]) == KEY_BYTES:
-            for _, value in branch.leaves:
-                leaf = decode_leaf(value)
-                if type(leaf) is Entry and leaf.state is State.ALLOWED:
-                    files += [leaf.digest] * (leaf.size <= INLINE_LIMIT)
+            leaves = [leaf for _, value in branch.leaves for leaf in decode_leaves(value)]
+            files = [file.digest for file in allowed_files(leaves) if file.size <= INLINE_LIMIT]
         proved = Proved(msgspec.Raw(encode(branch)), tuple(files))
         if current:
             # The bucket that came first goes first. A hot one is back after one more walk.

@@ -9,7 +9,7 @@ from keelmirror.node.custody import reset
 from keelmirror.node.figures import WATCHERS
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.outlet import Outlet
-from keelmirror.node.server import read_message, start_stream
+from keelmirror.node.server import read_message, require_format, start_stream
 from keelmirror.verify.beats import Beat, period
 from keelmirror.wire import frames
 from keelmirror.wire.frames import frame
@@ -51,6 +51,7 @@ class Pusher:
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         known = await read_message(request, Known)
+        require_format(self._ledger, known)
         response = await start_stream(request)
         outlet, beat = Outlet(request, response), await self._ledger.beat_at()
         outlet.put([self._heads.frame(beat, known, pushed=True)])

@@ -103,12 +103,12 @@ class Custody:
         """Store hashed (digest, content) pairs, but for any that are revoked by now."""
         view = self.ledger.view()
         allowed = self._sizes if view.record is self._sized_at else ()
-        if clean := [item for item in items if item[0] in allowed or not view.banned(item[0])]:
+        if clean := [item for item in items if item[0] in allowed or not view.tombstone(item[0])]:
             await self._write(lambda: self.store.put_many(clean))
 
     async def commit(self, spool: Spool) -> bool:
         """Store a spool, unless it is revoked by now. Raises BadAnswer for wrong bytes."""
-        if self.ledger.view().banned(spool.digest):
+        if self.ledger.view().tombstone(spool.digest):
             return False
         await self._write(spool.commit)
         soundness.mark(spool.fd)
@@ -143,7 +143,7 @@ class Custody:
         view = self.ledger.view()
         tombstones = view.tombstones(self._erased_version)
         while batch := list(islice(tombstones, ERASE_BATCH)):
-            await self.erase([digest for digest in batch if view.banned(digest)])
+            await self.erase([digest for digest in batch if view.tombstone(digest)])
             self.cut()
         self._erased_version = view.version
 

@@ -9,7 +9,7 @@ from aiohttp import web
 from keelmirror.catalog import bulk
 from keelmirror.errors import BadAnswer
 from keelmirror.node.ledger import Keeper, Ledger
-from keelmirror.node.server import read_message, start_stream
+from keelmirror.node.server import read_message, require_format, start_stream
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat, decode_beat
 from keelmirror.wire import frames, messages
@@ -25,6 +25,7 @@ MAX_UPDATE_BYTES = 300 << 20
 async def serve_feed(ledger: Ledger, request: web.Request) -> web.StreamResponse:
     """Send a follower every version after its own, each run of them closed by a beat."""
     known = await read_message(request, Known)
+    require_format(ledger, known)
     version, keys, index = known.version, known.keys, 0
     if version < ledger.view().version and ledger.view().delta(version + 1) is None:
         raise web.HTTPGone(text="those versions are no longer kept: load the whole catalog")
@@ -63,7 +64,7 @@ async def follow(
     An HttpError with status 410 means that only `load_catalog` can help.
     """
     version = keeper.view().version
-    known = Known(keeper.root().version, version)
+    known = Known.of(keeper.root().version, version)
     deltas: list[bytes] = []
     size = 0
     async with caller.open(url, messages.FEED, known, patience=patience) as response:

@@ -9,7 +9,7 @@ from itertools import groupby
 from aiohttp import web
 
 from keelmirror.catalog.view import View
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.ledger import Ledger
 from keelmirror.node.pace import Pace
 from keelmirror.node.server import read_message, read_targets, reply
@@ -17,8 +17,10 @@ from keelmirror.verify.leaves import (
     KEY_BYTES,
     PROJECT_BYTES,
     RELEASE_BYTES,
-    Act,
+    AuditEvent,
     Entry,
+    HeldBytes,
+    Leaf,
     Project,
     Release,
     Setting,
@@ -38,18 +40,20 @@ async def serve_log(ledger: Ledger, request: web.Request) -> web.Response:
 
 async def read_log(view: View, ask: LogAsk) -> LogPage:
     page, pace, end = LogPage(view.version, []), Pace(), time.monotonic() + PAGE_SECONDS
-    prefixes = _prefixes(view, read_targets(ask.targets))
+    prefixes = _prefixes(view, targets := read_targets(ask.targets))
     runs = [view.acts(action, ask.before) for action in set(ask.actions) or {""}]
     for position, rows in groupby(heapq.merge(*runs, reverse=True), lambda row: row[0]):
         # One position has one event, unless `keel repair` has joined two histories.
-        events: defaultdict[tuple[int, int, str, str, str], list[bytes]] = defaultdict(list)
-        for _, key in rows:
-            act = view.get(key)
-            if isinstance(act, Act) and _matches(act, ask) and (keys := _keys(act, prefixes)):
-                events[act.version, act.time, act.who, act.action, act.detail] += keys
-        for head, keys in events.items():
-            subjects = sorted(_subject(view, key) for key in keys[: ask.subjects])
-            page.events.append(Event(*head, len(keys), subjects))
+        events: defaultdict[tuple[int, int, str, str, str], list[bytes | str]] = defaultdict(list)
+        for event in (leaf for _, key in rows for leaf in view.at(key)):
+            if isinstance(event, AuditEvent) and _matches(event, ask):
+                head = event.version, event.time, event.who, event.action, event.detail
+                if changed := _changed(view, event, targets, prefixes):
+                    events[head] += changed
+        for head, changed in events.items():
+            shown = changed[: ask.subjects]
+            subjects = sorted(it if isinstance(it, str) else _subject_at(view, it) for it in shown)
+            page.events.append(Event(*head, len(changed), subjects))
         if len(page.events) >= min(ask.limit, MAX_EVENTS) or time.monotonic() > end:
             page.rest = position
             break
@@ -58,7 +62,7 @@ async def read_log(view: View, ask: LogAsk) -> LogPage:
     return page
 
 
-def _matches(act: Act, ask: LogAsk) -> bool:
+def _matches(act: AuditEvent, ask: LogAsk) -> bool:
     if ask.who and ask.who.casefold() != act.who.casefold():
         return False
     return ask.since <= act.time <= (ask.until or act.time)
@@ -76,7 +80,7 @@ def _prefixes(view: View, targets: Iterable[Target]) -> set[bytes]:
     return prefixes
 
 
-def _keys(act: Act, prefixes: set[bytes]) -> list[bytes]:
+def _keys(act: AuditEvent, prefixes: set[bytes]) -> list[bytes]:
     if 0 < len(prefixes) <= FEW and not any(prefix in act.keys for prefix in prefixes):
         return []
     keys = [act.keys[at : at + KEY_BYTES] for at in range(0, len(act.keys), KEY_BYTES)]
@@ -85,15 +89,37 @@ def _keys(act: Act, prefixes: set[bytes]) -> list[bytes]:
     return [k for k in keys if not prefixes.isdisjoint((k, k[:PROJECT_BYTES], k[:RELEASE_BYTES]))]
 
 
-def _subject(view: View, key: bytes) -> str:
-    """Leaves are never deleted or renamed, so a key says for good what an act was about."""
-    leaf = view.get(key)
-    if isinstance(leaf, Entry):
+def _changed(
+    view: View, event: AuditEvent, targets: list[Target], prefixes: set[bytes]
+) -> list[bytes | str]:
+    """The keys and names of what an event changed, as far as it bears on some targets."""
+    keys = _keys(event, prefixes)
+    if not targets:
+        return [*keys, *event.subjects]
+    named = [leaf for name in event.subjects for leaf in _leaves_named(view, name)]
+    return [
+        *(key for key in keys if any(_bears_on(leaf, targets) for leaf in view.at(key)[:1])),
+        *(subject(leaf) for leaf in named if _bears_on(leaf, targets)),
+    ]
+
+
+def _leaves_named(view: View, name: str) -> list[Leaf]:
+    key = own_key(parse_target(name).prefix) if name.startswith(("pkg:", "sha256:")) else b""
+    return [leaf for leaf in view.at(key) if subject(leaf) == name] if key else []
+
+
+def _bears_on(leaf: Leaf, targets: list[Target]) -> bool:
+    return any(target.concerns(leaf) or target.includes(leaf) for target in targets)
+
+
+def _subject_at(view: View, key: bytes) -> str:
+    """Leaves are never deleted or renamed, so a key says for good what an event was about."""
+    return next(map(subject, view.at(key)), key.hex())
+
+
+def subject(leaf: Leaf) -> str:
+    if isinstance(leaf, Entry | Release | Project):
         return str(Target.of(leaf))
-    if isinstance(leaf, Release):
-        return str(Target(leaf.ecosystem, leaf.project, leaf.version))
-    if isinstance(leaf, Project):
-        return str(Target(leaf.ecosystem, leaf.project))
-    if isinstance(leaf, Tombstone):
+    if isinstance(leaf, Tombstone | HeldBytes):
         return str(Target(digest=leaf.digest))
-    return f"{leaf.group}/{leaf.name[:20]}" if isinstance(leaf, Setting) else key.hex()
+    return f"{leaf.group}/{leaf.name[:20]}" if isinstance(leaf, Setting) else ""

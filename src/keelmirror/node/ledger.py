@@ -107,6 +107,7 @@ class Keeper(Ledger):
     """The one writer of a node's catalog."""
 
     def __init__(self, config: NodeConfig) -> None:
+        store.upgrade(catalog_folder(config))
         super().__init__(config)
         self.writing = asyncio.Lock()
         self._thread = ThreadPoolExecutor(1, "catalog")

@@ -25,9 +25,10 @@ from keelmirror.node.process import run_until_signal
 from keelmirror.node.tls import Loop
 from keelmirror.node.wedged import watch_loop
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope, narrowed, token_id
+from keelmirror.verify import beats
 from keelmirror.wire import inquiries, messages
 from keelmirror.wire.http import is_loopback
-from keelmirror.wire.messages import Status, decode, encode
+from keelmirror.wire.messages import Known, Status, decode, encode
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -249,6 +250,12 @@ async def read_message(request: web.Request, shape: type[T], limit: int | None =
         raise web.HTTPBadRequest(text=str(error)) from None
     except TimeoutError:
         raise web.HTTPRequestTimeout from None
+
+
+def require_format(ledger: Ledger, known: Known) -> None:
+    """Tell a client or a follower that is too old so. It could not verify the beat anyway."""
+    if ledger.beat and known.reads < ledger.beat.says.format:
+        raise web.HTTPUpgradeRequired(text=beats.too_old(known.reads, ledger.beat.says.format))
 
 
 def read_targets(texts: list[str]) -> list[Target]:

@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import msgspec
 
 from keelmirror.errors import BadAnswer
-from keelmirror.verify.leaves import Packed
+from keelmirror.verify.leaves import FORMAT, Packed
 from keelmirror.verify.roots import Root
 
 SPEC_VERSION = "1.0.31"
@@ -45,6 +45,7 @@ class Statement(Packed, frozen=True):
     root: bytes  # of the catalog
     record: bytes  # the hash of that version's record
     keys: Count  # the version of the TUF root in force, and of the targets
+    format: Count = 1  # of the catalog
 
     def snapshot(self) -> dict[str, Any]:
         return self._document("snapshot", self.version, SNAPSHOT_EXPIRES, "targets", self.keys)
@@ -62,7 +63,7 @@ class Statement(Packed, frozen=True):
             "version": version,
             "expires": end,
             "meta": {f"{child}.json": {"version": of}},
-            "x-keel": {"format": 1, "root": self.root.hex(), "record": self.record.hex()},
+            "x-keel": {"format": self.format, "root": self.root.hex(), "record": self.record.hex()},
         }
 
 
@@ -109,4 +110,13 @@ def verify(beat: Beat, root: Root, *, whole: bool) -> Statement:
         raise BadAnswer(f"a beat is signed under root {beat.says.keys}, not {root.version}")
     if len(signers(beat, root, whole=whole)) < root.threshold:
         raise BadAnswer("a beat lacks the signatures of a majority")
+    if beat.says.format > FORMAT:
+        raise BadAnswer(too_old(FORMAT, beat.says.format))
     return beat.says
+
+
+def too_old(reads: int, needed: int) -> str:
+    return (
+        f"this keel is too old for the cluster: it reads format {reads}, and the catalog has"
+        f" format {needed}. Upgrade keel on this machine"
+    )

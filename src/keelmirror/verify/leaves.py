@@ -1,16 +1,19 @@
 """The leaves of the catalog, and the keys that they live under.
 
 A key is 24 bytes: hashes of the project, the release and the file name, in that order. So a
-project's listing, a release and a single file are each everything under one key prefix.
+project's listing, a release and a single file are each everything under one key prefix. Keys only
+say where to look: names can share one, so readers go by the full names in the leaves.
 """
 
 from collections.abc import Callable
 from enum import IntEnum
 from functools import lru_cache
 from hashlib import sha256
+from typing import Final
 
 import msgspec
 
+FORMAT: Final = 2  # of the catalog. Every beat names it, and a reader refuses a later one
 PROJECT_BYTES = 12
 RELEASE_BYTES = 18
 KEY_BYTES = 24
@@ -22,6 +25,7 @@ class State(IntEnum):
     HELD = 1  # reversible
     REVOKED = 2  # permanent
     SEEN = 3  # listed upstream and not yet admitted: never installable
+    UNLISTED = 4  # only ever a verdict
 
 
 class Packed(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -39,8 +43,42 @@ class Blob(Packed, frozen=True):
         return cls(sha256(data).digest(), len(data))
 
 
+class Source(IntEnum):
+    PERSON = 0  # which one is in the audit log
+    ADVISORY = 1
+    REMOVAL = 2  # from upstream
+
+
+class Status(IntEnum):
+    ACTIVE = 0
+    ENDED = 1  # by a person. It is kept so that its source does not place it again
+    EXEMPT = 2  # a person has exempted this version or file from its owner's wider hold
+
+
+class Range(Packed, frozen=True):
+    start: str  # "" is before all versions
+    end: str = ""  # "" is after all
+    inclusive: bool = False  # of the end
+
+
+class Hold(Packed, frozen=True):
+    """A stop that can end. Its scope is the leaf that has it, or some of a project's versions."""
+
+    source: Source
+    id: str = ""  # of the advisory
+    reason: str = ""
+    status: Status = Status.ACTIVE
+    versions: tuple[str, ...] = ()
+    ranges: tuple[Range, ...] = ()
+    via: str = ""  # on bytes: the file that has them, and that the advisory names
+
+    @property
+    def owner(self) -> tuple[Source, str]:
+        return self.source, self.id
+
+
 class Entry(Packed, frozen=True, tag=0):
-    """One file. Only its state and reason ever change, once it is admitted."""
+    """One file. Its names and bytes never change, once it is admitted."""
 
     ecosystem: str
     project: str  # in the ecosystem's normal form
@@ -51,11 +89,14 @@ class Entry(Packed, frozen=True, tag=0):
     published: int = 0  # seconds since 1970
     manifest: Blob | None = None  # what a listing shows of this file, and its chunk hashes
     metadata: Blob | None = None  # what is too large for a listing: a wheel's METADATA
+    # The outcome of every stop that covers it, so that an install needs no other leaf.
     state: State = State.ALLOWED
     reason: str = ""
     bundles: bool = False  # it holds other packages, which its manifest names
     origin: str = ""  # an upstream's `ALGORITHM:HEX` for it, shortened, where that is no SHA-256
     dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
+    holds: tuple[Hold, ...] = ()
+    manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file
 
     @property
     def standing(self) -> State:
@@ -68,7 +109,7 @@ class Entry(Packed, frozen=True, tag=0):
 
     @property
     def attachments(self) -> list[Blob]:
-        return list(filter(None, (self.manifest, self.metadata)))
+        return list(filter(None, (None if self.manifest_stopped else self.manifest, self.metadata)))
 
 
 class Release(Packed, frozen=True, tag=1):
@@ -77,11 +118,11 @@ class Release(Packed, frozen=True, tag=1):
     ecosystem: str
     project: str
     version: str
-    state: State = State.ALLOWED  # HELD: new files start held; REVOKED: closed to new files
+    state: State = State.ALLOWED  # REVOKED closes it to new files; HELD is format 1's
     reason: str = ""
     notice: str | None = None  # why it is deprecated (npm) or yanked (PyPI)
-    # What intake has stopped it for: each cause with its reason, or "" once a person released it.
-    flags: dict[str, str] = {}
+    flags: dict[str, str] = {}  # format 1's
+    holds: tuple[Hold, ...] = ()
 
 
 class Project(Packed, frozen=True, tag=2):
@@ -90,11 +131,12 @@ class Project(Packed, frozen=True, tag=2):
     ecosystem: str
     project: str
     upstream: bool = False  # taken from a public registry rather than published here
-    state: State = State.ALLOWED  # HELD: new files start held
+    state: State = State.ALLOWED  # HELD is format 1's
     reason: str = ""
     tags: dict[str, str] = {}
     listed: bool = False  # upstream's whole listing is here, and not only some releases
-    flags: dict[str, str] = {}  # as a Release's
+    flags: dict[str, str] = {}  # format 1's
+    holds: tuple[Hold, ...] = ()
 
 
 class Tombstone(Packed, frozen=True, tag=3):
@@ -102,7 +144,14 @@ class Tombstone(Packed, frozen=True, tag=3):
 
     digest: bytes
     reason: str
-    shared: bool = False  # the bytes are also another file's attachment, and stay as that
+    shared: bool = False  # format 1's: the bytes were also another file's attachment
+
+
+class HeldBytes(Packed, frozen=True, tag=6):
+    """The holds on a digest. It has the key of the tombstone, which replaces it."""
+
+    digest: bytes
+    holds: tuple[Hold, ...] = ()
 
 
 class Setting(Packed, frozen=True, tag=4):
@@ -113,7 +162,7 @@ class Setting(Packed, frozen=True, tag=4):
     value: bytes
 
 
-class Act(Packed, frozen=True, tag=5):
+class AuditEvent(Packed, frozen=True, tag=7):
     """A line of the audit log: what one write did in one version, or a part of that."""
 
     version: int
@@ -123,12 +172,43 @@ class Act(Packed, frozen=True, tag=5):
     action: str
     detail: str  # the reason, or what was set
     keys: bytes  # of the leaves that it changed, joined
+    salt: bytes = b""  # so that its hash confirms no guess
+    subjects: tuple[str, ...] = ()  # what it changed that is not the first leaf at its key
 
 
-Leaf = Entry | Release | Project | Tombstone | Setting | Act
+class OpenAuditEvent(AuditEvent, frozen=True, tag=5):
+    """Format 1's, which proofs show in full."""
 
-encode_leaf = msgspec.msgpack.Encoder().encode
-decode_leaf: Callable[[bytes], Leaf] = msgspec.msgpack.Decoder(Leaf).decode
+
+class Concealed(Packed, frozen=True, tag=8):
+    """What the tree and its proofs have in place of an AuditEvent."""
+
+    hash: bytes
+
+
+Leaf = (
+    Entry | Release | Project | Tombstone | HeldBytes | Setting | AuditEvent | OpenAuditEvent
+) | Concealed
+
+
+class Collision(Packed, frozen=True, tag=9):
+    """The leaves of names that share a key, in the order in which they came."""
+
+    leaves: list[Leaf]
+
+
+Value = Leaf | Collision  # all that is at one key
+
+encode_value = msgspec.msgpack.Encoder().encode
+_decode: Callable[[bytes], Value] = msgspec.msgpack.Decoder(Value).decode
+
+
+def leaves_in(value: Value) -> list[Leaf]:
+    return value.leaves if isinstance(value, Collision) else [value]
+
+
+def decode_leaves(encoded: bytes) -> list[Leaf]:
+    return leaves_in(_decode(encoded))
 
 
 def _hash(text: str, length: int) -> bytes:
@@ -157,11 +237,6 @@ def own_key(prefix: bytes) -> bytes:
 def tombstone_key(digest: bytes) -> bytes:
     """Tombstones lie together, so that many new ones share pages and paths to the root."""
     return TOMBSTONES + sha256(b"revoked:" + digest).digest()[: KEY_BYTES - 1]
-
-
-def act_key(act: Act) -> bytes:
-    """By content, so that acts spread over the buckets, and two histories can be joined."""
-    return sha256(b"act:" + encode_leaf(act)).digest()[:KEY_BYTES]
 
 
 def settings_prefix(group: str) -> bytes:

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import KEY_BYTES, Leaf, Packed, decode_leaf
+from keelmirror.verify.leaves import KEY_BYTES, Leaf, Packed, decode_leaves
 
 
 class Branch(Packed, frozen=True):
@@ -44,7 +44,7 @@ def verify(
     opened: list[tuple[bytes, list[tuple[bytes, bytes]] | None]] = []
     for prefix, branch in zip(prefixes, proof.branches, strict=True):
         if branch is not None:
-            opened.append(_open(prefix, branch))
+            opened.append(open_branch(prefix, branch))
         elif prefix in earlier:
             opened.append((earlier[prefix].bucket, None))
         else:
@@ -57,12 +57,14 @@ def verify(
     if prefixes and reached != root:
         raise BadAnswer("a proof does not match the signed root")
     return [
-        earlier[prefix] if rows is None else Answer(bucket, [decode_leaf(row[1]) for row in rows])
+        earlier[prefix]
+        if rows is None
+        else Answer(bucket, [leaf for _, value in rows for leaf in decode_leaves(value)])
         for prefix, (bucket, rows) in zip(prefixes, opened, strict=True)
     ]
 
 
-def _open(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes]]]:
+def open_branch(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes]]]:
     """The bucket hash that a branch leads to, and the rows that it puts under the prefix."""
     if not branch.leaves:
         return merkle.EMPTY, []
@@ -82,7 +84,8 @@ def _open(prefix: bytes, branch: Branch) -> tuple[bytes, list[tuple[bytes, bytes
             raise BadAnswer("a proof of absence turns away from the key that was asked for")
 
     if len(leaves) == 1:
-        value = merkle.leaf_hash(key, leaves[0][1])
+        leaves = [(key, leaves[0][1])]
+        value = merkle.leaf_hash(*leaves[0])
     else:
         leaves = [(prefix[: KEY_BYTES - len(end)] + end, value) for end, value in leaves]
         if not present or not all(

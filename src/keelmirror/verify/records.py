@@ -5,7 +5,7 @@ from hashlib import sha256
 
 import msgspec
 
-from keelmirror.verify.leaves import Leaf, Packed, encode_leaf
+from keelmirror.verify.leaves import Packed, Value, encode_value
 
 DOUBT_BYTES = 8
 
@@ -14,8 +14,8 @@ Changes = list[tuple[bytes, bytes]]
 decode_delta = msgspec.msgpack.Decoder(Changes).decode
 
 
-def encode_delta(leaves: Mapping[bytes, Leaf]) -> bytes:
-    return msgspec.msgpack.encode([(key, encode_leaf(leaves[key])) for key in sorted(leaves)])
+def encode_delta(leaves: Mapping[bytes, Value]) -> bytes:
+    return msgspec.msgpack.encode([(key, encode_value(leaves[key])) for key in sorted(leaves)])
 
 
 class Record(Packed, frozen=True):

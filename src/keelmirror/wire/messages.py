@@ -6,7 +6,7 @@ import msgspec
 
 from keelmirror.errors import BadAnswer
 from keelmirror.verify.beats import Beat, Count
-from keelmirror.verify.leaves import KEY_BYTES, PROJECT_BYTES, Packed
+from keelmirror.verify.leaves import FORMAT, KEY_BYTES, PROJECT_BYTES, Packed
 from keelmirror.verify.records import Record
 from keelmirror.verify.stamps import NONCE_BYTES, NoncePath, Stamp
 
@@ -41,6 +41,11 @@ class Known(Packed, frozen=True):
     keys: Count  # the version of its TUF root
     version: Count  # it wants what follows this version of the catalog; 0 for no history
     record_bytes: Count = 0  # and the most that it will take in records
+    reads: Count = 1  # the latest format of the catalog that it can read
+
+    @classmethod
+    def of(cls, keys: int, version: int, record_bytes: int = 0) -> "Known":
+        return cls(keys, version, record_bytes, FORMAT)
 
 
 class Head(Packed, frozen=True):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import Entry, Range, State
 
 LEADER = "/v1/leader"  # GET; Lead, or status 503 from a replica that does not lead
 UPLOAD = "/v1/upload"  # frames: BLOB..., END. A large blob is PUT to UPLOAD/HEX?size=BYTES
@@ -16,6 +16,7 @@ MAX_OPS = 200_000
 MAX_WRITE_BYTES = 256 << 20
 MAX_FILE_BYTES = 16 << 30
 ENTRY_FILES = 2000  # a write that changes more is saved in parts, so that others can pass it
+MAX_ADVISED = 100_000
 Reason = Annotated[str, msgspec.Meta(max_length=1000)]
 
 
@@ -36,7 +37,9 @@ class Stop(Op, frozen=True):
     action: Literal["revoke", "hold", "release"]
     target: str  # as users write it
     reason: Reason = ""
-    even_unknown: bool = False  # record it for a version or project that has no files yet
+    even_unknown: bool = False  # an upstream may have had it: record it though it has no files
+    all_versions: bool = False  # a project may be revoked, which means each version that it has
+    overrule: bool = False  # a release ends intake's holds, and not people's
 
 
 class Tag(Op, frozen=True):
@@ -81,21 +84,31 @@ class Describe(Op, frozen=True):
     tags: dict[str, str] | None = None  # given once its whole listing has been taken
 
 
-class Flag(Op, frozen=True):
-    """Stop a target once for each cause, so that a person's release stands; or lift the cause."""
+class Advise(Op, frozen=True):
+    """Replace what one advisory holds of one project. With no versions or ranges, its hold ends."""
 
-    action: Literal["revoke", "hold", "lift"]
+    ecosystem: str
+    project: str
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    reason: Reason = ""
+    versions: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
+    ranges: Annotated[tuple[Range, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
+
+
+class Removal(Op, frozen=True):
+    """Hold a version or a file that its upstream has removed. With no reason, it has returned."""
+
     target: str
-    cause: Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}\Z")]
     reason: Reason = ""
 
 
-AnyOp = Publish | Stop | Tag | Notice | Set | Take | Describe | Flag
+AnyOp = Publish | Stop | Tag | Notice | Set | Take | Describe | Advise | Removal
 
 
 class Write(msgspec.Struct, frozen=True):
     ops: Annotated[list[AnyOp], msgspec.Meta(max_length=MAX_OPS)]
     preview: bool = False  # only say what it would hit
+    partial: bool = False  # a Stop whose target is not listed is reported, and voids no other
 
 
 ProblemKind = Literal["rejected", "usage", "unlisted", "forbidden", "upload"]  # upload: send again
@@ -105,6 +118,15 @@ class Problem(msgspec.Struct, frozen=True):
     position: int  # of the op
     kind: ProblemKind
     message: str
+
+
+class Stopped(msgspec.Struct, frozen=True):
+    """Something within a released target that is still stopped."""
+
+    position: int  # of the op
+    target: str
+    state: State
+    reason: str
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -120,6 +142,13 @@ class Outcome(msgspec.Struct, frozen=True):
     hit_count: int = 0
     problems: list[Problem] = []  # the first thousand
     lacking: list[int] = []  # in a preview, the Publish ops whose bytes are still to be uploaded
+    # The positions of Stop ops:
+    unlisted: list[int] = []  # whose target the catalog had never heard of
+    by_name: list[int] = []  # that apply to a version or a project with no files
+    unheld: list[int] = []  # releases that found no hold of theirs to end
+    blocked: list[int] = []  # releases that leave something within their target stopped
+    stopped: list[Stopped] = []  # the first thousand such things
+    stopped_count: int = 0
 
 
 class Lead(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
@@ -34,6 +34,12 @@ class Npm(Ecosystem):
     def release_id(self, version: str) -> str:
         # npm drops a leading `v` or `=`, and build metadata, when it publishes and compares.
         return version.strip().lstrip("=vV").partition("+")[0] or version
+
+    def version_order(self, version: str) -> Any | None:
+        from keelmirror.ecosystems.npm import semver
+
+        padded = version + ".0" * (2 - version.count("."))  # advisories write 1.2 for 1.2.0
+        return semver.order(padded) if semver.clean(padded) else None
 
     def describe(self, path: Path, filename: str) -> "Description":
         from keelmirror.ecosystems.npm.archive import describe

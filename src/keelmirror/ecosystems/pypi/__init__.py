@@ -3,7 +3,7 @@
 import re
 from functools import lru_cache
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
@@ -40,6 +40,14 @@ class PyPI(Ecosystem):
 
     def release_id(self, version: str) -> str:
         return _release_id(version)
+
+    def version_order(self, version: str) -> Any | None:
+        from packaging.version import InvalidVersion, Version
+
+        try:
+            return Version(version)
+        except InvalidVersion:
+            return None
 
     def describe(self, path: Path, filename: str) -> "Description":
         from keelmirror.ecosystems.pypi.archive import describe

@@ -1,0 +1,117 @@
+"""The audit log's leaves. They go into the same delta as the changes that they tell of."""
+
+import os
+from collections import defaultdict
+from hashlib import sha256
+
+import msgspec
+
+from keelmirror.authority.migration import SALT_BYTES
+from keelmirror.authority.overlay import Overlay, same_name
+from keelmirror.authority.plan import Plan
+from keelmirror.authority.steps import Add, Advise, Notice, Removal, Rotate, Step, Stop, Sweep, Tag
+from keelmirror.config import MIRRORS_SETTING, Peer
+from keelmirror.node.history import subject
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
+from keelmirror.verify.leaves import (
+    KEY_BYTES,
+    AuditEvent,
+    Entry,
+    HeldBytes,
+    Leaf,
+    State,
+    Tombstone,
+    encode_value,
+)
+from keelmirror.wire.writes import Set
+
+EVENT_KEYS = 256  # in one leaf
+MAX_DETAIL = 1000
+
+
+class AuditLog:
+    """What one write does in one version. A step that changes nothing leaves no trace."""
+
+    def __init__(self, plan: Plan, who: str) -> None:
+        self._plan, self._who = plan, who
+        plan.amended = []  # a write that was rejected may have left some
+        # By action and detail: keys, or names where a key would be taken for another leaf's.
+        self._changed: defaultdict[tuple[str, str], dict[bytes | str, None]] = defaultdict(dict)
+
+    def note(self, step: Step) -> None:
+        """Call it after the plan has taken the step."""
+        amended, self._plan.amended = self._plan.amended, []
+        described = _describe(step.cause if isinstance(step, Sweep) else step)
+        if type(step) is Add:
+            own = [row for row in amended if same_name(row[1], step.entry)]
+            if tombstone := next((it for _, it in amended if type(it) is Tombstone), None):
+                described = "revoke", tombstone.reason  # an upstream's file of a revoked version
+            elif own or not step.tag:
+                amended = own
+            else:  # the file was there already
+                described = "tag", f"{step.tag} = {step.entry.version}"
+        if described:
+            files = any(type(leaf) is Entry for _, leaf in amended)  # their bytes are implied
+            for key, leaf in amended:
+                if not (files and isinstance(leaf, Tombstone | HeldBytes)):
+                    self._changed[described][self._reference(key, leaf)] = None
+
+    def _reference(self, key: bytes, leaf: Leaf) -> bytes | str:
+        leaves = self._plan.at(key)
+        return key if len(leaves) == 1 or same_name(leaves[0], leaf) else subject(leaf)
+
+    def save(self) -> None:
+        plan = self._plan
+        for (action, detail), found in self._changed.items():
+            changed, plan.events = list(found), plan.events + 1
+            head = plan.view.version + 1, plan.events, plan.now, self._who, action
+            for at in range(0, len(changed), EVENT_KEYS):
+                part = changed[at : at + EVENT_KEYS]
+                keys = b"".join(it for it in part if isinstance(it, bytes))
+                names = tuple(it for it in part if isinstance(it, str))
+                record(plan, AuditEvent(*head, detail[:MAX_DETAIL], keys, subjects=names))
+
+
+def record(plan: Overlay, event: AuditEvent) -> None:
+    """Keyed by content, so that events spread over the buckets and two histories can be joined."""
+    event = msgspec.structs.replace(event, salt=os.urandom(SALT_BYTES))
+    plan.put(sha256(b"act:" + encode_value(event)).digest()[:KEY_BYTES], event)
+
+
+def _describe(step: Step | None) -> tuple[str, str] | None:
+    """An action and its detail. None for what only copies an upstream's listing."""
+    if type(step) is Add:
+        if step.upstream:
+            return None if step.entry.state is State.SEEN else ("admit", "")
+        return "publish", step.tag and f"tag {step.tag}"
+    if isinstance(step, Tag):
+        version = step.target.version
+        return "tag", f"{step.tag} = {version}" if version else f"{step.tag} removed"
+    if isinstance(step, Notice):
+        return "deprecate", "(taken back)" if step.text is None else step.text
+    if isinstance(step, Rotate):
+        return "set", f"root {step.version}"
+    if isinstance(step, Set):
+        return "set", _setting(step)
+    if isinstance(step, Stop):
+        return step.op.action, step.op.reason
+    if isinstance(step, Advise):
+        if step.op.versions or step.op.ranges:
+            return "hold", step.op.reason or step.op.id
+        return "release", f"{step.op.id} no longer names it"
+    if isinstance(step, Removal):
+        return ("hold", step.op.reason) if step.op.reason else ("release", "upstream has it again")
+    return None
+
+
+def _setting(op: Set) -> str:
+    if op.group == TOKEN_SETTINGS:
+        grant = msgspec.json.decode(op.value, type=Grant)
+        if not grant.scopes:
+            return f"token {grant.name} withdrawn"
+        limit = f" under {', '.join(grant.prefixes)}" if any(grant.prefixes) else ""
+        return f"token {grant.name} may {', '.join(grant.scopes)}{limit}"
+    if op.name == MIRRORS_SETTING:
+        peers = msgspec.json.decode(op.value, type=list[Peer])
+        return f"{len(peers)} mirrors: {', '.join(peer.name or peer.url for peer in peers)}"
+    return op.value.decode(errors="replace")

@@ -1,0 +1,115 @@
+"""The rules for publishing files, and for their tags and notices."""
+
+from msgspec.structs import replace
+
+from keelmirror.authority.marking import mark
+from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.steps import Add, Notice, Objection, Tag
+from keelmirror.ecosystems.npm.packument import dist_tags
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Entry, Hold, Project, Release, Source, State, Tombstone
+
+MAX_TAGS = 1000
+
+
+def publish(plan: Overlay, step: Add, now: int) -> None:
+    key, entry = step.key, step.entry
+    for blob in step.blobs:
+        if isinstance(tombstone := plan.stop_of(blob.digest), Tombstone):
+            raise _rejected(entry, f"these bytes were revoked ({tombstone.reason})")
+    project_key, known = plan.project(entry, key)
+    project = known or Project(entry.ecosystem, entry.project)
+    if project.upstream:
+        project = _take_over(plan, entry, project)
+    old = plan.find(key, entry)
+    if old and old.dropped:
+        old = None
+    if old and old.blob != entry.blob:
+        raise _rejected(entry, "that file name is taken by other bytes: use a new version")
+    if not old and (release := plan.release(entry, key)[1]).state is State.REVOKED:
+        raise _rejected(entry, f"version {release.version} was revoked ({release.reason})")
+    if step.tag or (project.tags and old is None):
+        project = _tagged(plan, project, entry.version, step.tag)
+    if project != known or step.tag:
+        plan.amend(project_key, project)
+    if old:
+        plan.amend(key, old)
+    else:
+        mark(plan, key, replace(entry, published=now, state=State.ALLOWED))
+
+
+def _take_over(plan: Overlay, entry: Entry, project: Project) -> Project:
+    """Make an upstream's name internal for good, unless its files may be in use."""
+    leaves = plan.within(Target.of(project))
+    plan.files += len(leaves)
+    for key, leaf in leaves:
+        if type(leaf) is Entry and leaf.state is State.SEEN:
+            plan.amend(key, dropped(leaf))
+        elif type(leaf) is Entry and leaf.state is not State.REVOKED:
+            raise _rejected(
+                entry,
+                f"{leaf.filename} came from an upstream registry under that name:"
+                " choose another name, or revoke every version admitted from there",
+            )
+        elif type(leaf) is Release:
+            plan.amend(key, replace(leaf, holds=_peoples(leaf.holds), notice=None))
+    return replace(project, upstream=False, listed=False, tags={}, holds=_peoples(project.holds))
+
+
+def _peoples(holds: tuple[Hold, ...]) -> tuple[Hold, ...]:
+    return tuple(hold for hold in holds if hold.source is Source.PERSON)
+
+
+def dropped(entry: Entry) -> Entry:
+    names = entry.ecosystem, entry.project, entry.version, entry.filename
+    return Entry(*names, b"", 0, state=State.SEEN, dropped=True)
+
+
+def _tagged(plan: Overlay, project: Project, version: str, tag: str) -> Project:
+    """A project's tags once a version is published. With no tag, `latest` is implied again."""
+    tags = project.tags
+    if not tag:
+        return replace(project, tags={t: v for t, v in tags.items() if t != "latest"})
+    if tag != "latest" and "latest" not in tags:
+        # The implied `latest` would follow the new version, so it is written down.
+        files = plan.files_of(Target.of(project))
+        versions = {entry.version for _, entry in files if entry.state is not State.REVOKED}
+        before = dist_tags(tags, versions).get("latest")
+        if before and before != dist_tags(tags, {*versions, version})["latest"]:
+            tags = tags | {"latest": before}
+    return _with_tags(project, tags | {tag: version})
+
+
+def tag(plan: Overlay, step: Tag) -> None:
+    key, project, entry = _own(plan, step.target)
+    tags = {name: version for name, version in project.tags.items() if name != step.tag}
+    if step.target.version is not None:
+        tags[step.tag] = entry.version
+    plan.amend(key, _with_tags(project, tags))
+
+
+def notice(plan: Overlay, step: Notice) -> None:
+    _own(plan, step.target)
+    key, release = plan.release(step.target, step.target.prefix)
+    if step.text != release.notice or plan.find(key, release):
+        plan.amend(key, replace(release, notice=step.text))
+
+
+def _own(plan: Overlay, target: Target) -> tuple[bytes, Project, Entry]:
+    """The project and a file of a target that is published here."""
+    if not (files := plan.files_of(target)):
+        raise Objection("unlisted", str(target))
+    key, project = plan.project(target, target.prefix)
+    if project and project.upstream:
+        raise Objection("rejected", f"{target}: its tags and notices are an upstream's")
+    return key, project or Project(target.ecosystem, target.project), files[0][1]
+
+
+def _with_tags(project: Project, tags: dict[str, str]) -> Project:
+    if len(tags) > MAX_TAGS:
+        raise Objection("rejected", f"{project.project} would have more than {MAX_TAGS} tags")
+    return replace(project, tags=tags)
+
+
+def _rejected(entry: Entry, why: str) -> Objection:
+    return Objection("rejected", f"cannot publish {entry.filename}: {why}")

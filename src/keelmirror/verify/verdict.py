@@ -1,0 +1,190 @@
+"""The one answer to "is this stopped?" (P1: only bytes that are listed and not revoked).
+
+Clients, mirrors, intake, the authority and the web page all ask here. The leaves may be any that
+were proved or stored: those of other names are passed over.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Any, NamedTuple, Protocol
+
+from keelmirror.verify.leaves import (
+    Entry,
+    HeldBytes,
+    Hold,
+    Leaf,
+    Packed,
+    Project,
+    Range,
+    Release,
+    Source,
+    State,
+    Status,
+    Tombstone,
+)
+
+_GRAVEST_FIRST = State.REVOKED, State.HELD, State.SEEN
+
+
+class Versions(Protocol):
+    """An ecosystem's rules for versions."""
+
+    def __hash__(self) -> int: ...
+
+    def release_id(self, version: str) -> str: ...
+
+    def version_order(self, version: str) -> Any | None: ...
+
+
+class Question(Packed, frozen=True):
+    """A project, a version or a file; some bytes; or bytes that claim to be of a version."""
+
+    ecosystem: str = ""
+    project: str = ""  # in the ecosystem's normal form
+    version: str | None = None
+    filename: str | None = None  # only with a version
+    digest: bytes | None = None
+
+
+class Verdict(NamedTuple):
+    state: State
+    reason: str = ""
+    files: Sequence[Entry] = ()  # that may be installed
+
+    @property
+    def stopped(self) -> bool:
+        return self.state in (State.REVOKED, State.HELD)
+
+
+def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> Verdict:
+    """The leaves must be all under the question's name, and its digest's. An answer other than
+    ALLOWED is final only once its release's and its project's own leaves are among them too.
+    """
+    about = [leaf for leaf in leaves if concerns(question, leaf, versions)]
+    files = [leaf for leaf in about if type(leaf) is Entry]
+    for leaf in about:
+        if type(leaf) is Tombstone:
+            return Verdict(State.REVOKED, leaf.reason)
+    if question.project and question.digest and files:
+        # It is a listed file, or may be one whose digest nobody knows; or else it is another build.
+        same = [it for it in files if it.digest == question.digest]
+        files = same or [it for it in files if not it.digest and is_stopped(it)]
+        if not files:
+            return _of_another_build(question, about, versions)
+    if not files:
+        return ruling(question, about, versions)
+    # A version needs all its files. Any of a project's will do, and so will any name of some bytes.
+    if question.version is None and (allowed := allowed_files(files)):
+        return Verdict(State.ALLOWED, "", allowed)
+    for state in _GRAVEST_FIRST if question.version else reversed(_GRAVEST_FIRST):
+        for file in files:
+            if file.standing is state:
+                return Verdict(state, file.reason)
+    return Verdict(State.ALLOWED, "", files)
+
+
+def allowed_files(leaves: Sequence[Leaf]) -> list[Entry]:
+    """The entries whose own verdict is ALLOWED."""
+    return [leaf for leaf in leaves if type(leaf) is Entry and leaf.state is State.ALLOWED]
+
+
+def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> Verdict:
+    """What the stops themselves say, listed or not. The authority stores it in each file's entry
+    before it calls a stop saved, and `verdict` reads it from there.
+    """
+    about = [leaf for leaf in leaves if concerns(question, leaf, versions)]
+    wholes = [leaf for leaf in about if isinstance(leaf, Release | Project)]
+    for leaf in about:
+        if type(leaf) is Tombstone or (type(leaf) is Release and leaf.state is State.REVOKED):
+            return Verdict(State.REVOKED, leaf.reason)
+    reasons = [hold.reason for hold in holds_on(question, about, versions)]
+    reasons += [leaf.reason for leaf in wholes if leaf.state is State.HELD]
+    if reasons:
+        return Verdict(State.HELD, "; ".join(dict.fromkeys(it or "held" for it in reasons))[:1000])
+    return Verdict(State.UNLISTED)
+
+
+def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> list[Hold]:
+    """The active holds that cover all that is asked about, the narrowest first."""
+    found: list[Hold] = []
+    exempt: set[tuple[Source, str]] = set()
+    for kind in (Entry, Release, Project, HeldBytes)[question.filename is None :]:
+        for leaf in leaves:
+            if isinstance(leaf, kind) and leaf.holds and concerns(question, leaf, versions):
+                if kind is HeldBytes:  # no name exempts bytes that a person has held as such
+                    exempt.discard((Source.PERSON, ""))
+                found += [
+                    hold
+                    for hold in leaf.holds
+                    if hold.status is Status.ACTIVE
+                    and hold.owner not in exempt
+                    and _covers(hold, question.version, versions)
+                ]
+                exempt.update(hold.owner for hold in leaf.holds if hold.status is Status.EXEMPT)
+    return found
+
+
+def concerns(question: Question, leaf: Leaf, versions: Versions | None) -> bool:
+    """Whether a leaf is of the question's digest, project, version or files."""
+    if not isinstance(leaf, Entry | Release | Project):
+        return isinstance(leaf, Tombstone | HeldBytes) and leaf.digest == question.digest
+    if not question.project:
+        return type(leaf) is Entry and leaf.digest == question.digest
+    if leaf.project != question.project or leaf.ecosystem != question.ecosystem:
+        return False
+    if isinstance(leaf, Project):
+        return True
+    if isinstance(leaf, Entry) and (leaf.dropped or question.filename not in (None, leaf.filename)):
+        return False
+    if question.version is None:
+        return isinstance(leaf, Entry)
+    if leaf.version == question.version:
+        return True
+    assert versions
+    return versions.release_id(leaf.version) == versions.release_id(question.version)
+
+
+def is_stopped(file: Entry) -> bool:
+    return file.standing in (State.REVOKED, State.HELD)
+
+
+def _of_another_build(question: Question, about: list[Leaf], versions: Versions | None) -> Verdict:
+    """Stopping a listed version stops its files, and so leaves a patched build of it alone."""
+    leaves: list[Leaf] = []
+    for leaf in about:
+        if type(leaf) is Project:
+            wide = (Hold(*it.owner, it.reason, it.status, (), it.ranges) for it in leaf.holds
+                    if it.ranges or not it.versions)  # fmt: skip
+            leaves.append(Project(leaf.ecosystem, leaf.project, holds=tuple(wide)))
+        elif type(leaf) is Release:
+            exempt = tuple(it for it in leaf.holds if it.status is Status.EXEMPT)
+            leaves.append(Release(leaf.ecosystem, leaf.project, leaf.version, holds=exempt))
+        elif type(leaf) is HeldBytes:
+            leaves.append(leaf)
+    return ruling(question, leaves, versions)
+
+
+def _covers(hold: Hold, version: str | None, versions: Versions | None) -> bool:
+    if not (hold.versions or hold.ranges):
+        return True
+    if version is None:
+        return False
+    assert versions
+    if versions.release_id(version) in _release_ids(hold.versions, versions):
+        return True
+    return any(_within(version, each, versions) for each in hold.ranges)
+
+
+@lru_cache(64)
+def _release_ids(named: tuple[str, ...], versions: Versions) -> frozenset[str]:
+    return frozenset(map(versions.release_id, named))
+
+
+def _within(version: str, span: Range, versions: Versions) -> bool:
+    """What cannot be compared with a bound is not known to lie outside it."""
+    it, start, end = map(versions.version_order, (version, span.start, span.end))
+    if it is None:
+        return True
+    if start is not None and it < start:
+        return False
+    return end is None or bool(it <= end if span.inclusive else it < end)
