@@ -265,7 +265,7 @@ def test_an_empty_replica_loads_a_catalog_once_the_log_is_compacted(replicas):
     with closing(Catalog(cluster.data("authority-0") / "catalog")) as catalog:
         assert catalog.view().delta(2) is None
         view = catalog.view()
-        acts = [view.get(key) for _, key in view.acts()]
+        acts = [leaf for _, key in view.acts() for leaf in view.at(key)]
         assert len(view) - len(acts) == len(bulky) + 2
         assert sum(len(act.keys) for act in acts) == (len(bulky) + 1) * KEY_BYTES
 

@@ -59,7 +59,7 @@ class Books:
         return {entry.filename: entry.state for entry in self.leaves(target, Entry)}
 
     def state(self, op):
-        return self.catalog.view().get(Target.of(op.entry).prefix).state
+        return self.catalog.view().at(Target.of(op.entry).prefix)[0].state
 
     def tags(self, name):
         versions = [entry.version for entry in self.leaves(f"pkg:npm/{name}", Entry)]

@@ -6,7 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.client.facts import Facts, finding
+from keelmirror.client.trusted import StoredFacts
+from keelmirror.verify.facts import finding
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import Record
 from tests.support.signing import statement
@@ -31,7 +32,7 @@ step = st.tuples(
 def test_no_order_of_beats_gaps_and_old_proofs_keeps_a_revoked_fact(tmp_path_factory, steps):
     path = tmp_path_factory.getbasetemp() / "facts"
     path.unlink(missing_ok=True)
-    facts, chain, revoked_at = Facts(path), [Record(1, b"", b"", b"")], {}
+    facts, chain, revoked_at = StoredFacts(path), [Record(1, b"", b"", b"")], {}
     head = chain[0]
     for action, file, count in steps:
         if action in ("write", "revoke"):
@@ -40,7 +41,7 @@ def test_no_order_of_beats_gaps_and_old_proofs_keeps_a_revoked_fact(tmp_path_fac
                 revoked_at.setdefault(file, chain[-1].version)
         elif action == "restart":
             facts.save()
-            facts = Facts(path)
+            facts = StoredFacts(path)
         else:
             upto = chain[: max(1, len(chain) - count % 2 * file)]  # a mirror that may lag
             records = upto[len(upto) - count :] if count else []
@@ -58,7 +59,7 @@ def test_no_order_of_beats_gaps_and_old_proofs_keeps_a_revoked_fact(tmp_path_fac
 
 
 def test_a_revocation_drops_only_its_own_fact(tmp_path):
-    facts, first = Facts(tmp_path / "facts"), Record(1, b"", b"", b"")
+    facts, first = StoredFacts(tmp_path / "facts"), Record(1, b"", b"", b"")
     facts.advance(says(first), says(first), [])
     proved = [
         (key, finding(key, [file], says(first))) for key, file in zip(KEYS, FILES, strict=True)

@@ -21,6 +21,7 @@ from tests.support.signing import (
     STRANGER,
     HandClock,
     head,
+    show,
     statement,
     time_answer,
 )
@@ -31,7 +32,7 @@ HOURS_16 = 16 * 3_600_000
 def ask_time(trusted, clock, true_time, delay=0, index=1):
     nonce, sent = os.urandom(32), clock.since_boot()
     clock.uptime += delay
-    trusted.take_time(nonce, sent, time_answer(nonce, [true_time] * 2, index))
+    trusted.take_time(nonce, sent, [], time_answer(nonce, [true_time] * 2, index).stamps, [])
 
 
 def is_fresh(trusted):
@@ -40,18 +41,18 @@ def is_fresh(trusted):
 
 async def test_a_restarted_client_never_goes_back_to_an_older_beat(tmp_path):
     first = Trusted(CONFIG, tmp_path, HandClock())
-    first.advance(head(statement(9, 5)))
+    show(first, head(statement(9, 5)))
     await first.sync()
     second = Trusted(CONFIG, tmp_path, HandClock())
-    second.advance(head(statement(8, 4)))
+    show(second, head(statement(8, 4)))
     assert second.head == statement(9, 5)
 
 
 async def test_a_beat_that_does_not_verify_is_neither_used_nor_saved(tmp_path):
     trusted = Trusted(CONFIG, tmp_path, HandClock())
-    trusted.advance(head(statement(1)))
+    show(trusted, head(statement(1)))
     with pytest.raises(BadAnswer):
-        trusted.advance(head(statement(99, 9), [KEYS[0], STRANGER]))
+        show(trusted, head(statement(99, 9), [KEYS[0], STRANGER]))
     await trusted.sync()
     assert Trusted(CONFIG, tmp_path, HandClock()).head == statement(1)
 
@@ -59,26 +60,26 @@ async def test_a_beat_that_does_not_verify_is_neither_used_nor_saved(tmp_path):
 @pytest.mark.parametrize("later", [statement(10, 4), statement(10, 5, record=b"x" * 32)])
 def test_a_later_beat_cannot_undo_a_version(tmp_path, later):
     trusted = Trusted(CONFIG, tmp_path, HandClock())
-    trusted.advance(head(statement(9, 5)))
+    show(trusted, head(statement(9, 5)))
     with pytest.raises(BadAnswer, match="contradict"):
-        trusted.advance(head(later))
+        show(trusted, head(later))
 
 
 async def test_keys_that_a_new_root_dropped_sign_nothing_even_after_a_restart(tmp_path):
     kept = [STRANGER, KEYS[1], KEYS[2]]
     root = make_root(ROOT, [OFFLINE], [key.public for key in kept])[0]
     trusted = Trusted(CONFIG, tmp_path, HandClock())
-    trusted.advance(head(statement(2, 2, keys=2), kept[:2], roots=[(2, root)]))
+    show(trusted, head(statement(2, 2, keys=2), kept[:2], roots=[(2, root)]))
     await trusted.sync()
     for keys in (1, 2):
         with pytest.raises(BadAnswer):
-            Trusted(CONFIG, tmp_path, HandClock()).advance(head(statement(3, 3, keys=keys)))
+            show(Trusted(CONFIG, tmp_path, HandClock()), head(statement(3, 3, keys=keys)))
 
 
 def test_the_clients_own_limit_holds_whatever_a_beat_claims(tmp_path):
     clock = HandClock(synchronised=True)
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(1, lifetime=10**9)))
+    show(trusted, head(statement(1, lifetime=10**9)))
     clock.uptime = 84_999
     assert is_fresh(trusted)
     clock.uptime = 85_000
@@ -87,25 +88,25 @@ def test_the_clients_own_limit_holds_whatever_a_beat_claims(tmp_path):
 
 def test_an_expired_root_is_stale(tmp_path):
     trusted = Trusted(CONFIG, tmp_path, HandClock(ROOT.expires_ms, synchronised=True))
-    trusted.advance(head(statement(1, dated=ROOT.expires_ms)))
+    show(trusted, head(statement(1, dated=ROOT.expires_ms)))
     assert "root 1 has expired" in trusted.staleness(trusted.head)
 
 
 def test_an_unsynchronised_wall_clock_is_never_believed(tmp_path):
     clock = HandClock()  # it agrees with a frozen mirror's beat, 16 hours after that was made
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(1)))
+    show(trusted, head(statement(1)))
     assert not is_fresh(trusted)
     ask_time(trusted, clock, START + HOURS_16)
     assert not is_fresh(trusted)
-    trusted.advance(head(statement(2, dated=START + HOURS_16)))
+    show(trusted, head(statement(2, dated=START + HOURS_16)))
     assert is_fresh(trusted)
 
 
 def test_holding_back_the_answer_to_a_nonce_does_not_slow_the_time(tmp_path):
     clock = HandClock()
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(1)))
+    show(trusted, head(statement(1)))
     ask_time(trusted, clock, START, delay=86_000)
     assert not is_fresh(trusted)
 
@@ -113,7 +114,7 @@ def test_holding_back_the_answer_to_a_nonce_does_not_slow_the_time(tmp_path):
 async def test_a_bound_on_the_time_is_shared_but_does_not_outlive_the_boot(tmp_path):
     clock = HandClock()
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(1)))
+    show(trusted, head(statement(1)))
     ask_time(trusted, clock, START)
     await trusted.sync()
     assert is_fresh(Trusted(CONFIG, tmp_path, clock))
@@ -126,7 +127,7 @@ def test_a_beat_from_beyond_the_bound_shows_that_the_bound_is_wrong(tmp_path, so
     trusted = Trusted(replace(CONFIG, trust_clock=source == "trust-clock"), tmp_path, clock)
     if source == "nonce":
         ask_time(trusted, clock, START)
-    trusted.advance(head(statement(1, dated=START + 600_000)))  # as after restoring a VM
+    show(trusted, head(statement(1, dated=START + 600_000)))  # as after restoring a VM
     clock.uptime += 600_000
     assert not is_fresh(trusted)
     assert trusted.wants_time()
@@ -135,16 +136,16 @@ def test_a_beat_from_beyond_the_bound_shows_that_the_bound_is_wrong(tmp_path, so
 async def test_a_client_with_damaged_state_needs_the_current_index_first(tmp_path):
     clock = HandClock(synchronised=True)
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(9, 5)))
+    show(trusted, head(statement(9, 5)))
     await trusted.sync()
     path = trusted.folder / "trusted"
     path.write_bytes(path.read_bytes()[:-1] + b"?")
     trusted = Trusted(CONFIG, tmp_path, clock)
-    trusted.advance(head(statement(8, 4)))
+    show(trusted, head(statement(8, 4)))
     ask_time(trusted, clock, START, index=9)
     assert not is_fresh(trusted)
     await trusted.sync()
-    trusted.advance(head(statement(9, 5)))
+    show(trusted, head(statement(9, 5)))
     assert is_fresh(trusted)
     await trusted.sync()
     assert is_fresh(Trusted(CONFIG, tmp_path, clock))
@@ -152,8 +153,8 @@ async def test_a_client_with_damaged_state_needs_the_current_index_first(tmp_pat
 
 async def test_a_slower_process_does_not_save_over_a_newer_beat(tmp_path):
     slow, quick = (Trusted(CONFIG, tmp_path, HandClock()) for _ in range(2))
-    slow.advance(head(statement(1)))
-    quick.advance(head(statement(2, 2)))
+    show(slow, head(statement(1)))
+    show(quick, head(statement(2, 2)))
     await quick.sync()
     await slow.sync()
     assert Trusted(CONFIG, tmp_path, HandClock()).head.index == 2
@@ -170,7 +171,7 @@ from tests.support.signing import *
 async def main():
     trusted = Trusted(replace(CONFIG, root=sys.argv[2]), pathlib.Path(sys.argv[1]), HandClock())
     for index in itertools.count(trusted.head.index if trusted.head else 1):
-        trusted.advance(head(statement(index)))
+        show(trusted, head(statement(index)))
         await trusted.sync()
         print(index, flush=True)
 

@@ -29,6 +29,10 @@ def head(says, signers=KEYS[:2], roots=(), records=()):
     return Head(beat, list(roots), list(records))
 
 
+def show(state, message):
+    return state.take_beat(message.beat, message.roots)
+
+
 def time_answer(nonce, times, index=1):
     made = [
         signing.sign_stamp(nonce, time, index, key) for time, key in zip(times, KEYS, strict=False)

@@ -1,19 +1,18 @@
 """Which of the packages in lockfiles, environments and local archives are revoked or held."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from keelmirror.agent.attachments import attachments
 from keelmirror.client.client import Client
-from keelmirror.client.verdicts import judge
+from keelmirror.client.verdicts import refusal_of
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import wheel_tags
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, Refusal
-from keelmirror.verify.leaves import Entry, Leaf, State
+from keelmirror.verify.leaves import Entry, Leaf
 
-_STOPPED = (State.REVOKED, State.HELD)
 _REMEMBERED = 100_000
 
 
@@ -46,16 +45,20 @@ class Judge:
                 targets.update(Target(digest=digest) for digest in pin.digests)
         refusals = await self._refusals(targets)
         carriers = await self._carriers(targets)
-        releases = [target for target in refusals if target.digest is None]
-        found = await self._client.lookup(releases) if releases else []
-        leaves = dict(zip(releases, found, strict=True))
+        # A closer look, at the few pins that anything stopped bears on.
+        asked = {
+            pin: _questions(pin)
+            for _, pin in (pins if refusals else ())
+            if any(it in refusals for it in (pin.release, *(Target(digest=d) for d in pin.digests)))
+        }
+        questions = list({question for each in asked.values() for question in each})
+        found = await self._client.lookup(questions) if questions else []
+        leaves = dict(zip(questions, found, strict=True))
         result = {}
         for holding, pin in pins if refusals or carriers else ():
-            refusal = carriers.get(pin.release) if pin.release and not pin.digests else None
-            if pin.release in leaves:
-                refusal = _refusal(pin, pin.release, leaves[pin.release])
-            for digest in pin.digests:
-                refusal = refusal or refusals.get(Target(digest=digest))
+            refusal = _refusal(pin, leaves) if pin in asked else None
+            if pin.release and not pin.digests:
+                refusal = refusal or carriers.get(pin.release)
             if refusal:
                 result[holding.path, pin] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
@@ -104,31 +107,39 @@ def _is_remote(pin: Pin) -> bool:
     return not at_hand and pin.release is not None and pin.release.ecosystem == "pypi"
 
 
-def _refusal(pin: Pin, release: Target, leaves: Sequence[Leaf]) -> Refusal | None:
-    """The verdict on one pin of a release that has something stopped in it."""
-    entries = [leaf for leaf in leaves if type(leaf) is Entry and release.names(leaf)]
-    if entries:
-        leaves = entries = _candidates(pin, entries)
-        open_choice = not (pin.digests or pin.filenames or pin.installed)
-        stopped = [entry.standing in _STOPPED for entry in entries]
-        if not any(stopped) or (open_choice and not all(stopped)):
+def _questions(pin: Pin) -> list[Target]:
+    return [(pin.release or Target()).with_digest(it) for it in pin.digests or [b""]]
+
+
+def _refusal(pin: Pin, leaves: Mapping[Target, Sequence[Leaf]]) -> Refusal | None:
+    """A pin is stopped with any file that it may be, unless it leaves the choice open."""
+    asked = _questions(pin)
+    verdicts = [question.verdict(leaves[question]) for question in asked]
+    if pin.release and pin.release.version:
+        about = leaves[asked[0]]
+        files = _candidates(pin, pin.release, [it for it in about if type(it) is Entry])
+        by_name = [file.verdict(about) for file in files]
+        verdicts = verdicts + by_name if pin.digests else by_name or verdicts
+        if not (pin.digests or pin.filenames or pin.installed or all(v.stopped for v in verdicts)):
             return None
-    verdict = judge(release, leaves, -1)
-    return verdict if isinstance(verdict, Refusal) and verdict.cause is Cause.REVOKED else None
+    stopped = [verdict for verdict in verdicts if verdict.stopped]
+    return refusal_of(asked[0], max(stopped, key=lambda it: it.state)) if stopped else None
 
 
-def _candidates(pin: Pin, entries: list[Entry]) -> list[Entry]:
-    """The files that a pin may stand for, or may have been built from."""
+def _candidates(pin: Pin, release: Target, entries: list[Entry]) -> list[Target]:
+    """The files that a pin may stand for, or have been built from, besides those of its digests."""
     sources = [entry for entry in entries if not entry.filename.endswith(".whl")]
     if pin.digests:
-        same = [entry for entry in entries if entry.digest in pin.digests]
-        return same or (sources if pin.installed else [])
-    if pin.filenames:
-        return [entry for entry in entries if entry.filename in pin.filenames]
-    if pin.installed:
+        built = pin.installed and not any(entry.digest in pin.digests for entry in entries)
+        entries = sources if built else []
+    elif pin.filenames:
+        return [
+            Target(release.ecosystem, release.project, release.version, it) for it in pin.filenames
+        ]
+    elif pin.installed:
         wheels = [entry for entry in entries if pin.tags and wheel_tags(entry.filename) == pin.tags]
-        return wheels or sources or entries
-    return entries
+        entries = wheels or sources or entries
+    return [Target.of(entry) for entry in entries]
 
 
 def _explained(holding: Holding, pin: Pin, refusal: Refusal) -> Refusal:

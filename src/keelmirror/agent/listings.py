@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from keelmirror.agent.attachments import attachments, from_mirrors
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
-from keelmirror.client.verdicts import judge
+from keelmirror.client.verdicts import refusal_of
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing, Page, gather, offered
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
-from keelmirror.verify.leaves import Entry, Leaf, Project, State
+from keelmirror.verify.leaves import Entry, Leaf, Project
+from keelmirror.verify.verdict import is_stopped
 
 if TYPE_CHECKING:
     from aiohttp import web
@@ -86,13 +87,12 @@ class Listings:
                 async with asyncio.timeout(_BATCH_PATIENCE):
                     await arrived.wait()
         (leaves,) = await self.lookup([project])
-        if not any(isinstance(it, Entry) and not it.dropped for it in leaves):
-            verdict = judge(project, leaves, -1)
-            if isinstance(verdict, Refusal) and verdict.cause is Cause.REVOKED:
-                raise Refused([verdict])
+        if not any(isinstance(it, Entry) for it in leaves):
+            verdict = project.verdict(leaves)
+            if verdict.stopped and (refusal := refusal_of(project, verdict)):
+                raise Refused([refusal])
             raise unlisted(project)
-        stopped = (State.HELD, State.REVOKED)
-        if entries := [it for it in leaves if isinstance(it, Entry) and it.standing in stopped]:
+        if entries := [it for it in leaves if isinstance(it, Entry) and is_stopped(it)]:
             self._withheld.left_out(project, entries)
         return leaves
 

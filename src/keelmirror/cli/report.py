@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from keelmirror.errors import (
     KeelError,
+    Refusal,
     Refused,
     Rejected,
     UnknownFate,
@@ -24,6 +25,14 @@ class Failure(KeelError):
     def __init__(self, message: str, exit_code: int = 1, **fields: object) -> None:
         super().__init__(message)
         self.exit_code, self.fields = exit_code, fields
+
+
+class Partial(Refused):
+    """Some targets were refused. The fields say what was done for the others."""
+
+    def __init__(self, refusals: list[Refusal], fields: dict[str, object]) -> None:
+        super().__init__(refusals)
+        self.fields = fields
 
 
 def say(*lines: object) -> None:
@@ -99,7 +108,7 @@ def _fields(error: KeelError) -> dict[str, object]:
         first = error.refusals[0]
         fields |= {"error": first.state, "package": first.package, "reason": first.reason}
         fields |= {"version": error.version, "refusals": refusals}
-    return fields | error.fields if isinstance(error, Failure) else fields
+    return fields | error.fields if isinstance(error, Failure | Partial) else fields
 
 
 def _print_json(fields: dict[str, object]) -> None:

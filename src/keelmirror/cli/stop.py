@@ -7,16 +7,17 @@ from pathlib import Path
 import click
 import uvloop
 
+from keelmirror.cli import outcomes
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import count, finish, note, say
-from keelmirror.cli.targets import file_fields, file_lines, from_option, gather, targets_argument
+from keelmirror.cli.report import Partial, count, finish, note, say
+from keelmirror.cli.targets import from_option, gather, targets_argument
 from keelmirror.cli.waiting import wait_for
+from keelmirror.client.stopping import Saved, save_stops
 from keelmirror.client.writer import Writer
-from keelmirror.config import ClientConfig, home_path, load_client_config
-from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import KeelError, Refused, UsageError
-from keelmirror.wire.writes import MAX_OPS, Outcome, Stop
+from keelmirror.config import home_path, load_client_config
+from keelmirror.errors import KeelError, Refusal, Refused, UsageError, error_lines
+from keelmirror.wire.writes import MAX_OPS, Stop
 
 MAX_REASON = 1000
 
@@ -41,7 +42,7 @@ wait_option = click.option(
 @reason_option
 @click.option("--yes", "-y", is_flag=True, help="Do not ask.")
 @click.option("--dry-run", is_flag=True, help="Only show what it would hit.")
-@click.option("--all-versions", is_flag=True, help="Allow targets without a version.")
+@click.option("--all-versions", is_flag=True, help="A project means each version that it has.")
 @wait_option
 @json_option
 @timeout_option
@@ -67,14 +68,20 @@ def revoke(
                 f"{target} has no version: add one, or pass --all-versions to revoke them all for "
                 "good, or use `keel hold`, which can be undone and covers future releases"
             )
-    ops = [Stop("revoke", str(target), reason) for target in targets]
+    ops = [
+        Stop("revoke", str(target), reason, all_versions=not (target.digest or target.version))
+        for target in targets
+    ]
     if dry_run or not yes:
         preview = _write(ops, timeout, preview=True)
-        lines = _lines(f"This would revoke {_extent(ops, preview)} for good", preview)
-        if dry_run:
-            return finish(as_json, _fields(preview) | {"dry_run": True}, *lines)
-        note(*lines)
-        confirm()
+        extent = outcomes.extent(ops, preview.outcome)
+        lines = outcomes.lines(f"This would revoke {extent} for good", ops, preview.outcome)
+        shortfalls = list(outcomes.shortfalls(ops, preview, preview=True))
+        if dry_run or not extent:
+            fields = outcomes.fields(ops, preview.outcome) | {"dry_run": dry_run}
+            return _end(as_json, fields, lines if extent else [], shortfalls)
+        note(*lines, *(error_lines(Refused(shortfalls)) if shortfalls else ()))
+        confirm("This cannot be undone. Revoke?", "nothing was revoked")
     return save(ops, "Revoked", wait, as_json, timeout)
 
 
@@ -117,33 +124,29 @@ def release(
     as_json: bool,
     timeout: float,
 ) -> None:
-    """End a hold. What is revoked stays revoked."""
+    """End people's holds on a target, and within it. What is revoked stays revoked.
+
+    For a version or a file that no person has held, it overrules a feed's or a removal's hold.
+    """
     ops = [Stop("release", str(target), reason) for target in gather(texts, lists)]
     save(ops, "Released", wait, as_json, timeout)
 
 
-def confirm() -> None:
+def confirm(question: str, nothing_done: str) -> None:
     if sys.stdin is None or not sys.stdin.isatty():
-        raise UsageError("nothing was revoked: there is no terminal to ask on, so pass --yes")
-    print("This cannot be undone. Revoke? [y/N] ", end="", file=sys.stderr, flush=True)
+        raise UsageError(f"{nothing_done}: there is no terminal to ask on, so pass --yes")
+    print(f"{question} [y/N] ", end="", file=sys.stderr, flush=True)
     if sys.stdin.readline().strip().lower() not in ("y", "yes"):
-        raise KeelError("nothing was revoked")
+        raise KeelError(nothing_done)
 
 
-def _write(
-    ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool = False
-) -> Outcome:
-    async def send() -> Outcome:
+def _write(ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool = False) -> Saved:
+    async def send() -> Saved:
         async with Writer(config := load_client_config(), timeout=timeout) as writer:
-            try:
-                outcome = await writer.write(ops, preview=preview)
-            except Refused:
-                if not await _list_from_upstream(config, ops, timeout):
-                    raise
-                outcome = await writer.write(ops, preview=preview)
+            saved = await save_stops(writer, config, home_path(), ops, preview=preview)
             if not (preview or wait):
-                await writer.spread(outcome)
-            return outcome
+                await writer.spread(saved.outcome)
+            return saved
 
     if len(ops) > MAX_OPS:
         raise UsageError(f"one call takes at most {MAX_OPS:,} targets, not {len(ops):,}")
@@ -151,48 +154,26 @@ def _write(
         return uvloop.run(send())
 
 
-async def _list_from_upstream(config: ClientConfig, ops: list[Stop], timeout: float) -> bool:
-    """Have intake list the projects, so that what nobody has installed yet can be stopped too."""
-    from keelmirror.client.client import Client  # slow to import, and seldom needed
-
-    targets = (parse_target(op.target) for op in ops if op.action != "release")
-    projects = {
-        Target(it.ecosystem, it.project) for it in targets if it.ecosystem in config.upstreams
-    }
-    if projects:
-        async with Client(config, home_path(), timeout=timeout) as client:
-            await client.lookup(list(projects))
-    return bool(projects)
-
-
 def save(ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float) -> None:
-    outcome = _write(ops, timeout, wait=wait)
-    title = (
-        f"{verb} {_extent(ops, outcome)} ({outcome.changed:,} changed), "
-        f"in version {outcome.version}"
-    )
-    fields, lines = _fields(outcome), _lines(title, outcome)
-    if wait:
+    saved = _write(ops, timeout, wait=wait)
+    outcome, shortfalls = saved.outcome, list(outcomes.shortfalls(ops, saved, preview=False))
+    title = f"{verb} nothing"
+    if extent := outcomes.extent(ops, outcome):
+        title = f"{verb} {extent} ({outcome.changed:,} changed), in version {outcome.version}"
+    fields = outcomes.fields(ops, outcome)
+    lines = outcomes.lines(title, ops, outcome) if extent or not shortfalls else []
+    if wait and (extent or not shortfalls):
         (note if as_json else say)(*lines)  # at once: the wait may be long, or interrupted
         reach, lines = uvloop.run(wait_for(load_client_config(), outcome, timeout))
         fields |= reach
-    finish(as_json, fields, *lines)
+    _end(as_json, fields, lines, shortfalls)
 
 
-def _extent(ops: list[Stop], outcome: Outcome) -> str:
-    files = count(outcome.hit_count, "file")
-    digests = sum(op.action == "revoke" and op.target.startswith("sha256:") for op in ops)
-    return f"{count(digests, 'digest')} and {files}" if digests else files
-
-
-def _lines(title: str, outcome: Outcome) -> list[str]:
-    return [title + (":" if outcome.hits else "."), *file_lines(outcome.hits, outcome.hit_count)]
-
-
-def _fields(outcome: Outcome) -> dict[str, object]:
-    return {
-        "version": outcome.version,
-        "changed": outcome.changed,
-        "file_count": outcome.hit_count,
-        "files": [file_fields(entry) for entry in outcome.hits],
-    }
+def _end(
+    as_json: bool, fields: dict[str, object], lines: list[str], shortfalls: list[Refusal]
+) -> None:
+    if not shortfalls:
+        return finish(as_json, fields, *lines)
+    if not as_json:
+        say(*lines)
+    raise Partial(shortfalls, fields)

@@ -7,15 +7,17 @@ from contextlib import suppress
 from hashlib import sha256
 
 from keelmirror.client.cache import Basket
-from keelmirror.client.facts import Finding, finding
 from keelmirror.client.link import Link
 from keelmirror.client.race import Attempt, Job
 from keelmirror.client.sources import Sources
-from keelmirror.errors import BadAnswer, Refusal
+from keelmirror.errors import BadAnswer
 from keelmirror.verify import proofs
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import PROJECT_BYTES, Blob, Entry, State
+from keelmirror.verify.evidence import Evidence
+from keelmirror.verify.facts import finding
+from keelmirror.verify.leaves import PROJECT_BYTES, Blob, Entry
 from keelmirror.verify.proofs import Answer, Proof
+from keelmirror.verify.verdict import allowed_files
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import FAILURES
 from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames
@@ -40,17 +42,13 @@ class Errand:
     ) -> None:
         self.link, self.sources, self.basket, self.listings = link, sources, basket, listings
         self.started = link.clock.since_boot()
-        self.findings: dict[bytes, Finding] = {}
-        # What does not roll forward must be proved at a version this new.
-        self.floor = link.trusted.head.version if link.trusted.head else 0
+        self.evidence = Evidence(link.trusted, link.facts)
         self.record_bytes = messages.PUSHED_RECORD_BYTES
         self.timeout = timeout
         self.gave_up, self.trouble = False, ""  # after the timeout, and why
         self.wasted = 0.0  # of the timeout, on something that it then did without
-        self.use_facts = self.large = True
+        self.large = True
         self.all_or_nothing = False
-        self.bring = False  # whether intake is still to be asked for what the catalog lacks
-        self.not_brought: dict[bytes, Refusal] = {}  # why it did not come, by prefix
         self.ahead: list[asyncio.Task[None]] = []  # that bring large files
         self.doomed = False  # by a refusal, so that no more bytes are worth waiting for
 
@@ -62,25 +60,8 @@ class Errand:
         """How long to wait for something that the call can do without."""
         return (self.timeout - self.wasted) / 3
 
-    def usable(self, found: Finding | None) -> bool:
-        if found is None:
-            return False
-        if found.rolls and self.use_facts:
-            return self.link.facts.holds(found)
-        head = self.link.trusted.head
-        if head and found.record == head.record:
-            return True
-        # Under a stream of writes, the head may move on before any proof arrives.
-        return found.version >= self.floor and self.link.is_recent(found.dated)
-
     def lacks(self, wanted: Entry | Blob) -> bool:
         return wanted.digest not in self.basket and (self.large or wanted.size <= INLINE_LIMIT)
-
-    def stands(self) -> bool:
-        """Whether every finding is still usable."""
-        head = self.link.trusted.head
-        newest = head.record if head else None  # what was proved at the head needs no closer look
-        return all(self.usable(each) for each in self.findings.values() if each.record != newest)
 
 
 class Batch(Job):
@@ -110,7 +91,7 @@ class Batch(Job):
             self._errand.basket.flush()
             if self.wanted:
                 # Bytes may be missing because they have been revoked since they were proved.
-                self._overtaken = not self._errand.stands()
+                self._overtaken = not self._errand.evidence.stands()
 
     async def _ask_mirror(self, attempt: Attempt) -> None:
         link, errand = self._link, self._errand
@@ -174,21 +155,19 @@ class Batch(Job):
         waiting, large = {*self._files, *self._prove}, []
         for position, (prefix, answer) in enumerate(zip(prefixes, answers, strict=True)):
             found = finding(prefix, answer.leaves, says)
-            if keep := prefix in waiting and errand.usable(found):
+            if keep := prefix in waiting and errand.evidence.usable(found):
                 new[prefix] = found
                 if len(prefix) == PROJECT_BYTES:
                     errand.listings[prefix] = answer
                 errand.doomed |= errand.all_or_nothing and not found.rolls
-            for leaf in found.leaves:
-                if type(leaf) is not Entry or leaf.state is not State.ALLOWED:
-                    continue
+            for leaf in allowed_files(found.leaves):
                 if leaf.size > INLINE_LIMIT:
                     large += [leaf] * keep
                 elif position < with_files:
                     following.append(leaf.digest)
                     if keep and leaf.digest not in errand.basket:
                         self.wanted[leaf.digest] = leaf
-        errand.findings.update(new)
+        errand.evidence.findings.update(new)
         self._link.facts.learn(self._link.trusted.head or says, new.items())
         self._files = [prefix for prefix in self._files if prefix not in new]
         self._prove = [prefix for prefix in self._prove if prefix not in new]

@@ -106,8 +106,8 @@ class Courier:
 
         Returns False, with no finding for some, if no mirror delivered in time.
         """
-        facts, findings = self._link.facts, errand.findings
-        lacking = [key for key in dict.fromkeys(prefixes) if not errand.usable(findings.get(key))]
+        facts, evidence, findings = self._link.facts, errand.evidence, errand.evidence.findings
+        lacking = [key for key in dict.fromkeys(prefixes) if not evidence.usable(findings.get(key))]
         if self._underway and with_bytes:
             keys = (key[:length] for key in lacking for length in (None, RELEASE_BYTES))
             try:
@@ -116,11 +116,11 @@ class Courier:
                         await event.wait()
             except TimeoutError:
                 errand.wasted += patience
-        if errand.use_facts:
+        if evidence.use_facts:
             known = {key: found for key in lacking if (found := facts.get(key))}
             errand.record_bytes = max(errand.record_bytes, PROOF_BYTES * len(known))
             findings.update(known)
-            lacking = [key for key in lacking if not errand.usable(known.get(key))]
+            lacking = [key for key in lacking if not evidence.usable(known.get(key))]
         for key in lacking:
             findings.pop(key, None)
 
@@ -195,7 +195,7 @@ class Courier:
             path = await self._cache.intact(each.digest)
             if path:
                 basket.report(0, each.size)
-            elif not (errand.gave_up or errand.doomed) and errand.stands():
+            elif not (errand.gave_up or errand.doomed) and errand.evidence.stands():
                 job, task = self.large.start(each, chunks.get(each.digest, ()), errand.wasted)
                 job.report = basket.report
                 trouble = await asyncio.shield(task)

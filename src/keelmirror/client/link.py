@@ -10,12 +10,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.client.facts import Facts
 from keelmirror.client.members import Members
 from keelmirror.client.places import Place, by_distance, in_order
 from keelmirror.client.race import Attempt, Job, Race
 from keelmirror.client.scouts import Scouts
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.trusted import StoredFacts, Trusted
 from keelmirror.config import ClientConfig
 from keelmirror.errors import BadAnswer, Cause, Refusal, Refused
 from keelmirror.trust.clock import Clock
@@ -42,7 +41,7 @@ class Link:
     def __init__(self, config: ClientConfig, home: Path, timeout: float, clock: Clock) -> None:
         self.timeout, self.clock = timeout, clock
         self.trusted = Trusted(config, home, clock)
-        self.facts = Facts(self.trusted.folder / "facts")
+        self.facts = StoredFacts(self.trusted.folder / "facts")
         self.caller = Pool(reading_token(config.token), config.ca)
         self._members = Members(config, self.trusted.folder / "mirrors")
         self.mirrors = by_distance(self._members.mirrors)
@@ -85,7 +84,7 @@ class Link:
         """Verify a Head. What it says may be older than this client's head."""
         self.metadata_bytes += len(content)
         head = decode(content, Push).head(self.trusted.root) if pushed else decode(content, Head)
-        says = self.trusted.advance(head)
+        says = self.trusted.take_beat(head.beat, head.roots)
         self._advanced(says, head)
         return says
 
@@ -125,7 +124,8 @@ class Link:
             attempt.place.url, messages.TIME, ask, patience=attempt.patience
         )
         self.metadata_bytes += len(answer)
-        self.trusted.take_time(nonce, sent, decode(answer, Time))
+        said = decode(answer, Time)
+        self.trusted.take_time(nonce, sent, said.path, said.stamps, said.roots)
 
     def race(self, job: Job, timeout: float | None = None) -> Race:
         return Race(
@@ -190,12 +190,7 @@ class Link:
             self._timing = asyncio.create_task(self._latest.run(hopeless_after=HOPELESS))
 
     def _recent(self) -> bool:
-        return self.trusted.head is not None and self.is_recent(self.trusted.head.dated)
-
-    def is_recent(self, dated: int) -> bool:
-        """Whether a beat of this date is at most two periods old."""
-        now = self.trusted.now()
-        return now is not None and now - dated <= 2000 * self._period
+        return self.trusted.head is not None and self.trusted.is_recent(self.trusted.head.dated)
 
     def up_to_date(self, since: int) -> bool:
         """Whether the newest beat was asked for since a moment, or would have been pushed."""
@@ -278,24 +273,26 @@ class Link:
         )
         await self.race(job, 2 * CATCH_UP).run()
 
-    async def catch_up(self, since: int, deadline: float = math.inf) -> None:
-        """Try briefly for a beat that holds every write saved before a moment."""
+    async def catch_up(
+        self, since: int, deadline: float = math.inf, *, insist: bool = False
+    ) -> bool:
+        """Try for a beat that holds every write saved before a moment: briefly, or if it is to
+        `insist`, as hard as for any fresh beat. Returns whether the head is one.
+        """
         trusted = self.trusted
-
-        def current() -> bool:
-            head = trusted.head
-            return trusted.asked_time >= since and bool(
-                head and head.index >= trusted.current_index
-            )
 
         async def ask(attempt: Attempt) -> None:
             if trusted.asked_time < since:
                 await self.ask_time(attempt)
-            if not current():
+            if not job.done():
                 await self.ask_head(attempt, trusted.current_index)
 
-        if (seconds := min(CATCH_UP, deadline - time.monotonic())) > 0:
-            await self.race(_Until(current, ask), seconds).run(rounds=2)
+        job, left = _Until(lambda: trusted.is_current(since), ask), deadline - time.monotonic()
+        if insist:
+            await self.race(job, max(left, BRIEFLY)).run(hopeless_after=HOPELESS)
+        elif left > 0:
+            await self.race(job, min(left, CATCH_UP)).run(rounds=2)
+        return job.done()
 
 
 async def _ends_by(task: asyncio.Task[object], deadline: float) -> bool:

@@ -2,17 +2,16 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Collection, Sequence
+from collections.abc import AsyncGenerator, Collection, Iterable
 from contextlib import aclosing
 
-from keelmirror.client.batch import Errand
-from keelmirror.client.courier import Courier
+from keelmirror.client.inquiry import Inquiry
 from keelmirror.client.link import Link
 from keelmirror.client.places import in_order
-from keelmirror.client.verdicts import judge, unavailable
-from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import BadAnswer, Cause, Refusal
-from keelmirror.verify.leaves import PROJECT_BYTES, RELEASE_BYTES, Entry, Project, State, own_key
+from keelmirror.client.verdicts import refusal_of, unavailable
+from keelmirror.errors import BadAnswer, Cause
+from keelmirror.verify.leaves import Project, State
+from keelmirror.verify.verdict import Verdict, allowed_files
 from keelmirror.wire.calls import FAILURES, describe
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.messages import MAX_BATCH, decode
@@ -28,87 +27,68 @@ LONGEST_SECONDS = 3600
 OPTIONAL_SECONDS = 5.0
 REST_SECONDS = 10.0
 
-Wanted = dict[bytes, Target]
-
 
 class Upstream:
-    def __init__(self, link: Link, courier: Courier, ecosystems: Collection[str]) -> None:
-        self._link, self._courier, self._ecosystems = link, courier, ecosystems
+    def __init__(self, link: Link, ecosystems: Collection[str]) -> None:
+        self._link, self._ecosystems = link, ecosystems
         self._resting_until = 0.0
 
-    async def bring(
-        self, errand: Errand, targets: Sequence[Target], prefixes: list[bytes], *, with_bytes: bool
-    ) -> bool:
-        """Have proved targets listed or admitted, and prove them again. False if none needs it."""
-        if not self._ecosystems:
-            return False
-        wanted = self._lacking(errand, dict(zip(prefixes, targets, strict=True)))
+    async def bring(self, inquiry: Inquiry, *, even_held: bool = False) -> None:
+        """Have what an inquiry has proved lacking listed or admitted, and prove it again."""
+        if not self._ecosystems or not inquiry.proved or inquiry.doomed:
+            return
+        wanted = self._lacking(inquiry, range(len(inquiry.targets)), even_held)
         optional = all(
-            target.version is None and _has_files(errand, key) for key, target in wanted.items()
+            inquiry.targets[at].version is None and allowed_files(inquiry.leaves(at))
+            for at in wanted
         )
         if not wanted or (optional and time.monotonic() < self._resting_until):
-            return False
-        patience = min(errand.timeout, OPTIONAL_SECONDS) if optional else errand.timeout
-        keys = list(wanted)
-        for at in range(0, len(keys), MAX_BATCH):
-            part = {key: wanted[key] for key in keys[at : at + MAX_BATCH]}
-            await self._bring(errand, part, patience, with_bytes)
-        return True
+            return
+        timeout, deadline = inquiry.errand.timeout, inquiry.errand.deadline()
+        patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
+        for at in range(0, len(wanted), MAX_BATCH):
+            await self._bring(inquiry, wanted[at : at + MAX_BATCH], patience, even_held)
+        if any(no.cause is Cause.UNAVAILABLE for no in inquiry.misses.values()):
+            inquiry.deadline = deadline  # waiting for an upstream in vain is no progress
 
-    def _lacking(self, errand: Errand, named: Wanted) -> Wanted:
-        lacking = {}
-        for key, target in named.items():
-            if target.ecosystem not in self._ecosystems or key not in errand.findings:
+    def _lacking(self, inquiry: Inquiry, positions: Iterable[int], even_held: bool) -> list[int]:
+        lacking = []
+        for at in positions:
+            target, verdict = inquiry.targets[at], inquiry.verdicts[at]
+            if target.ecosystem not in self._ecosystems or verdict is None:
                 continue
-            leaves = errand.findings[key].leaves
-            if target.version is None:
-                own = next((leaf for leaf in leaves if type(leaf) is Project), None)
-                if not own or (own.upstream and not own.listed and own.state is State.ALLOWED):
-                    lacking[key] = target
-            elif isinstance(no := judge(target, leaves, 0), Refusal) and no.cause is Cause.UNLISTED:
-                lacking[key] = target
+            if (verdict.stopped and not even_held) or (target.version and verdict.files):
+                continue
+            leaves = (it for it in inquiry.leaves(at) if type(it) is Project)
+            own = next(filter(target.concerns, leaves), None)
+            if not own or (own.upstream and (target.version or not own.listed)):
+                lacking.append(at)
         return lacking
 
-    async def _bring(self, errand: Errand, part: Wanted, patience: float, with_bytes: bool) -> None:
-        keys, misses, troubles = list(part), {}, ["no answer in time"]
-        want = Want([str(target) for target in part.values()])
+    async def _bring(
+        self, inquiry: Inquiry, asked: list[int], patience: float, even_held: bool
+    ) -> None:
+        lacking, misses, troubles = asked, {}, ["no answer in time"]
+        want = Want([str(inquiry.targets[at]) for at in asked])
         async with aclosing(self._answers(want, patience, troubles)) as answers:
             async for answer in answers:
-                misses = {keys[it.position]: it for it in answer.misses if it.position < len(keys)}
+                misses = {
+                    asked[it.position]: it for it in answer.misses if it.position < len(asked)
+                }
                 await self._link.reach(answer.index)
-                if head := self._link.trusted.head:
-                    errand.floor = max(errand.floor, head.version)
-                errand.doomed = False
-                await self._courier.prove(errand, list(part), with_bytes=with_bytes)
-                if not (part := self._lacking(errand, part)):
+                inquiry.errand.evidence.require_head()
+                await inquiry.prove()
+                if not (lacking := self._lacking(inquiry, lacking, even_held)):
                     return
         silence = Miss(0, "failed", troubles[-1][:500])
-        if any(misses.get(key, silence).kind == "failed" for key in part):
-            self._resting_until = time.monotonic() + REST_SECONDS
-        await self._explain(errand, part, {key: misses.get(key, silence) for key in part})
-
-    async def _explain(self, errand: Errand, part: Wanted, misses: dict[bytes, Miss]) -> None:
-        """What the catalog says of a file's release and project counts for more than any answer."""
-        owners = {key: (own_key(key[:RELEASE_BYTES]), own_key(key[:PROJECT_BYTES])) for key in part}
-        look = self._courier.errand()
-        look.use_facts = False
-        if not await self._courier.prove(look, [key for pair in owners.values() for key in pair]):
-            return
-        for key, target in part.items():
-            release, project = (look.findings[each].leaves for each in owners[key])
-            if any(type(leaf) is Project and not leaf.upstream for leaf in project):
-                continue
-            whole = Target(target.ecosystem, target.project)
-            verdicts = judge(target, release, 0), judge(whole, project, 0)
-            refusal = min((it for it in verdicts if isinstance(it, Refusal)), key=lambda r: r.cause)
-            why = "".join(each if each.isprintable() else " " for each in misses[key].why)
-            if refusal.cause is Cause.REVOKED:
-                refusal = refusal._replace(package=str(target.release))
-            elif misses[key].kind == "absent":
-                refusal = refusal._replace(reason=why)
-            else:
-                refusal = unavailable(target, "it from upstream", why)
-            errand.not_brought[key] = refusal
+        for at in lacking:
+            target, miss = inquiry.targets[at], misses.get(at, silence)
+            why = "".join(each if each.isprintable() else " " for each in miss.why)
+            if miss.kind == "failed":
+                self._resting_until = time.monotonic() + REST_SECONDS
+                inquiry.misses[at] = unavailable(target, "it from upstream", why, at)
+            elif refusal := refusal_of(target, Verdict(State.UNLISTED), at):
+                inquiry.misses[at] = refusal._replace(reason=why)
 
     async def _answers(
         self, want: Want, patience: float, troubles: list[str]
@@ -156,8 +136,3 @@ class Upstream:
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
-
-
-def _has_files(errand: Errand, key: bytes) -> bool:
-    leaves = errand.findings[key].leaves
-    return any(type(leaf) is Entry and leaf.state is State.ALLOWED for leaf in leaves)

@@ -1,14 +1,14 @@
-"""From proved leaves to the files that may be installed, or a refusal that says why not."""
-
-from collections.abc import Sequence
+"""Verdicts as refusals, which name the package, the cause and the next step."""
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
-from keelmirror.verify.leaves import Entry, Leaf, Project, Release, State, Tombstone
+from keelmirror.verify.leaves import State
+from keelmirror.verify.verdict import Verdict
 
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
     "held": "use another release, or ask whoever holds it to run `keel release`",
+    "stale": "try again, and check `keel status`",
     "unlisted": "check the name and the version, or publish it",
     "unavailable": "try again, and check `keel status`",
 }
@@ -18,27 +18,28 @@ def _refusal(target: Target, cause: Cause, state: str, reason: str, position: in
     return Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
 
 
-def judge(target: Target, leaves: Sequence[Leaf], position: int) -> list[Entry] | Refusal:
-    """A target's files if every one is allowed. For a digest, none unless it is revoked."""
-    entries = [leaf for leaf in leaves if type(leaf) is Entry and target.names(leaf)]
-    if entries and not any(entry.state for entry in entries):
-        return entries
-    if target.digest is not None:
-        reasons = [leaf.reason for leaf in leaves if type(leaf) is Tombstone]
-        return _refusal(target, Cause.REVOKED, "revoked", reasons[0], position) if reasons else []
-    if target.version is None and any(e.standing in (State.ALLOWED, State.SEEN) for e in entries):
-        return [entry for entry in entries if entry.state is State.ALLOWED]
-    # A version or a project can be stopped before it has any file.
-    kind = Release if target.version else Project
-    wholes = [leaf for leaf in leaves if isinstance(leaf, Release | Project) and type(leaf) is kind]
-    said: Sequence[Entry | Release | Project] = entries if entries else wholes
-    for state in (State.REVOKED, State.HELD):
-        for leaf in said:
-            if (leaf.standing if type(leaf) is Entry else leaf.state) is state:
-                return _refusal(target, Cause.REVOKED, state.name.lower(), leaf.reason, position)
-    missing = target.filename or "such release"
-    reason = "not yet admitted from upstream" if entries else f"the catalog has no {missing}"
+def refusal_of(target: Target, verdict: Verdict, position: int = -1) -> Refusal | None:
+    """Of a digest alone, all that is asked is whether it is stopped."""
+    if verdict.stopped:
+        return _refusal(target, Cause.REVOKED, verdict.state.name.lower(), verdict.reason, position)
+    if verdict.state is State.ALLOWED or not target.project:
+        return None
+    if verdict.state is State.SEEN and target.version is None:
+        return None
+    reason = f"the catalog has no {target.filename or 'such release'}"
+    reason = "not yet admitted from upstream" if verdict.state is State.SEEN else reason
     return _refusal(target, Cause.UNLISTED, "unlisted", reason, position)
+
+
+def unconfirmed(refusal: Refusal) -> Refusal:
+    """Absence from a catalog that may be behind says nothing of a publish saved since."""
+    reason = (
+        "the newest catalog at hand lacks it, but no mirror could show that this catalog is"
+        " current, so it may have been published since"
+    )
+    return refusal._replace(
+        cause=Cause.STALE, state="stale", reason=reason, next_step=_STEPS["stale"]
+    )
 
 
 def unavailable(target: Target, what: str, trouble: str, position: int = -1) -> Refusal:

@@ -54,7 +54,7 @@ class Writer:
     def __init__(self, config: ClientConfig, timeout: float = 30) -> None:
         if not config.authorities:
             raise KeelError("this configuration names no authority: writing needs admin.toml")
-        self._config, self._timeout = config, timeout
+        self._config, self.timeout = config, timeout
         self._caller = Caller(config.token, config.ca)
         urls = [peer.url for peer in config.authorities]
         self._finder = Finder(self._caller, urls, timeout, self._note)
@@ -70,11 +70,13 @@ class Writer:
     async def close(self) -> None:
         await self._caller.close()
 
-    async def write(self, ops: Sequence[AnyOp], preview: bool = False) -> Outcome:
+    async def write(
+        self, ops: Sequence[AnyOp], preview: bool = False, *, partial: bool = False
+    ) -> Outcome:
         """Save ops, or only see what they would hit. Raises if any of them has a problem."""
         if len(ops) > writes.MAX_OPS:
             raise UsageError(f"one write takes at most {writes.MAX_OPS:,} targets")
-        write = Write(list(ops), preview)
+        write = Write(list(ops), preview, partial)
         outcome = await self._on_leader(lambda url, watchdog: self._send(url, write, watchdog))
         _raise_problems(outcome.problems, outcome.changed, outcome.version)
         return outcome
@@ -126,7 +128,7 @@ class Writer:
         if name not in urls:
             raise UsageError(f"there is no replica {name!r}, only {', '.join(urls)}")
         try:
-            await self._caller.read(urls[name], writes.VOUCH, b"", patience=self._timeout)
+            await self._caller.read(urls[name], writes.VOUCH, b"", patience=self.timeout)
         except NODE_FAILURES as error:
             raise KeelError(f"cannot vouch for {name}: {describe(error)}") from None
 
@@ -187,9 +189,7 @@ class Writer:
 
     async def _send(self, url: str, write: Write, watchdog: Watchdog) -> Outcome:
         async with self._caller.open(url, writes.WRITE, encode(write), patience=None) as response:
-            async for arrived in frames.read_frames(
-                response.content, self._timeout, _ANSWER_FRAMES
-            ):
+            async for arrived in frames.read_frames(response.content, self.timeout, _ANSWER_FRAMES):
                 for kind, content in arrived:
                     if kind == writes.OUTCOME:
                         return decode(content, Outcome)
@@ -199,7 +199,7 @@ class Writer:
     async def _on_leader(self, work: Callable[[str, Watchdog], Coroutine[Any, Any, T]]) -> T:
         pause = RETRY_SECONDS / 2
         try:
-            async with Watchdog(self._timeout) as watchdog:
+            async with Watchdog(self.timeout) as watchdog:
                 while True:
                     leader = self._leader = self._leader or await self._finder.find()
                     attempt = asyncio.create_task(work(leader.url, watchdog))
@@ -219,7 +219,7 @@ class Writer:
                         await cancel([attempt, rival])
         except TimeoutError:
             raise UnknownFate(
-                f"the write may or may not have been saved: no progress for {self._timeout:g} s"
+                f"the write may or may not have been saved: no progress for {self.timeout:g} s"
                 f" ({self._trouble})\nnext: look at `keel status`; sending it again is safe"
             ) from None
 

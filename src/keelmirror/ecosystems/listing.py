@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
-from keelmirror.verify.leaves import Entry, Leaf, Project, Release, State
+from keelmirror.verify.leaves import Entry, Leaf, Project, Release
+from keelmirror.verify.verdict import is_stopped
 
 _NO_MANIFEST = Manifest()
 
@@ -35,13 +36,8 @@ def offered(leaves: Iterable[Leaf]) -> list[Entry]:
 
     Stopped files are left out rather than marked as yanked, since a pinned install takes those.
     """
-    return [
-        leaf
-        for leaf in leaves
-        if isinstance(leaf, Entry)
-        and leaf.standing in (State.ALLOWED, State.SEEN)
-        and not leaf.dropped
-    ]
+    files = (leaf for leaf in leaves if isinstance(leaf, Entry) and not leaf.dropped)
+    return [file for file in files if not is_stopped(file)]
 
 
 def gather(project: str, leaves: Sequence[Leaf], manifests: Mapping[bytes, bytes]) -> Listing:

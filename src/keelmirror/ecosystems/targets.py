@@ -72,8 +72,8 @@ class Target(Question, frozen=True):
         """Where else a stop of it may be: with its bytes, its version or its project."""
         prefix = self.prefix
         keys = [tombstone_key(self.digest)] if self.project and self.digest else []
-        if self.project:
-            keys += [own_key(prefix[:n]) for n in (RELEASE_BYTES, PROJECT_BYTES) if n < len(prefix)]
+        if self.version:
+            keys += [own_key(prefix[:length]) for length in (RELEASE_BYTES, PROJECT_BYTES)]
         return keys
 
     def concerns(self, leaf: Leaf) -> bool:

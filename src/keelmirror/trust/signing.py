@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 
-from keelmirror.verify.beats import Signature, Statement, canonical
+from keelmirror.verify.beats import Signature, Statement
+from keelmirror.verify.roots import canonical
 from keelmirror.verify.stamps import NoncePath, Stamp, message, parent
 
 

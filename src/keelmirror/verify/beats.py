@@ -11,7 +11,7 @@ import msgspec
 
 from keelmirror.errors import BadAnswer
 from keelmirror.verify.leaves import FORMAT, Packed
-from keelmirror.verify.roots import Root
+from keelmirror.verify.roots import Root, canonical
 
 SPEC_VERSION = "1.0.31"
 # A snapshot is only ever reached through a fresh timestamp, and only writes may raise its version.
@@ -67,11 +67,6 @@ class Statement(Packed, frozen=True):
         }
 
 
-def canonical(document: dict[str, Any]) -> bytes:
-    # Equal to TUF's canonical JSON, since these documents hold only integers and plain ASCII.
-    return msgspec.json.encode(document, order="sorted")
-
-
 class Signature(Packed, frozen=True):
     """One replica's signatures of a statement."""
 
@@ -106,13 +101,18 @@ def signers(beat: Beat, root: Root, *, whole: bool) -> set[bytes]:
 
 def verify(beat: Beat, root: Root, *, whole: bool) -> Statement:
     """What a beat says, if a majority of the root's replicas have signed it."""
+    verified_signers(beat, root, whole=whole)
+    return beat.says
+
+
+def verified_signers(beat: Beat, root: Root, *, whole: bool) -> set[bytes]:
     if beat.says.keys != root.version:
         raise BadAnswer(f"a beat is signed under root {beat.says.keys}, not {root.version}")
-    if len(signers(beat, root, whole=whole)) < root.threshold:
+    if not root.is_majority(keys := signers(beat, root, whole=whole)):
         raise BadAnswer("a beat lacks the signatures of a majority")
     if beat.says.format > FORMAT:
         raise BadAnswer(too_old(FORMAT, beat.says.format))
-    return beat.says
+    return keys
 
 
 def too_old(reads: int, needed: int) -> str:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import datetime
-from typing import Annotated, Final
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 from nacl.bindings import crypto_sign_open
@@ -14,9 +14,25 @@ MAX_ROOT_BYTES = 64 << 10
 TUF_SETTINGS = "tuf"  # the catalog's group for N.root.json and N.targets.json, from N = 2 on
 
 
+def canonical(document: dict[str, Any]) -> bytes:
+    # Equal to TUF's canonical JSON, since keel's documents hold only integers and plain ASCII.
+    return msgspec.json.encode(document, order="sorted")
+
+
+def is_signed(key: bytes, message: bytes, signature: bytes) -> bool:
+    """By Ed25519."""
+    if len(key) != 32 or len(signature) != 64:
+        return False
+    try:
+        crypto_sign_open(signature + message, key)
+    except CryptoError:
+        return False
+    return True
+
+
 class _Role(msgspec.Struct):
     keyids: list[str]
-    threshold: int
+    threshold: Annotated[int, msgspec.Meta(ge=1)]
 
 
 class _Key(msgspec.Struct):
@@ -24,6 +40,7 @@ class _Key(msgspec.Struct):
 
 
 class _Signed(msgspec.Struct):
+    type: Literal["root"] = msgspec.field(name="_type")
     version: int
     expires: datetime
     keys: dict[str, _Key]
@@ -32,56 +49,61 @@ class _Signed(msgspec.Struct):
         name="x-keel"
     )
 
+    def publics(self, role: str) -> dict[bytes, str]:
+        return {bytes.fromhex(self.keys[id].keyval["public"]): id for id in self.roles[role].keyids}
 
-class _RootFile(msgspec.Struct):
-    signed: _Signed
+
+class _File(msgspec.Struct):
+    signed: dict[str, Any]
+    signatures: list[dict[str, str]]
 
 
 class Root:
-    """A trusted TUF root: the configured one, or one that `next` has checked."""
+    """A root that its own keys have signed. It is trusted if configured, or if `next` gave it."""
 
     def __init__(self, raw: bytes) -> None:
+        if len(raw) > MAX_ROOT_BYTES:
+            raise BadAnswer("a TUF root is too large")
         try:
-            signed = msgspec.json.decode(raw, type=_RootFile).signed
-            role = signed.roles["timestamp"]
-            publics = {bytes.fromhex(signed.keys[id].keyval["public"]): id for id in role.keyids}
-        except (ValueError, KeyError, msgspec.DecodeError) as error:
+            file = msgspec.json.decode(raw, type=_File)
+            signed, self._message = msgspec.convert(file.signed, _Signed), canonical(file.signed)
+            self._signatures = {it["keyid"]: bytes.fromhex(it["sig"]) for it in file.signatures}
+            self._offline = signed.publics("root"), signed.roles["root"].threshold
+            self.key_ids: Final = signed.publics("timestamp")  # the replicas' keys, and their ids
+        except (ValueError, KeyError, RecursionError, msgspec.DecodeError) as error:
             raise BadAnswer(f"a TUF root is malformed: {error}") from None
-        if not len(publics) / 2 < role.threshold <= len(publics):
-            raise BadAnswer("a TUF root's threshold is not a majority of the replicas' keys")
         self.raw: Final = raw
         self.cluster: Final = signed.cluster  # the same in all roots of one cluster
         self.version: Final = signed.version
         self.expires_ms: Final = int(signed.expires.timestamp() * 1000)
-        self.key_ids: Final = publics  # each replica's public key, and its TUF key id
-        self.threshold: Final = role.threshold
+        self.threshold: Final = signed.roles["timestamp"].threshold
+        if not len(self.key_ids) / 2 < self.threshold <= len(self.key_ids):
+            raise BadAnswer("a TUF root's threshold is not a majority of the replicas' keys")
+        self._require_signatures_of(self)
+
+    def _require_signatures_of(self, signer: "Root") -> None:
+        keys, threshold = signer._offline
+        signatures = ((key, self._signatures.get(id, b"")) for key, id in keys.items())
+        if sum(is_signed(key, self._message, it) for key, it in signatures) < threshold:
+            raise BadAnswer(
+                f"TUF root {self.version} does not verify:"
+                f" it lacks the signatures of root {signer.version}'s offline keys"
+            )
 
     def signed(self, key: bytes, message: bytes, signature: bytes) -> bool:
         """Whether a replica's key made this signature."""
-        if key not in self.key_ids or len(signature) != 64:
-            return False
-        try:
-            crypto_sign_open(signature + message, key)
-        except CryptoError:
-            return False
-        return True
+        return key in self.key_ids and is_signed(key, message, signature)
+
+    def is_majority(self, keys: Iterable[bytes]) -> bool:
+        return len(self.key_ids.keys() & set(keys)) >= self.threshold
 
     def next(self, raw: bytes) -> "Root":
-        """The root after this one, if the root keys of both have signed it."""
-        from tuf.api import exceptions, metadata  # slow to import, and rarely needed
-
-        if len(raw) > MAX_ROOT_BYTES:
-            raise BadAnswer("a TUF root is too large")
-        try:
-            old = metadata.Metadata[metadata.Root].from_bytes(self.raw).signed
-            new = metadata.Metadata[metadata.Root].from_bytes(raw)
-            if not isinstance(new.signed, metadata.Root) or new.signed.version != self.version + 1:
-                raise BadAnswer(f"a TUF file is not the root after version {self.version}")
-            for signer in (old, new.signed):
-                signer.verify_delegate("root", new.signed_bytes, new.signatures)
-        except exceptions.RepositoryError as error:
-            raise BadAnswer(f"a new TUF root does not verify: {error}") from None
-        return Root(raw)
+        """The root after this one, if the offline keys of both have signed it."""
+        root = Root(raw)
+        if root.version != self.version + 1:
+            raise BadAnswer(f"a TUF file is not the root after version {self.version}")
+        root._require_signatures_of(self)
+        return root
 
     def follow(self, later: Iterable[tuple[int, bytes]]) -> "Root":
         """The newest root that a list of numbered roots leads to."""

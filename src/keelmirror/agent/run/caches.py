@@ -107,7 +107,8 @@ class Cache:
             at = client.head.record if client.head else b""
             doubts = client.doubts_since(self._checked_at) if self._checked_at else None
             suspects = set(self._served if doubts is None else self._unchecked)
-            if doubts:
+            if doubts is not None and at != self._checked_at:
+                # What has no digest here may never have been listed, and then no record doubts it.
                 suspects.update(key for key, it in self._served.items() if not it or it in doubts)
             targets = list(suspects)
             refusals = await client.verdicts(targets) if targets else []

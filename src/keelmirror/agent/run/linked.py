@@ -18,9 +18,8 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.holdings import archive, is_archive
 from keelmirror.ecosystems.pypi.references import in_archive, in_metadata, in_text
 from keelmirror.ecosystems.pypi.requirements import Wanted, expanded
-from keelmirror.verify.leaves import Entry, State
-
-_STOPPED = (State.REVOKED, State.HELD)
+from keelmirror.verify.leaves import Entry
+from keelmirror.verify.verdict import is_stopped
 
 
 async def follow(
@@ -43,7 +42,7 @@ async def follow(
                 leaf
                 for wheel, leaves in zip(wheels, await client.lookup(wheels), strict=True)
                 for leaf in leaves
-                if type(leaf) is Entry and wheel.names(leaf) and leaf.standing not in _STOPPED
+                if type(leaf) is Entry and wheel.names(leaf) and not is_stopped(leaf)
             ]
             blobs = await attachments(client, entries, metadata=True)
             places += [place for blob in blobs.values() for place in in_metadata(blob)]

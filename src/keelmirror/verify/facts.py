@@ -1,19 +1,15 @@
 """Facts: proved answers that say "these files are allowed", rolled forward through records."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 from itertools import islice
-from pathlib import Path
 
 import msgspec
 
-from keelmirror.disk import replace_file, seal, unseal
-from keelmirror.errors import KeelError
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, State
+from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed
 from keelmirror.verify.records import DOUBT_BYTES, Record
+from keelmirror.verify.verdict import allowed_files
 
-FORMAT = 1
 MAX_FACTS = 100_000
 KEPT_RECORD_BYTES = 64 << 10
 
@@ -24,50 +20,47 @@ class Finding(msgspec.Struct, frozen=True, gc=False):
     leaves: Sequence[Leaf]
     version: int
     record: bytes  # that version's hash
+    keys: int  # the version of the root that it was proved under
     rolls: bool  # a file or a release, all allowed: true for as long as no record doubts it
     dated: int = 0  # of the beat that it was proved under
 
 
 def finding(prefix: bytes, leaves: Sequence[Leaf], says: Statement) -> Finding:
-    rolls = False
-    if len(prefix) >= RELEASE_BYTES:
-        for leaf in leaves:
-            if type(leaf) is Entry and not (rolls := leaf.state is State.ALLOWED):
-                break
-    return Finding(leaves, says.version, says.record, rolls, says.dated)
+    files = sum(type(leaf) is Entry for leaf in leaves)
+    rolls = len(prefix) >= RELEASE_BYTES and 0 < files == len(allowed_files(leaves))
+    return Finding(leaves, says.version, says.record, says.keys, rolls, says.dated)
 
 
 def _doubted(leaves: Iterable[Leaf], doubts: set[bytes]) -> bool:
     return any(type(leaf) is Entry and leaf.digest[:DOUBT_BYTES] in doubts for leaf in leaves)
 
 
-class _Stored(Packed, frozen=True):
-    version: int
-    record: bytes
-    facts: dict[bytes, list[Leaf]]
-    dropped: list[bytes]
-    records: list[Record]
+class SavedFacts(Packed, frozen=True):
+    version: int = 0
+    record: bytes = b""
+    facts: dict[bytes, list[Leaf]] = {}
+    dropped: list[bytes] = []
+    records: list[Record] = []
+    keys: int = 1
 
 
 class Facts:
-    """A cache: losing it costs only new proofs. All its facts are as of one version."""
+    """All are as of one version, and were proved under one root."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        try:
-            stored = msgspec.msgpack.decode(unseal(FORMAT, path.read_bytes(), path), type=_Stored)
-        except (OSError, KeelError):
-            stored = _Stored(0, b"", {}, [], [])
-        self.version, self._record = stored.version, stored.record
-        self._facts: dict[bytes, Sequence[Leaf]] = dict(stored.facts)
+    def __init__(self, stored: SavedFacts) -> None:
+        self.version, self._record, self._keys = stored.version, stored.record, stored.keys
+        self._facts: dict[bytes, list[Leaf]] = dict(stored.facts)
         self._dropped = dict.fromkeys(stored.dropped)  # prefixes whose files are probably cached
         self._records = {record.hash: record for record in stored.records}
         self._head = b""
         self._doubts: dict[bytes, set[bytes] | None] = {}
-        self._unsaved = False
+        self.unsaved = False
 
     def advance(self, head: Statement, says: Statement, records: Sequence[Record]) -> None:
         """Take the records that lead up to a verified beat, and roll on to the newest one."""
+        if head.keys != self._keys:  # stolen keys could have signed any catalog under any record
+            self._drop(list(self._facts))
+            self.version, self._record, self._keys, self._head = 0, b"", head.keys, b""
         wanted, known = says.record, len(self._records)
         linked = []
         for record in reversed(records):
@@ -79,12 +72,12 @@ class Facts:
         if head.record == self._head and len(self._records) == known:
             return
         self._head, self._doubts = head.record, {}
-        self._unsaved |= len(self._records) > known
+        self.unsaved |= len(self._records) > known
         doubts = self.doubts_since(self._record)
         if doubts is not None and self._record != head.record:
             if doubts:
                 self._drop([key for key, leaves in self._facts.items() if _doubted(leaves, doubts)])
-            self.version, self._record, self._unsaved = head.version, head.record, True
+            self.version, self._record, self.unsaved = head.version, head.record, True
         weight = sum(record.weight for record in self._records.values())
         while weight > KEPT_RECORD_BYTES:
             weight -= self._records.pop(next(iter(self._records))).weight
@@ -102,6 +95,8 @@ class Facts:
 
     def holds(self, found: Finding) -> bool:
         """Whether a finding is true at the head."""
+        if found.keys != self._keys:
+            return False
         if found.record == self._head:
             return True
         doubts = self.doubts_since(found.record) if found.rolls else None
@@ -110,14 +105,18 @@ class Facts:
     def get(self, prefix: bytes) -> Finding | None:
         """A fact that covers a prefix, which counts only if it `holds`."""
         leaves = self._facts.get(prefix) or self._facts.get(prefix[:RELEASE_BYTES])
-        return Finding(leaves, self.version, self._record, True) if leaves else None
+        return Finding(leaves, self.version, self._record, self._keys, True) if leaves else None
 
     def familiar(self, prefix: bytes) -> bool:
         """Whether a prefix was ever a fact here."""
         return prefix in self._dropped or prefix in self._facts
 
     def learn(self, head: Statement, findings: Iterable[tuple[bytes, Finding]]) -> None:
-        new = {key: found.leaves for key, found in findings if found.rolls and self.holds(found)}
+        new: dict[bytes, list[Leaf]] = {
+            key: [*allowed_files(found.leaves)]
+            for key, found in findings
+            if found.rolls and self.holds(found)
+        }
         if not new:
             return
         if self._record != head.record:
@@ -125,7 +124,7 @@ class Facts:
             self.version, self._record = head.version, head.record
         self._facts.update(new)
         self._drop(list(islice(self._facts, max(0, len(self._facts) - MAX_FACTS))))
-        self._unsaved = True
+        self.unsaved = True
 
     def _drop(self, prefixes: Iterable[bytes]) -> None:
         for prefix in prefixes:
@@ -134,10 +133,7 @@ class Facts:
         for prefix in list(islice(self._dropped, max(0, len(self._dropped) - MAX_FACTS))):
             del self._dropped[prefix]
 
-    def save(self) -> None:
-        if self._unsaved:
-            dropped = [prefix for prefix in self._dropped if prefix not in self._facts]
-            stored = self.version, self._record, self._facts, dropped, [*self._records.values()]
-            with suppress(OSError):
-                replace_file(self._path, seal(FORMAT, msgspec.msgpack.encode(stored)), sync=False)
-                self._unsaved = False
+    def saved(self) -> SavedFacts:
+        dropped = [prefix for prefix in self._dropped if prefix not in self._facts]
+        records = [*self._records.values()]
+        return SavedFacts(self.version, self._record, self._facts, dropped, records, self._keys)

@@ -1,0 +1,162 @@
+"""Getting the verdicts of one call: fetching what they need, until a fresh beat permits them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from keelmirror.client.batch import Errand
+from keelmirror.client.courier import Courier
+from keelmirror.client.verdicts import refusal_of, unavailable, unconfirmed
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Entry, Leaf, State
+from keelmirror.verify.verdict import Verdict
+
+
+class Decision(NamedTuple):
+    head: Statement  # fresh, and on disk
+    files: list[list[Entry]]  # of each target, if none is refused
+    refusals: list[Refusal]
+
+
+class Inquiry:
+    """`prove` and `confirm` prepare what only `decide` gives out.
+
+    With `with_bytes`, the files' bytes are fetched too, into the errand's basket.
+    """
+
+    def __init__(
+        self,
+        courier: Courier,
+        errand: Errand,
+        targets: Sequence[Target],
+        *,
+        with_bytes: bool = False,
+    ) -> None:
+        self._courier, self.errand, self._link = courier, errand, errand.link
+        self.targets, self.prefixes = targets, [target.prefix for target in targets]
+        self.with_bytes = with_bytes
+        self.verdicts: list[Verdict | None] = []  # None where no proof came in time
+        self.misses: dict[int, Refusal] = {}  # by position: why its upstream did not supply it
+        self.deadline = 0.0  # of the waits for beats, if the last wait was in vain
+        self._wider: dict[int, list[bytes]] = {}  # by position: the further keys that it needs
+        self._current = True
+
+    @property
+    def proved(self) -> bool:
+        return None not in self.verdicts
+
+    @property
+    def doomed(self) -> bool:
+        """Whether nothing that is still to come could change the outcome."""
+        return self.errand.all_or_nothing and self._has(State.REVOKED)
+
+    def leaves(self, position: int) -> list[Leaf]:
+        return self.errand.evidence.leaves(
+            [self.prefixes[position], *self._wider.get(position, ())]
+        )
+
+    def widen(self, positions: Sequence[int]) -> None:
+        """Have these targets' versions, projects and bytes proved too."""
+        self._wider |= {at: keys for at in positions if (keys := self.targets[at].wider_keys)}
+
+    async def prove(self) -> None:
+        """Only what has no file of its own needs more than its own leaves for a verdict."""
+        self.errand.doomed = False
+        await self._courier.prove(self.errand, self.prefixes, with_bytes=self.with_bytes)
+        await self._prove_wider()
+        self.verdicts = [self._verdict(at) for at in range(len(self.targets))]
+        known = len(self._wider)
+        self.widen([at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED])
+        if len(self._wider) > known:
+            await self._prove_wider()
+            for at in self._wider:
+                self.verdicts[at] = self._verdict(at)
+
+    async def _prove_wider(self) -> None:
+        if keys := [key for each in self._wider.values() for key in each]:
+            await self._courier.prove(self.errand, keys)
+
+    def _verdict(self, position: int) -> Verdict | None:
+        try:
+            return self.targets[position].verdict(self.leaves(position))
+        except KeyError:
+            return None
+
+    def revoked(self) -> list[bytes]:
+        """The digests that it has found to be."""
+        findings = self.errand.evidence.findings.values() if self._has(State.REVOKED) else ()
+        files = (leaf for found in findings for leaf in found.leaves if type(leaf) is Entry)
+        return [file.digest for file in files if file.state is State.REVOKED and file.digest]
+
+    def _has(self, state: State) -> bool:
+        return any(verdict and verdict.state is state for verdict in self.verdicts)
+
+    async def confirm(self, *, insist: bool) -> None:
+        """A mirror may lag. So before anything is called unlisted or held, try for a beat that
+        has every write saved so far. With `insist`, nothing is called unlisted without one.
+        """
+        passing = (no.cause is Cause.UNLISTED or no.state == "held" for no in self._refusals())
+        if not self.proved or self.doomed or not any(passing):
+            return
+        errand = self.errand
+        absent = insist and any(no.cause is Cause.UNLISTED for no in self._refusals())
+        current = await self._link.catch_up(errand.started, self._deadline(), insist=absent)
+        self._current = current or not insist
+        errand.evidence.require_head()
+        if not errand.evidence.stands():
+            await self.prove()
+
+    async def decide(self, *, strict: bool = False) -> Decision:
+        """Raises Refused where there is no fresh beat or no proof. If `strict`, what is known to
+        be revoked is part of that refusal.
+        """
+        errand = self.errand
+        while True:
+            refusals = self._refusals()
+            files = [] if refusals else [list(it.files) for it in self.verdicts if it]
+            if self.with_bytes and files:
+                await self._courier.obtain(errand, [entry for each in files for entry in each])
+                refusals, self.deadline = self._lacking_bytes(files), 0
+            head = await self._saved_head(refusals if strict else [])
+            if not self.proved:
+                shown = [no for no in refusals if strict or no.cause is Cause.UNAVAILABLE]
+                raise Refused(shown, head.version)
+            overtaken = bool(files and refusals) and not errand.gave_up
+            if errand.evidence.permits_release(head) and not overtaken:
+                return Decision(head, files, refusals)
+            await self.prove()
+
+    async def _saved_head(self, refusals: list[Refusal]) -> Statement:
+        errand, link = self.errand, self._link
+        try:
+            head = await link.fresh_head(errand.started, self._deadline(), errand.record_bytes)
+        except Refused as error:
+            # A hold may have ended since, so only a revocation outlasts its beat.
+            stale, known = error.refusals[0], [no for no in refusals if no.state == "revoked"]
+            name = str(self.targets[0].release) if len(self.targets) == 1 else stale.package
+            raise Refused([*known, stale._replace(package=name)]) from None
+        await link.trusted.sync()
+        return head
+
+    def _deadline(self) -> float:
+        return self.deadline or self.errand.deadline()
+
+    def _refusals(self) -> list[Refusal]:
+        refusals = []
+        for at, (target, verdict) in enumerate(zip(self.targets, self.verdicts, strict=True)):
+            if verdict is None:
+                refusals.append(unavailable(target, "a proof", self.errand.trouble, at))
+            elif verdict.state and (refusal := refusal_of(target, verdict, at)):
+                if refusal.cause is Cause.UNLISTED:
+                    refusal = self.misses.get(at, refusal)
+                unsure = refusal.cause is Cause.UNLISTED and not self._current
+                refusals.append(unconfirmed(refusal) if unsure else refusal)
+        return refusals
+
+    def _lacking_bytes(self, files: list[list[Entry]]) -> list[Refusal]:
+        return [
+            unavailable(self.targets[at], "its bytes", self.errand.trouble, at)
+            for at, entries in enumerate(files)
+            if any(map(self.errand.lacks, entries))
+        ]
