@@ -1,18 +1,23 @@
 """Configuration files, for clients and for nodes, and the variables that override them."""
 
 import os
+import sys
 import tomllib
 from collections.abc import Mapping
+from functools import cache
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, UsageError, inert
 from keelmirror.trust.tokens import Grant
 
 MaxAge = Annotated[float, msgspec.Meta(ge=10, le=86400)]
+Purpose = Literal["install", "inspect", "write"]
 T = TypeVar("T")
+
+LOCAL_FILE = Path(".keel/admin.toml")  # which `keel up` writes in the working folder
 
 # Once a mirror has been added or removed, this setting in the catalog lists them all, as JSON.
 CLUSTER_SETTINGS = "cluster"
@@ -122,12 +127,55 @@ def user_folder(env: Mapping[str, str], variable: str, default: str) -> Path:
     return Path(env.get(variable) or Path(env.get("HOME") or Path.home(), default))
 
 
+def _own_file(env: Mapping[str, str]) -> Path:
+    folder = user_folder(env, "XDG_CONFIG_HOME", ".config")
+    if not folder.is_absolute():  # it would be the working folder's
+        folder = Path(env.get("HOME") or Path.home(), ".config")
+    return folder / "keel/client.toml"
+
+
 def config_path(env: Mapping[str, str] = os.environ, cwd: Path = Path()) -> Path:
+    """The file that says whom to trust. A working folder's counts only if the machine has none."""
     if named := env.get("KEEL_CONFIG"):
         return (cwd / named).absolute()
-    if (local := (cwd / ".keel/admin.toml").absolute()).exists():
-        return local
-    return user_folder(env, "XDG_CONFIG_HOME", ".config") / "keel/client.toml"
+    own = _own_file(env)
+    try:
+        own.lstat()  # one that cannot be read is an error, and no reason to trust another
+    except (FileNotFoundError, NotADirectoryError):
+        if os.path.exists(local := (cwd / LOCAL_FILE).absolute()):
+            return local
+    return own
+
+
+def passed_over(env: Mapping[str, str] = os.environ, cwd: Path = Path()) -> str:
+    """A line for the user, if the machine's configuration hides another cluster's in `cwd`."""
+    local, path = (cwd / LOCAL_FILE).absolute(), config_path(env, cwd)
+    if path != _own_file(env) or not os.path.exists(local) or _operator_config(path, local):
+        return ""
+    return inert(f"keel: using {path}, not {LOCAL_FILE}; KEEL_CONFIG={LOCAL_FILE} chooses that")
+
+
+def _operator_config(own_file: Path, local: Path) -> ClientConfig | None:
+    """The machine's configuration with the local file's right to write, if it is of the cluster
+    that `keel up` runs in that folder.
+
+    Any checkout can copy a cluster's root, so the evidence is the machine's secret token.
+    """
+    from keelmirror.wire.calls import address, is_loopback  # slow to import
+
+    files = own_file, local.with_name("client.toml"), local
+    if any(map(os.path.islink, files[1:])):  # which may lead to the machine's own file
+        return None
+    try:
+        own, client, admin = (read_toml(path, ClientConfig) for path in files)
+        hosts = [address(peer.url).hostname or "" for peer in admin.authorities + admin.intakes]
+    except KeelError:
+        return None
+    if own.token not in (client.token, admin.token) or not all(map(is_loopback, hosts)):
+        return None
+    return msgspec.structs.replace(
+        own, token=admin.token, authorities=admin.authorities, intakes=admin.intakes
+    )
 
 
 def home_path() -> Path:
@@ -156,16 +204,43 @@ def _listed(env: Mapping[str, str], variable: str) -> list[str]:
     return [item for item in env.get(variable, "").split(",") if item.strip()]
 
 
-def load_client_config(
-    path: Path | None = None, env: Mapping[str, str] = os.environ
-) -> ClientConfig:
-    """The client's configuration, with KEEL_MIRRORS and KEEL_SOURCES applied."""
-    path = path or config_path()
+def _read_client_config(path: Path) -> ClientConfig:
     if not path.exists():
         raise KeelError(
             f"no configuration at {path}: set KEEL_CONFIG, or start a cluster with `keel up`"
         )
-    config = read_toml(path, ClientConfig)
+    return read_toml(path, ClientConfig)
+
+
+@cache
+def _tell_once(line: str) -> None:
+    print(line, file=sys.stderr)
+
+
+def _choose(env: Mapping[str, str], purpose: Purpose) -> ClientConfig:
+    path, named = config_path(env), env.get("KEEL_CONFIG")
+    if line := passed_over(env):
+        if purpose == "write" and not named:
+            raise UsageError(
+                f"nothing was done: {LOCAL_FILE} and this machine's configuration may be of "
+                f"different clusters\nset KEEL_CONFIG to the one you mean: {LOCAL_FILE} or {path}"
+            )
+        _tell_once(line)
+    elif purpose != "install" and not named:
+        return _operator_config(path, LOCAL_FILE) or _read_client_config(path)
+    return _read_client_config(path)
+
+
+def load_client_config(
+    path: Path | None = None, env: Mapping[str, str] = os.environ, *, to: Purpose = "install"
+) -> ClientConfig:
+    """The client's configuration, with KEEL_MIRRORS and KEEL_SOURCES applied.
+
+    Where the working folder has another cluster than the machine, and nothing says which is meant,
+    a write is refused. Other commands use the machine's, and say so on stderr.
+    """
+    config = _read_client_config(path) if path else _choose(env, to)
+    path = path or config_path(env)
     known = {
         (url := base_url(peer.url, str(path))): Peer(url, peer.name, peer.region)
         for peer in config.mirrors

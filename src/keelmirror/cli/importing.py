@@ -44,7 +44,7 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
     if listed and not names:
         raise UsageError(f"{listed} names no project")
     # Looking a name up must not fetch an upstream's project of that name.
-    config = msgspec.structs.replace(load_client_config(), upstreams=())
+    config = msgspec.structs.replace(load_client_config(to="write"), upstreams=())
     source, secret = next(iter(registries), None), os.environ.get("KEEL_IMPORT_AUTHORIZATION", "")
 
     async def run() -> Report:

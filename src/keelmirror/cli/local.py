@@ -1,5 +1,6 @@
 """`keel up` and `keel down`: a whole cluster on this machine."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -19,7 +20,7 @@ from keelmirror.cluster.local import (
 )
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import Node, Topology
-from keelmirror.config import IntakeConfig, parse_source
+from keelmirror.config import LOCAL_FILE, IntakeConfig, config_path, parse_source, passed_over
 from keelmirror.errors import KeelError, UsageError
 
 
@@ -103,8 +104,19 @@ def up(
     ]
     say(*table(rows), f"The cluster in {deployment.folder} is serving.")
     say(f"Its web page is {deployment.topology.of('authority')[0].url}/ui")
-    if deployment.folder != Path(".keel").resolve():
-        say(f"To use it, set KEEL_CONFIG={deployment.admin_file}")
+    _say_how_to_use(deployment)
+
+
+def _say_how_to_use(deployment: Deployment) -> None:
+    chosen = config_path()
+    if chosen.resolve() == deployment.admin_file:
+        return
+    here = LOCAL_FILE.resolve() == deployment.admin_file
+    if here and not (os.environ.get("KEEL_CONFIG") or passed_over()):
+        return  # the machine's own configuration is of this cluster
+    if chosen.exists():
+        say(f"Commands here are configured by {chosen}, which comes first.")
+    say(f"To use this cluster, set KEEL_CONFIG={deployment.admin_file}")
 
 
 def _upstreams(texts: Sequence[str]) -> dict[str, str]:

@@ -54,7 +54,7 @@ def log(
         subjects=None if full or as_json else SHOWN,
     )
     with progress("Reading the log"):
-        node, page = uvloop.run(read_log(load_client_config(), ask, timeout))
+        node, page = uvloop.run(read_log(load_client_config(to="inspect"), ask, timeout))
     events = page.events[: limit or None]
     more = len(page.events) > len(events)
     fields = {

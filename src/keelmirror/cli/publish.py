@@ -35,7 +35,7 @@ def publish(paths: Sequence[str], tag: str, as_json: bool, timeout: float) -> No
     If any file is rejected, none is published. Publishing the same file again is fine.
     """
     files = find_archives(paths)
-    config = load_client_config()
+    config = load_client_config(to="write")
     uploads = _inspect_all(files)
     outcome = uvloop.run(_send(config, uploads, tag.strip(), timeout))
     entries = [upload.entry for upload in uploads]

@@ -50,7 +50,7 @@ def vouch(names: Sequence[str], timeout: float) -> None:
     """
 
     async def send() -> None:
-        async with Writer(load_client_config(), timeout=timeout) as writer:
+        async with Writer(load_client_config(to="write"), timeout=timeout) as writer:
             for name in names:
                 await writer.vouch(name)
                 say(f"Vouched for {name}.")

@@ -27,7 +27,7 @@ def review(action: str | None, dismiss: bool, yes: bool, as_json: bool, timeout:
 
     They are held until you decide. `keel revoke` and `keel release` decide on single ones.
     """
-    found = uvloop.run(_ask(load_client_config(), dismiss, timeout))
+    found = uvloop.run(_ask(load_client_config(to="write"), dismiss, timeout))
     doubts = found.doubts[:MAX_OPS] if action else found.doubts
     admitted = sum(doubt.admitted for doubt in doubts)
     lines = [

@@ -22,6 +22,6 @@ def run(arguments: list[str]) -> int:
 
 def start_agent() -> None:
     from keelmirror.agent import control
-    from keelmirror.config import home_path, load_client_config
+    from keelmirror.config import config_path, home_path, load_client_config
 
-    control.ensure(load_client_config(), home_path(), control.asked_port())
+    control.ensure(load_client_config(config_path()), home_path(), control.asked_port())

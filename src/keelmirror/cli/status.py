@@ -19,7 +19,7 @@ from keelmirror.node.health import Health, survey
 @timeout_option
 def status(strict: bool, as_json: bool, timeout: float) -> None:
     """Show the nodes, the leader, versions, lag, the age of the newest beat, and warnings."""
-    config = load_client_config()
+    config = load_client_config(to="inspect")
     health = uvloop.run(survey(config, timeout))
     fields = msgspec.to_builtins(health)
     if health.version is None:

@@ -134,7 +134,7 @@ def _write(
     ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool = False
 ) -> Outcome:
     async def send() -> Outcome:
-        async with Writer(config := load_client_config(), timeout=timeout) as writer:
+        async with Writer(config := load_client_config(to="write"), timeout=timeout) as writer:
             try:
                 outcome = await writer.write(ops, preview=preview)
             except Refused:
@@ -174,7 +174,7 @@ def save(ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float) 
     fields, lines = _fields(outcome), _lines(title, outcome)
     if wait:
         (note if as_json else say)(*lines)  # at once: the wait may be long, or interrupted
-        reach, lines = uvloop.run(wait_for(load_client_config(), outcome, timeout))
+        reach, lines = uvloop.run(wait_for(load_client_config(to="write"), outcome, timeout))
         fields |= reach
     finish(as_json, fields, *lines)
 

@@ -38,7 +38,7 @@ def who(
     targets = [str(target) for target in gather(texts, lists)]
     if len(targets) > MAX_BATCH:
         raise UsageError(f"one call takes at most {MAX_BATCH:,} targets, not {len(targets):,}")
-    config = load_client_config()
+    config = load_client_config(to="inspect")
     with progress("Asking the mirrors"):
         asked, unasked, doubt = uvloop.run(current_mirrors(config))
         replies = uvloop.run(ask_who(config, asked, Who(targets, since or 0), timeout))

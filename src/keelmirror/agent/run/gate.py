@@ -18,7 +18,7 @@ from keelmirror.agent.judging import Found
 from keelmirror.agent.run import linked, opened, shims, thin
 from keelmirror.agent.run.prefetch import prefetch
 from keelmirror.agent.service import Service
-from keelmirror.config import config_path, load_client_config
+from keelmirror.config import config_path, load_client_config, passed_over
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.holdings import archive, environment
 from keelmirror.ecosystems.targets import parse_target
@@ -48,6 +48,7 @@ class Gate:
         """`service` gives the service that has these settings."""
         self._agent, self._door, self._service = agent, door, service
         self.answered = asyncio.Event()
+        self._last_config: Path | None = None
         self._background: set[asyncio.Task[None]] = set()
 
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -57,6 +58,7 @@ class Gate:
             writer.write(thin.encoded(message))
             self.answered.set()
 
+        notes: list[str] = []
         try:
             fields = await _message(reader)
             if fields.get("format") != thin.FORMAT:
@@ -64,14 +66,17 @@ class Gate:
             request = Request(**{name: it for name, it in fields.items() if name != "format"})
             if not self._agent.serves(control.asked_port(request.env)):
                 return
-            path = config_path(request.env, Path(request.cwd))
+            if request.how == "run" and (line := passed_over(request.env, Path(request.cwd))):
+                notes.append(line)
+            path = self._config_path(request)
             request.env["KEEL_CONFIG"] = str(path)
             settings = control.encode_settings(load_client_config(path, request.env))
             service = await self._service(settings)
             mark = service.withheld.mark
             with service.in_use(), _repeated_above(request, service):
                 launch, plan = await self._vet(request, service)
-            say(launch)
+            say(launch | {"lines": notes})
+            notes = []
             ending = await _message(reader)
             if plan.after:
                 await asyncio.to_thread(plan.after)
@@ -80,7 +85,7 @@ class Gate:
                 withheld = _withheld(service, mark, request.argv) if failed else []
                 say({"lines": error_lines(Refused(withheld)) if withheld else []})
         except KeelError as error:
-            say({"exit": error.exit_code, "lines": error_lines(error)})
+            say({"exit": error.exit_code, "lines": [*notes, *error_lines(error)]})
         except NeedsInput:
             say({"needs": "input"})
         except ConnectionError:
@@ -91,6 +96,16 @@ class Gate:
             logging.exception("vetting a command failed")
         finally:
             writer.close()
+
+    def _config_path(self, request: Request) -> Path:
+        """Below `keel run`, a tool such as tox may have dropped KEEL_CONFIG. The working folder
+        must not then decide.
+        """
+        if request.how in ("run", "setup"):
+            self._last_config = config_path(request.env, Path(request.cwd))
+        if self._last_config and not request.env.get("KEEL_CONFIG"):
+            return self._last_config
+        return config_path(request.env, Path(request.cwd))
 
     async def close(self) -> None:
         for task in self._background:

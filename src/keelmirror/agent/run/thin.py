@@ -143,6 +143,7 @@ def run(argv: list[str], how: str, start: Callable[[], None]) -> int:
     try:
         agent = Conversation({"how": how, "argv": argv}, env, start_both)
         launch = agent.answer
+        _tell(launch.get("lines", []))
         try:
             code = _launch(launch["program"], launch["argv"], launch["env"], launch["wait"], ahead)
         except OSError as error:
