@@ -1,6 +1,10 @@
 """Following one OSV feed, in whichever form it is served."""
 
 import os
+import re
+import time
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
 from hashlib import file_digest
 from pathlib import Path
 from urllib.parse import quote, urljoin, urlsplit
@@ -15,6 +19,20 @@ INDEX = "modified_id.csv"
 MAX_BYTES = 8 << 30
 ONE_BY_ONE = 1000  # more changes than these are taken from all.zip
 AT_ONCE = 8
+_FRACTION = re.compile(r"\.([0-9]+)")
+
+
+@dataclass
+class _Progress:
+    """How far a feed has been read. Times are nanoseconds since 1970."""
+
+    etag: str = ""
+    digest: bytes = b""  # of the last whole file
+    bad_rows: int = 0
+    waiting: dict[str, int] = field(default_factory=dict)  # rows whose records are still needed
+    tried: frozenset[str] = frozenset()  # those of them that were asked for in vain
+    caught_up: dict[str, int] = field(default_factory=dict)  # all other rows
+    given: dict[str, int] = field(default_factory=dict)  # by id: the newest record passed on
 
 
 class Feed:
@@ -22,78 +40,141 @@ class Feed:
 
     def __init__(self, url: str, web: Web, workers: Workers, spool: Path) -> None:
         self.url, self._web, self._workers, self._spool = url, web, workers, spool
-        self._etag, self._digest = "", b""
-        self._modified: dict[str, str] = {}
-        self._next: tuple[str, bytes, dict[str, str]] = "", b"", {}
+        self._done = self._next = _Progress()
         self.trouble = ""  # with a part of the last news
 
     async def news(self) -> list[Advisory]:
-        self._next = self._etag, self._digest, {}
+        self._next = replace(self._done)
         try:
             if urlsplit(self.url).path.endswith(INDEX):
                 return await self._by_index()
-            batch = await self._whole(self.url, self._etag)
+            return await self._by_file()
         except MALFORMED as error:
             raise Trouble(f"{shown(self.url)} cannot be read: {str(error)[:200]}") from None
-        if batch is None:
-            return []
-        self._note_unreadable(batch.unreadable)
-        return batch.advisories
 
     def done(self) -> None:
-        self._etag, self._digest, modified = self._next
-        self._modified |= modified
+        self._done = self._next
 
-    def _note_unreadable(self, count: int) -> None:
-        self.trouble = f"{count:,} records of {shown(self.url)} cannot be read" if count else ""
+    def _warn(self, unreadable: int, outdated: int) -> None:
+        counts = {"cannot be read": unreadable, "are out of date": outdated}
+        self.trouble = "; ".join(
+            f"{count:,} records of the feed {shown(self.url)} {what}"
+            for what, count in counts.items()
+            if count
+        )
 
-    async def _whole(self, url: str, etag: str = "") -> Batch | None:
+    def _not_superseded(self, batch: Batch) -> list[Advisory]:
+        """A cache may serve an earlier record again, which must not undo a later one."""
+        advisories, times, now = [], {}, time.time_ns()
+        for advisory in batch.advisories:
+            at = _nanoseconds(batch.modified.get(advisory.id, ""))
+            if at is None or at >= self._done.given.get(advisory.id, at):
+                advisories.append(advisory)
+                if at is not None and at <= now:  # a mistyped year must not freeze a record
+                    times[advisory.id] = at
+        self._next.given = self._done.given | times
+        return advisories
+
+    async def _by_file(self) -> list[Advisory]:
+        etag, batch = await self._download(self.url, self._done.etag)
+        self._next.etag = etag
+        if batch is None:
+            return []
+        if batch.unreadable and not batch.modified:
+            raise ValueError("it holds no OSV record")
+        advisories = self._not_superseded(batch)
+        self._warn(batch.unreadable, len(batch.advisories) - len(advisories))
+        return advisories
+
+    async def _download(self, url: str, etag: str = "") -> tuple[str, Batch | None]:
+        """A file's ETag, and its records unless they are the same as the last time."""
         path = self._spool / os.urandom(12).hex()
         try:
-            reply = await self._web.download(url, path, MAX_BYTES, etag)
+            reply = await self._web.download(url, path, MAX_BYTES, etag, source=self.url)
             if reply.unchanged:
-                return None
-            digest = await self._workers.run(_digest, path)
-            self._next = reply.etag, digest, {}
-            return None if digest == self._digest else await self._workers.run(osv.read_file, path)
+                return etag, None
+            if self._done.given and not path.stat().st_size:
+                raise ValueError("it is empty")
+            if (digest := await self._workers.run(_digest, path)) == self._done.digest:
+                return reply.etag, None
+            batch = await self._workers.run(osv.read_file, path)
+            self._next.digest = digest
+            return reply.etag, batch
         finally:
             path.unlink(missing_ok=True)
 
-    async def _by_index(self) -> list[Advisory]:
+    async def _changed_rows(self) -> dict[str, int]:
         """Every row is compared, since a record can be exported long after its own date."""
-        reply = await self._web.page(self.url, etag=self._etag)
+        done = self._done
+        reply = await self._web.page(self.url, etag=done.etag, source=self.url)
         if reply.unchanged:
-            return []
-        rows = await self._workers.run(_rows, reply.body)
-        changed = {path: at for path, at in rows.items() if self._modified.get(path) != at}
+            return done.waiting
+        if (done.caught_up or done.waiting) and not reply.body.strip():
+            raise ValueError("it is empty")
+        rows, self._next.bad_rows = await self._workers.run(_rows, reply.body)
+        self._next.etag = reply.etag
+        return {path: at for path, at in rows.items() if done.caught_up.get(path) != at}
+
+    async def _by_index(self) -> list[Advisory]:
+        rows = await self._changed_rows()
         found: dict[str, Advisory] = {}
-        lacking = list(changed)
-        if len(changed) > ONE_BY_ONE and (batch := await self._archive()):
-            found = {advisory.id: advisory for advisory in batch.advisories}
-            dates = batch.modified
-            lacking = [p for p in changed if dates.get(p.rpartition("/")[2], "") < changed[p][:19]]
-        failed = []
+        dates: dict[str, str] = {}  # of the newest copy that was read of each record
+
+        def is_behind(path: str) -> bool:
+            at = _nanoseconds(dates.get(_id(path), ""))
+            return at is None or at < rows[path]
 
         async def fetch(path: str) -> None:
+            name, url = _id(path), urljoin(self.url, f"./{quote(path)}.json")
             try:
-                record = await self._web.page(urljoin(self.url, f"./{quote(path)}.json"))
-                batch = osv.read_json(record.body)
-                if batch.unreadable:
-                    raise ValueError("not an OSV record")
-                found.update((advisory.id, advisory) for advisory in batch.advisories)
+                record = osv.read_json((await self._web.page(url, source=self.url)).body)
+                date = record.modified[name]
             except (Absent, Trouble, *MALFORMED):
-                failed.append(changed.pop(path))
+                return
+            if (_nanoseconds(date) or 0) >= (_nanoseconds(dates.get(name, "")) or 0):
+                dates[name] = date
+                found.update((it.id, it) for it in record.advisories if it.id == name)
 
-        await each(lacking, fetch, AT_ONCE)
-        self._note_unreadable(len(failed))
-        self._next = "" if failed else reply.etag, b"", changed
-        return list(found.values())
+        most = len(rows)
+        if len(rows) > ONE_BY_ONE:
+            try:
+                if archive := (await self._download(urljoin(self.url, "all.zip")))[1]:
+                    found |= {advisory.id: advisory for advisory in archive.advisories}
+                    dates |= archive.modified
+            except Trouble:
+                most = ONE_BY_ONE  # it may answer the next time, which spares most requests
+            except (Absent, *MALFORMED):
+                pass
+        asked = sorted(filter(is_behind, rows), key=self._done.tried.__contains__)[:most]
+        await each(asked, fetch, AT_ONCE)
 
-    async def _archive(self) -> Batch | None:
-        try:
-            return await self._whole(urljoin(self.url, "all.zip"))
-        except Absent:
-            return None
+        progress = self._next
+        progress.waiting = waiting = {path: at for path, at in rows.items() if is_behind(path)}
+        progress.tried = progress.tried.union(asked).intersection(waiting)
+        if len(waiting) < len(rows):
+            progress.caught_up = progress.caught_up | {
+                path: at for path, at in rows.items() if path not in waiting
+            }
+        outdated = {_id(path) for path in waiting} & dates.keys()
+        self._warn(progress.bad_rows + len(waiting) - len(outdated), len(outdated))
+        # What an outdated record names is stopped meanwhile, but its withdrawal frees nothing.
+        usable = [it for it in found.values() if it.claims or it.id not in outdated]
+        return self._not_superseded(Batch(usable, dates, 0)) if usable else []
+
+
+def _id(path: str) -> str:
+    return path.rpartition("/")[2]
+
+
+def _nanoseconds(text: str) -> int | None:
+    """An RFC 3339 time. `datetime` alone would drop the last three digits that OSV gives."""
+    fraction = _FRACTION.search(text)
+    try:
+        moment = datetime.fromisoformat(_FRACTION.sub("", text).strip().upper())
+        seconds = int(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
+    except (ValueError, OverflowError):
+        return None
+    return seconds * 10**9 + (int(fraction[1][:9].ljust(9, "0")) if fraction else 0)
 
 
 def _digest(path: Path) -> bytes:
@@ -101,11 +182,19 @@ def _digest(path: Path) -> bytes:
         return file_digest(file, "sha256").digest()
 
 
-def _rows(body: bytes) -> dict[str, str]:
-    """Each record's path and date. In the index of all ecosystems, a path starts with one."""
-    rows = {}
-    for line in filter(str.strip, body.decode("utf-8-sig").splitlines()):
-        date, path = (cell.strip() for cell in line.split(",", 1))
-        if path.rpartition("/")[0] in ("", "PyPI", "npm"):
-            rows[path] = date
-    return rows
+def _rows(body: bytes) -> tuple[dict[str, int], int]:
+    """Each record's path and time, and the number of lines that give none.
+
+    In the index of all ecosystems, a path starts with one.
+    """
+    rows: dict[str, int] = {}
+    lines, bad = list(filter(str.strip, body.decode("utf-8-sig", "replace").splitlines())), 0
+    for line in lines:
+        date, _, path = (cell.strip(' \t"') for cell in line.partition(","))
+        if (at := _nanoseconds(date)) is None or not path:
+            bad += 1
+        elif path.rpartition("/")[0] in ("", "PyPI", "npm"):
+            rows[path] = max(at, rows.get(path, at))
+    if lines and bad == len(lines):
+        raise ValueError("it has no row of a time and an id")
+    return rows, bad

@@ -10,13 +10,15 @@ import msgspec
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, Manifest, encode_manifest
 from keelmirror.ecosystems.npm import semver, tarball_name
-from keelmirror.ecosystems.npm.document import text_map, version_document
+from keelmirror.ecosystems.npm.document import parse_json, text_map, version_document
 from keelmirror.errors import KeelError
 from keelmirror.intake.pages import MAX_NOTICE, Page, Remote, seconds_of, usable_hashes
 
 # The abbreviated form lacks the times of upload, and `libc` and `license`, which lockfiles hold.
 ACCEPT = "application/json"
+PROBE = "/-/ping"
 MAX_TAGS = 500
+_BARE = {"versions", "dist-tags", "time"}
 
 
 def page_url(base: str, project: str) -> str:
@@ -32,12 +34,16 @@ def read_page(project: str, url: str, body: bytes) -> Page:
     times = page["time"] if isinstance(page.get("time"), dict) else {}
     if times.get("unpublished") and not page.get("versions"):
         return Page([], emptied="unpublished")
+    if not isinstance(page.get("versions"), dict):
+        raise ValueError(f"it is no packument of {project}")
     remotes: dict[str, Remote] = {}
     for version, document in page["versions"].items():
         with suppress(KeelError, ValueError, LookupError, TypeError, AttributeError):
             remote = _remote(project, url, version, document, times.get(version))
             if version == remote.version or remote.version not in remotes:
                 remotes[remote.version] = remote
+    if not remotes and (page["versions"] or ("name" not in page and page.keys() - _BARE)):
+        raise ValueError(f"it is no packument of {project} with a version that can be read")
     tags = [(tag, semver.clean(it)) for tag, it in text_map(page.get("dist-tags")).items()]
     tags.sort(key=lambda pair: pair[0] != "latest")
     return Page(
@@ -53,6 +59,11 @@ def read_version(project: str, url: str, body: bytes) -> Page:
     return Page([_remote(project, url, document["version"], document, None)])
 
 
+def is_registry(start: bytes) -> bool:
+    """Whether this is an answer to a ping."""
+    return "error" not in parse_json(start)
+
+
 def read_names(body: bytes) -> list[str]:
     """The packages of `/-/all`, or of Verdaccio's list."""
     page = msgspec.json.decode(body)
@@ -62,8 +73,13 @@ def read_names(body: bytes) -> list[str]:
 
 
 def _document(project: str, body: bytes) -> dict[str, Any]:
-    document = msgspec.json.decode(body.decode("utf-8-sig", "replace"), type=dict[str, Any])
-    if document.get("name", project) != project:
+    document = parse_json(body)
+    if "error" in document and not document.get("versions"):
+        raise ValueError(f"it is an error page: {document['error']}")
+    versions = document.get("versions")
+    parts = versions.values() if isinstance(versions, dict) and "name" not in document else ()
+    names = [it["name"] for it in (document, *parts) if isinstance(it, dict) and "name" in it]
+    if names and project not in names:
         raise ValueError("it is about another package")
     return document
 

@@ -4,12 +4,13 @@ import os
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from urllib.parse import unquote, urlsplit
 
 from keelmirror.ecosystems.archives import Package
 from keelmirror.intake import npm, pypi
 from keelmirror.intake.examining import examine
 from keelmirror.intake.pages import MAX_FILES, Page, Remote
-from keelmirror.intake.web import Absent, Reply, Trouble, Web, shown
+from keelmirror.intake.web import Absent, NotFound, Reply, Trouble, Web, shown
 from keelmirror.intake.work import Workers
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
@@ -29,22 +30,33 @@ class Registry:
         """None if it still has that ETag. Raises Absent or Trouble."""
         url = self._kind.page_url(self.base, project)
         try:
-            reply = await self.web.page(url, self._kind.ACCEPT, etag)
-        except Absent:
+            reply = await self.web.page(url, self._kind.ACCEPT, etag, source=self.base)
+        except NotFound as error:
+            _check_address(project, error.url)
             raise Absent("the upstream registry does not have it") from None
-        return None if reply.unchanged else await self._read(self._kind.read_page, project, reply)
+        if reply.unchanged:
+            return None
+        page = await self._read(self._kind.read_page, project, reply)
+        if not page.files:
+            _check_address(project, reply.url)
+        return page
 
     async def version(self, project: str, version: str) -> Page | None:
         """A page with one version alone, where the registry has such a thing."""
         if self.ecosystem == "npm":
             with suppress(Absent, Trouble):
                 url = npm.version_url(self.base, project, version)
-                reply = await self.web.page(url, npm.ACCEPT)
+                reply = await self.web.page(url, npm.ACCEPT, source=self.base)
                 return await self._read(npm.read_version, project, reply)
         return None
 
     async def is_up(self) -> bool:
-        return await self.web.answers(self.base + ("/-/ping" if self.ecosystem == "npm" else "/"))
+        """Whether the registry itself answers, and not some page that stands in for it."""
+        url, accept = self.base + self._kind.PROBE, self._kind.ACCEPT
+        with suppress(*MALFORMED):
+            start = await self.web.start_of(url, accept, source=self.base)
+            return bool(self._kind.is_registry(start))
+        return False
 
     async def _read(self, reader: Reader, project: str, reply: Reply) -> Page:
         arguments = project, reply.url, reply.body
@@ -65,9 +77,16 @@ class Registry:
         limit = 2 * remote.size + (1 << 20) if remote.size else MAX_FILE_BYTES
         try:
             try:
-                reply = await self.web.download(remote.url, path, limit)
+                reply = await self.web.download(remote.url, path, limit, source=self.base)
             except Absent as error:
                 raise Trouble(f"{error}, although it is listed") from None
             yield await self._workers.run(examine, remote, path, reply.gzipped), path
         finally:
             path.unlink(missing_ok=True)
+
+
+def _check_address(project: str, url: str) -> None:
+    """Only the project's own page can deny it: here, or at a registry that this one defers to."""
+    path = unquote(urlsplit(url).path).removesuffix("/index.html").rstrip("/")
+    if not path.endswith(f"/{project}"):
+        raise Trouble(f"it redirects to {shown(url)}, which is no page of {project}")

@@ -1,12 +1,13 @@
 """Requests to other people's servers, which choose the links but cannot aim them inwards."""
 
 import asyncio
-import base64
 import ipaddress
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from datetime import UTC
+from email.utils import parsedate_to_datetime
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, TypeVar
@@ -16,6 +17,7 @@ from aiohttp.abc import ResolveResult
 from yarl import URL
 
 from keelmirror.errors import KeelError
+from keelmirror.intake.credentials import Credentials, Origin, origin
 from keelmirror.wire.frames import read_at_least
 from keelmirror.wire.http import describe
 
@@ -25,6 +27,7 @@ CONNECTIONS = 32
 PATIENCE = 20.0
 ATTEMPTS = 4
 RATE_LIMIT_SECONDS = 120  # that one request goes on waiting for its turn
+MAX_PAUSE_SECONDS = 600  # of a Retry-After, so that one wrong header cannot stop intake for days
 MAX_REDIRECTS = 10
 MAX_PAGE_BYTES = 256 << 20
 STEP_BYTES = 64 << 10
@@ -38,12 +41,22 @@ class Absent(KeelError):
     """An upstream does not have something, or it is not to be taken from there."""
 
 
+class NotFound(Absent):
+    """A 404 or a 410."""
+
+    def __init__(self, url: URL) -> None:
+        super().__init__(f"{shown(url)} is not there")
+        self.url = str(url)  # after redirects
+
+
 class _Again(Trouble):
     pass
 
 
-class _Limited(Trouble):
-    pass
+class _Paused(Trouble):
+    def __init__(self, seconds: float) -> None:
+        super().__init__(f"it asks for no requests in the next {seconds:.0f} s")
+        self.seconds = seconds
 
 
 class Reply(NamedTuple):
@@ -106,24 +119,19 @@ class Fence(aiohttp.ThreadedResolver):
 
 
 class Web:
-    """Credentials go only to the origin that they were configured for."""
+    """A request's `source` is the configured URL of the upstream or feed that it is made for."""
 
     def __init__(
         self,
-        bases: Iterable[str],
+        bases: Collection[str],
         authorization: Mapping[str, str],
         internal_hosts: Iterable[str] = (),
         nodes: Iterable[str] = (),
     ) -> None:
         urls = [URL(base) for base in bases]
-        self._credentials = {
-            _origin(url): "Basic "
-            + base64.b64encode(f"{url.user or ''}:{url.password or ''}".encode()).decode()
-            for url in urls
-            if url.user or url.password
-        } | {_origin(URL(base)): value for base, value in authorization.items()}
+        self._credentials = Credentials(bases, authorization)
         named = {url.raw_host or "" for url in urls} | {host.lower() for host in internal_hosts}
-        self._fence = Fence(named, {_origin(URL(node))[1:] for node in nodes})
+        self._fence = Fence(named, {origin(URL(node))[1:] for node in nodes})
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, resolver=self._fence),
             headers={"User-Agent": "keelmirror"},
@@ -133,41 +141,44 @@ class Web:
         # Pages have turns of their own, so that large downloads cannot starve them.
         self._page_turns = asyncio.Semaphore(CONNECTIONS)
         self._file_turns = asyncio.Semaphore(CONNECTIONS)
-        self._paused_until: dict[str | None, float] = {}
+        self._paused_until: dict[tuple[Origin, str], float] = {}
         self.received = 0
 
     async def close(self) -> None:
         await self._session.close()
 
-    async def page(self, url: str, accept: str = "*/*", etag: str = "") -> Reply:
-        headers = {"Accept": accept, "Accept-Encoding": "gzip"}
+    async def page(
+        self, url: str, accept: str = "*/*", etag: str = "", *, source: str = ""
+    ) -> Reply:
+        headers = {"Accept": accept, "Accept-Encoding": "gzip", "If-None-Match": etag}
 
         async def attempt() -> Reply:
             body = BytesIO()
-            async with self._page_turns, self._open(url, headers, etag, raw=False) as response:
+            async with self._page_turns, self._open(url, source, headers, raw=False) as response:
                 reply = await self._copy(response, body, MAX_PAGE_BYTES)
             return reply._replace(body=body.getvalue())
 
         return await self._insist(url, attempt)
 
-    async def download(self, url: str, path: Path, limit: int, etag: str = "") -> Reply:
+    async def download(
+        self, url: str, path: Path, limit: int, etag: str = "", *, source: str = ""
+    ) -> Reply:
         """The bytes as they are sent."""
-        headers = {"Accept-Encoding": "identity"}
+        headers = {"Accept-Encoding": "identity", "If-None-Match": etag}
 
         async def attempt() -> Reply:
-            async with self._file_turns, self._open(url, headers, etag, raw=True) as response:
+            async with self._file_turns, self._open(url, source, headers, raw=True) as response:
                 with path.open("wb") as file:
                     return await self._copy(response, file, limit)
 
         return await self._insist(url, attempt)
 
-    async def answers(self, url: str) -> bool:
-        """Whether a page is there, without reading it."""
-        try:
-            async with self._open(url, {}, "", raw=False):
-                return True
-        except (KeelError, aiohttp.ClientError, OSError, ValueError):
-            return False
+    async def start_of(self, url: str, accept: str, *, source: str) -> bytes:
+        """About the first STEP_BYTES of a page, or none if it does not answer at once."""
+        with suppress(KeelError, aiohttp.ClientError, OSError, ValueError):
+            async with self._open(url, source, {"Accept": accept}, raw=False) as response:
+                return b"".join(await read_at_least(response.content, STEP_BYTES, PATIENCE))
+        return b""
 
     async def _copy(self, response: aiohttp.ClientResponse, file: BinaryIO, limit: int) -> Reply:
         while chunks := await read_at_least(response.content, STEP_BYTES, PATIENCE):
@@ -184,9 +195,10 @@ class Web:
         while True:
             try:
                 return await attempt()
-            except _Limited as error:
-                if time.monotonic() > end:
+            except _Paused as error:
+                if time.monotonic() + error.seconds > end:
                     raise Trouble(f"{shown(url)}: {error}") from None
+                await asyncio.sleep(error.seconds)  # without a turn, which other sources need
             except (aiohttp.InvalidURL, ValueError):
                 raise Trouble(f"{shown(url)}: it has a malformed link or header") from None
             except (_Again, aiohttp.ClientError, OSError) as error:
@@ -200,24 +212,24 @@ class Web:
 
     @asynccontextmanager
     async def _open(
-        self, link: str, headers: Mapping[str, str], etag: str, *, raw: bool
+        self, link: str, source: str, headers: Mapping[str, str], *, raw: bool
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = _parse(link)
         for _ in range(MAX_REDIRECTS):
             await self._check(url)
-            while (pause := self._paused_until.get(url.host, 0) - time.monotonic()) > 0:
-                await asyncio.sleep(pause)
-            extra = {"Authorization": self._credentials.get(_origin(url)), "If-None-Match": etag}
+            if (pause := self._paused_until.get((origin(url), source), 0) - time.monotonic()) > 0:
+                raise _Paused(pause)
+            sent = {**headers, "Authorization": self._credentials.header(url, source)}
             async with asyncio.timeout(PATIENCE):
                 response = await self._session.get(
                     url.with_user(None),
-                    headers={**headers, **{name: text for name, text in extra.items() if text}},
+                    headers={name: text for name, text in sent.items() if text},
                     allow_redirects=False,
                     auto_decompress=not raw,
                 )
             async with response:
                 if response.status not in (301, 302, 303, 307, 308):
-                    self._check_status(response, bool(etag))
+                    self._check_status(response, source, bool(headers.get("If-None-Match")))
                     yield response
                     return
                 following = url.join(_parse(response.headers.get("Location", "")))
@@ -227,30 +239,48 @@ class Web:
         raise Trouble("it redirects without end")
 
     async def _check(self, url: URL) -> None:
-        scheme, host, port = _origin(url)
+        scheme, host, port = origin(url)
         if scheme not in ("http", "https") or not host:
             raise Trouble("it links to something that is no http or https URL")
         # aiohttp asks no resolver about what looks like an address. Odd spellings fail here.
         if ":" in host or host.replace(".", "").isdigit():
             await self._fence.check(host, str(ipaddress.ip_address(host)), port)
 
-    def _check_status(self, response: aiohttp.ClientResponse, conditional: bool) -> None:
-        status, delay = response.status, response.headers.get("Retry-After", "")
+    def _check_status(
+        self, response: aiohttp.ClientResponse, source: str, conditional: bool
+    ) -> None:
+        status = response.status
         if status == 200 or (status == 304 and conditional):
             return
         if status in (404, 410):
-            raise Absent(f"{shown(response.url)} is not there")
-        if status == 429:
-            seconds = min(max(int(delay[:9]), 0.2), 60) if delay.isdecimal() else 1
-            self._paused_until[response.url.host] = time.monotonic() + seconds
-            raise _Limited("it limits the rate of requests")
+            raise NotFound(response.url)
+        delay = _retry_after(response.headers)
+        if status == 429 or (status == 503 and delay is not None):
+            seconds = 1 if delay is None else min(max(delay, 0.2), MAX_PAUSE_SECONDS)
+            key, until = (origin(response.url), source), time.monotonic() + seconds
+            self._paused_until[key] = max(until, self._paused_until.get(key, 0))
+            if status == 429:
+                raise _Paused(seconds)
         raise (_Again if status >= 500 else Trouble)(f"HTTP {status}")
+
+
+def _retry_after(headers: Mapping[str, str]) -> float | None:
+    """In seconds. A date is compared with the server's own clock, where it states that."""
+    text = headers.get("Retry-After", "").strip()
+    if text.isdecimal():
+        return float(text)
+    if (until := _http_date(text)) is None:
+        return None
+    return until - (_http_date(headers.get("Date", "")) or time.time())
+
+
+def _http_date(text: str) -> float | None:
+    with suppress(ValueError, OverflowError):
+        moment = parsedate_to_datetime(text)
+        return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+    return None
 
 
 def _parse(link: str) -> URL:
     # Left as it is where possible: a signed link breaks if its escapes are rewritten.
     return URL(link, encoded=all("!" <= each <= "~" for each in link)).with_fragment(None)
-
-
-def _origin(url: URL) -> tuple[str, str, int]:
-    return url.scheme, (url.raw_host or "").lower(), url.port or 0

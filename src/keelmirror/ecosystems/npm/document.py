@@ -1,8 +1,12 @@
-"""The part of a package.json that a packument shows."""
+"""Parsing a package.json, and the part of it that a packument shows."""
 
+import json
 import posixpath
+import re
 from collections.abc import Mapping
 from typing import Any
+
+import msgspec
 
 # What installers resolve by, or copy into lockfiles.
 _MAPS = ("dependencies", "optionalDependencies", "peerDependencies", "acceptDependencies")
@@ -11,6 +15,34 @@ _FOR_INSTALLERS = ("peerDependenciesMeta", "engines", "os", "cpu", "libc", "fund
 FOR_PEOPLE = ("description", "keywords", "homepage", "repository", "bugs", "author")
 _MAX_FOR_PEOPLE = 1000  # characters a field
 _INSTALL_SCRIPTS = ("preinstall", "install", "postinstall")
+_MAX_DEPTH = 100  # what is nested deeper is read as null
+_TOKEN = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[][{}]', re.DOTALL)
+
+
+def parse_json(data: bytes) -> dict[str, Any]:
+    """An object, from any text that `JSON.parse` takes. Raises ValueError."""
+    text = data.decode("utf-8-sig", "replace")
+    try:
+        return msgspec.json.decode(text, type=dict[str, Any])
+    except (msgspec.DecodeError, RecursionError):
+        # msgspec refuses half a surrogate pair, a number out of range, and deep nesting.
+        value = json.loads(_shallow(text), parse_int=lambda it: int(it) if len(it) < 19 else 1e19)
+    if not isinstance(value, dict):
+        raise ValueError("it is no JSON object")
+    whole = json.dumps(value, ensure_ascii=False).encode("utf-16", "surrogatepass")
+    return dict(json.loads(whole.decode("utf-16", "replace")))
+
+
+def _shallow(text: str) -> str:
+    parts, depth, start = list[str](), 0, 0
+    for token in _TOKEN.finditer(text):
+        if token[0] in "[{":
+            if (depth := depth + 1) == _MAX_DEPTH + 1:
+                parts += text[start : token.start()], "null"
+                start = len(text)
+        elif token[0] in "]}" and (depth := depth - 1) == _MAX_DEPTH:
+            start = token.end()
+    return "".join(parts) + text[start:]
 
 
 def version_document(package: Mapping[str, Any]) -> dict[str, Any]:
