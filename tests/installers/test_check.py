@@ -1,10 +1,14 @@
-"""`keel check` on what real Python installers write, as users save it."""
+"""`keel check` on what real installers write, as users save it."""
+
+import json
 
 import pytest
 
-from tests.support.packages import wheel
+from keelmirror.ecosystems.search import search
+from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python, sha256
+from tests.support.tools import js_path
 
 FILES = ["uv.lock", "poetry.lock", "pylock.toml", "requirements.txt"]
 
@@ -20,6 +24,7 @@ def test_it_finds_a_revoked_file_wherever_it_is_locked_or_installed(trial):
         py.write(f"windows/{name}", "\ufeff" + text.replace("\n", "\r\n"))
     paths = [*FILES, *(f"windows/{name}" for name in FILES), ".venv", py.site, archive, "."]
     checked = trial.keel("check", "--json", *paths).json["checked"]
+    assert checked.pop("pyproject.toml")
     assert list(checked.values()) == [1] * 10
     trial.revoke()
     for path in paths:
@@ -55,3 +60,59 @@ def test_what_cannot_be_read_is_never_called_clean(trial, name, text, cause):
 def test_a_list_of_targets_does_not_pass_as_clean_requirements(trial):
     (path := trial.folder / "targets.txt").write_text("pkg:pypi/six@1.17.0\n")
     assert "is not a requirement" in trial.cluster.keel("check", path, code=1).stderr
+
+
+def test_a_finding_goes_before_what_is_unread_and_every_answer_has_both_lists(trial):
+    trial.publish(wheel(trial.dist, trial.name, "1.0.0"))
+    (trial.project / ".old/requirements").mkdir(parents=True)
+    (trial.project / ".old/requirements/dev.txt").write_text(f"{trial.name}==1.0.0")
+    checked = {".old/requirements/dev.txt": 1}
+    answer = trial.keel("check", "--json", ".").json
+    assert (answer["checked"], answer["unread"]) == (checked, [])
+    (trial.project / "yarn.lock").write_text("")
+    for code in (1, 3):
+        answer = trial.keel("check", "--json", ".", code=code).json
+        assert answer["checked"] == checked
+        assert answer["unread"] == [{"path": "yarn.lock", "cause": "it is empty"}]
+        assert len(answer["refusals"]) == (code == 3)
+        text = trial.keel("check", ".", code=code)
+        assert text.stdout == ".old/requirements/dev.txt: 1 package\n"
+        assert "cannot read yarn.lock: it is empty" in text.stderr
+        if code == 1:
+            trial.revoke()
+    assert REASON in text.stderr
+
+
+def test_it_finds_a_revoked_archive_under_any_name(trial):
+    archives = [wheel(trial.dist, trial.name, "1.0.0"), npm_tarball(trial.dist, trial.name)]
+    trial.publish(*archives)
+    for each in archives:
+        (trial.project / f"copy{each.suffix}").write_bytes(each.read_bytes())
+    assert trial.keel("check", "--json", ".").json["checked"] == {"copy.tgz": 1, "copy.whl": 1}
+    trial.cluster.revoke(trial.victim, f"pkg:npm/{trial.name}@1.0.0")
+    assert len(trial.keel("check", "--json", ".", code=3).json["refusals"]) == 2
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "pnpm10", "yarn1", "yarn4"])
+def test_it_reads_all_that_an_installer_leaves_and_notices_each_cut(trial, installer):
+    last, victim = f"z{trial.name}", f"pkg:npm/z{trial.name}@1.0.0"
+    first = npm_tarball(trial.dist, trial.name, dependencies={last: "^1"})
+    trial.publish(first, npm_tarball(trial.dist, last))
+    package = {"name": "app", "dependencies": {trial.name: "^1"}}
+    (trial.project / "package.json").write_text(json.dumps(package))
+    path = {"PATH": js_path(trial.folder / "bin", installer), "YARN_NPM_MINIMAL_AGE_GATE": "0"}
+    trial.run(installer.rstrip("0123456789"), "install", env=path)
+    (lock,) = trial.project.glob("*lock*")
+    assert trial.keel("check", "--json", ".", trial.user).json["checked"][lock.name] >= 2
+    trial.cluster.revoke(victim)
+    refusals = trial.keel("check", "--json", ".", code=3).json["refusals"]
+    assert {each["package"] for each in refusals} == {victim}
+    assert len(refusals) >= (1 if installer == "yarn4" else 2)  # which keeps no node_modules
+    text = lock.read_text()
+    # An entry of Yarn 1 is still valid without its last lines, which say what it needs.
+    valid = range(text.find("\n  resolved"), text.find("dependencies:") + 1)
+    for end in range(len(text)):
+        lock.write_text(text[:end])
+        survey = search([lock])
+        found = {str(pin.release) for each in survey.holdings for pin in each.pins}
+        assert survey.unread or victim in found or (installer == "yarn1" and end in valid), end

@@ -1,5 +1,6 @@
 """`keel check`."""
 
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -8,47 +9,94 @@ import uvloop
 
 from keelmirror.agent.judging import Judge
 from keelmirror.cli.options import json_option, timeout_option
-from keelmirror.cli.report import count, finish
+from keelmirror.cli.report import Failure, count, finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
-from keelmirror.ecosystems.npm import holdings as npm
-from keelmirror.ecosystems.pins import Holding
-from keelmirror.ecosystems.pypi import holdings as pypi
-from keelmirror.errors import KeelError, Refused
+from keelmirror.ecosystems.pins import Holding, Skipped, Unread
+from keelmirror.ecosystems.search import Survey, search
+from keelmirror.errors import Refusal, Refused
+
+SHOWN_CAUSES = 5  # for one path, in text
+SHOWN_SKIPPED = 20
+
+
+class _Stopped(Refused, Failure):
+    """Refusals, with further fields for the JSON object."""
+
+    def __init__(self, refusals: list[Refusal], version: int, fields: dict[str, object]) -> None:
+        super().__init__(refusals, version)
+        self.exit_code, self.fields = int(self.cause), fields
 
 
 @click.command()
 @click.argument(
-    "paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(True, path_type=Path)
+    "paths",
+    metavar="PATH...",
+    nargs=-1,
+    required=True,
+    type=click.Path(exists=True, readable=False, path_type=Path),
 )
 @json_option
 @timeout_option
 def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
     """Say whether anything revoked or held is in lockfiles, requirement files, archives, virtual
-    environments, node_modules, or the project folders that have them. Exits 3 if so.
-    """
-    holdings = list({each.path: each for path in paths for each in _holdings(path)}.values())
+    environments or node_modules. A folder is searched at every depth.
 
-    async def judge() -> int:
-        async with Client(load_client_config(), home_path(), timeout=timeout) as client:
+    Exits 3 if so, else 1 if something could not be read, else 0.
+    """
+    config = load_client_config()
+    survey = search(paths)
+
+    async def judge(holdings: list[Holding]) -> tuple[list[Refusal], int]:
+        async with Client(config, home_path(), timeout=timeout) as client:
             await client.refresh(current=True)
             found = await Judge(client).stopped(holdings, every_digest=True)
-            version = (await client.refresh()).version
-        if found:
-            raise Refused([each.located for each in found], version)
-        return version
+            return [each.located for each in found], (await client.refresh()).version
 
-    version = uvloop.run(judge())
-    checked = {str(each.path): len(each.pins) for each in holdings}
-    finish(
-        as_json,
-        {"version": version, "checked": checked, "refusals": []},
-        *(f"{path}: {count(number, 'package')}" for path, number in checked.items()),
-        f"Nothing is revoked or held, as of version {version}.",
-    )
+    refusals, version = uvloop.run(judge(survey.holdings))
+    checked = _checked(survey)
+    fields: dict[str, object] = {
+        "version": version,
+        "checked": checked,
+        "unread": _listed(survey.unread),
+        "skipped": _listed(survey.skipped),
+    }
+    if not as_json:
+        _show(checked, survey)
+    if refusals:
+        raise _Stopped(refusals, version, fields)
+    if survey.unread:
+        first, paths_unread = survey.unread[0], len({each.path for each in survey.unread})
+        message = f"{count(paths_unread, 'path')} could not be read, so the check is incomplete"
+        detail = f": {first.path}: {first.cause}" if as_json else ""
+        raise Failure(message + detail, 1, refusals=[], **fields)
+    clear = f"Nothing is revoked or held, as of version {version}."
+    finish(as_json, fields | {"refusals": []}, clear)
 
 
-def _holdings(path: Path) -> list[Holding]:
-    if found := [*npm.holdings(path), *pypi.holdings(path)]:
-        return found
-    raise KeelError(f"{path} is no lockfile, archive or environment that keel knows, and has none")
+def _checked(survey: Survey) -> dict[str, int]:
+    """How many packages each path has. An archive that is no package has only its digest judged."""
+    passed_over = {path for path, _ in (*survey.skipped, *survey.unread)}
+    return {
+        str(each.path): len(each.pins)
+        for each in survey.holdings
+        if each.path not in passed_over or any(pin.release for pin in each.pins)
+    }
+
+
+def _listed(items: Sequence[Unread | Skipped]) -> list[dict[str, str]]:
+    return [{"path": str(each.path), "cause": each.cause} for each in items]
+
+
+def _show(checked: dict[str, int], survey: Survey) -> None:
+    say(*(f"{path}: {count(number, 'package')}" for path, number in checked.items()))
+    say(*(f"skipped {path}: {cause}" for path, cause in survey.skipped[:SHOWN_SKIPPED]))
+    if len(survey.skipped) > SHOWN_SKIPPED:
+        say(f"skipped {len(survey.skipped) - SHOWN_SKIPPED:,} more, which --json lists")
+    shown: Counter[Path] = Counter()
+    for path, cause in survey.unread:
+        shown[path] += 1
+        if shown[path] <= SHOWN_CAUSES:
+            note(f"cannot read {path}: {cause}")
+        elif shown[path] == SHOWN_CAUSES + 1:
+            note(f"cannot read {path}: for more causes, which --json lists")

@@ -1,10 +1,12 @@
 """What lockfiles and environments hold, in the one shape that all their readers return."""
 
 import os
+import stat
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import wraps
 from hashlib import file_digest, sha256
+from io import BufferedReader
 from pathlib import Path
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
@@ -15,6 +17,11 @@ from keelmirror.errors import KeelError
 T = TypeVar("T")
 
 MAX_LOCKFILE = 128 << 20
+READ_ERRORS = (
+    *(KeelError, OSError, ValueError),
+    *(TypeError, LookupError, AttributeError, RecursionError),  # a document of the wrong shape
+)
+_TOO_LARGE = f"it is over the limit of {MAX_LOCKFILE >> 20} MiB"
 _REMEMBERED_FILES = 20_000
 _REMEMBERED_TEXTS = 32
 
@@ -41,6 +48,37 @@ class Holding(NamedTuple):
     way_out: str = ""  # a refusal's next step. `{name}` stands for the package's name
 
 
+class Unread(NamedTuple):
+    """Something that may hold packages, of which a part or all could not be read."""
+
+    path: Path
+    cause: str
+
+
+class Skipped(NamedTuple):
+    """Something that was passed over on purpose."""
+
+    path: Path
+    cause: str
+
+
+class Reference(NamedTuple):
+    """A file that another one names, and the reader for it."""
+
+    path: Path
+    read: "Reader | None" = None  # None for an archive
+
+
+Reading = Iterator[Holding | Unread | Skipped | Reference]
+Reader = Callable[[Path], Reading]
+
+
+class Unreadable(KeelError):
+    def __init__(self, path: Path | str, cause: str) -> None:
+        super().__init__(f"cannot read {path}: {cause}")
+        self.cause = cause
+
+
 class _Memory:
     def __init__(self, size: int) -> None:
         self._size, self._lock = size, Lock()
@@ -57,39 +95,73 @@ class _Memory:
         return value
 
 
+def open_regular(path: Path | str) -> BufferedReader:
+    """Never opens a pipe or a device, which could block or never end."""
+    if not stat.S_ISREG(os.stat(path).st_mode):
+        raise Unreadable(path, "it is not a regular file")
+    return open(path, "rb")
+
+
+def read_bytes(path: Path | str) -> bytes:
+    with open_regular(path) as file:
+        if os.fstat(file.fileno()).st_size > MAX_LOCKFILE:
+            raise Unreadable(path, _TOO_LARGE)
+        return file.read()
+
+
 def read_text(path: Path) -> str:
-    """A file that users write or tools generate, with plain line ends."""
+    """A file that users write, with plain line ends. It may be a pipe."""
     try:
         with open(path, encoding="utf-8-sig") as file:
             text = file.read(MAX_LOCKFILE + 1)
     except OSError as error:
-        raise KeelError(f"cannot read {path}: {error.strerror}") from None
+        raise Unreadable(path, str(error.strerror)) from None
     except UnicodeDecodeError:
-        raise KeelError(f"cannot read {path}: it is not UTF-8 text") from None
+        raise Unreadable(path, "it is not UTF-8 text") from None
     if len(text) > MAX_LOCKFILE:
-        raise KeelError(f"cannot read {path}: it is over the limit of {MAX_LOCKFILE >> 20} MiB")
+        raise Unreadable(path, _TOO_LARGE)
     return text
 
 
-def file_reader(parse: Callable[[str], T]) -> Callable[[Path], T]:
+def as_node_decodes(data: bytes) -> str:
+    return data.decode("utf-8-sig", "replace")
+
+
+def file_reader(
+    parse: Callable[[str], T], decode: Callable[[bytes], str] = lambda it: it.decode("utf-8-sig")
+) -> Callable[[Path], T]:
     """Turns a parser of text into a reader of files that remembers results by their content.
 
-    The parser may fail in any of the ways that a document of the wrong shape causes.
+    The parser gets plain line ends, and may fail in any of the ways that a document of the wrong
+    shape causes.
     """
     memory: _Memory = _Memory(_REMEMBERED_TEXTS)
 
     @wraps(parse)
     def read(path: Path) -> T:
-        text = read_text(path)
         try:
-            return memory.recall(sha256(text.encode()).digest(), lambda: parse(text))
-        except (KeelError, ValueError) as error:
-            problem = str(error)
-        except (TypeError, LookupError, AttributeError, RecursionError) as error:
-            problem = f"it does not have the expected shape ({type(error).__name__}: {error})"
-        raise KeelError(f"cannot read {path}: {problem[:500]}")
+            data = read_bytes(path)
+            return memory.recall(
+                sha256(data).digest(),
+                lambda: parse(decode(data).replace("\r\n", "\n").replace("\r", "\n")),
+            )
+        except READ_ERRORS as error:
+            raise Unreadable(path, cause_of(error)) from None
 
     return read
+
+
+def cause_of(error: Exception) -> str:
+    """What one of READ_ERRORS says about the file that was being read."""
+    if isinstance(error, Unreadable):
+        return error.cause
+    if isinstance(error, OSError) and error.strerror:
+        return error.strerror
+    if isinstance(error, UnicodeDecodeError):
+        return f"it is not {error.encoding.upper()} text"
+    if isinstance(error, KeelError | OSError | ValueError):
+        return str(error)[:500]
+    return f"it does not have the expected shape ({type(error).__name__}: {error})"[:500]
 
 
 def by_identity(read: Callable[[Path], T]) -> Callable[[Path], T]:
@@ -107,5 +179,5 @@ def by_identity(read: Callable[[Path], T]) -> Callable[[Path], T]:
 
 @by_identity
 def digest_of(path: Path) -> bytes:
-    with open(path, "rb") as file:
+    with open_regular(path) as file:
         return file_digest(file, "sha256").digest()

@@ -1,4 +1,4 @@
-"""What a path holds of npm's packages: a lockfile, node_modules, a tarball or a project."""
+"""What an install takes of npm's packages from a lockfile, node_modules or a tarball."""
 
 import base64
 from collections.abc import Callable, Iterable, Sequence
@@ -11,6 +11,7 @@ from keelmirror.ecosystems.npm.installed import read_node_modules
 from keelmirror.ecosystems.npm.lockfiles import (
     Local,
     Lock,
+    read_bun_lock,
     read_package_lock,
     read_pnpm_lock,
     read_yarn_lock,
@@ -30,21 +31,8 @@ LOCKFILES: dict[str, tuple[Callable[[Path], Lock], str]] = {
     "package-lock.json": (read_package_lock, _NPM),
     "pnpm-lock.yaml": (read_pnpm_lock, _PNPM),
     "yarn.lock": (read_yarn_lock, _YARN),
+    "bun.lock": (read_bun_lock, "run `bun update {name}`, or remove what needs it"),
 }
-
-
-def holdings(path: Path) -> list[Holding]:
-    """Empty if the path is nothing of npm's."""
-    if path.is_dir():
-        if path.resolve().name == "node_modules" or path.name == "node_modules":
-            return [installed(path)]
-        inside = (path / name for name in (*LOCKFILES, "node_modules"))
-        return [holding for each in inside if each.exists() for holding in holdings(each)]
-    if path.name.lower().endswith(".tgz"):
-        return [tarball(path)]
-    # Copies get names such as `old.yarn.lock`.
-    kind = next((name for name in LOCKFILES if path.name.lower().endswith(name)), None)
-    return [locked(path, kind)[0]] if kind else []
 
 
 def locked(path: Path, kind: str) -> tuple[Holding, Lock]:

@@ -8,7 +8,14 @@ from pathlib import Path
 import msgspec
 
 from keelmirror.ecosystems.npm import semver
-from keelmirror.ecosystems.pins import Pin, by_identity
+from keelmirror.ecosystems.pins import (
+    Pin,
+    Unreadable,
+    as_node_decodes,
+    by_identity,
+    cause_of,
+    read_bytes,
+)
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 
@@ -19,33 +26,52 @@ _VERSION_START = re.compile(r"-\d+\.\d+\.\d")
 
 
 class _Identity(msgspec.Struct):
-    name: str
-    version: str
+    name: object = None
+    version: object = None
 
 
-def _release(package_json: bytes) -> Target | None:
+def stated_release(package_json: bytes) -> Target | None:
+    """None if it states none, as a private package may. Raises KeelError if it is garbled."""
     try:
-        stated = msgspec.json.decode(package_json.decode("utf-8-sig", "replace"), type=_Identity)
-    except (msgspec.DecodeError, RecursionError):
-        return None
-    version = semver.clean(stated.version)
-    return Target("npm", stated.name, version) if version else None
+        stated = msgspec.json.decode(as_node_decodes(package_json), type=_Identity)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise KeelError(f"it is no valid package.json ({error})") from None
+    version = semver.clean(stated.version) if isinstance(stated.version, str) else None
+    return Target("npm", stated.name, version) if isinstance(stated.name, str) and version else None
 
 
 def read_package(folder: Path) -> tuple[Pin, ...]:
     """The one installed package in a folder, if there is one."""
-    path = folder / "package.json"
-    release = _release(path.read_bytes()) if path.is_file() else None
+    try:
+        release = stated_release(read_bytes(folder / "package.json"))
+    except (KeelError, FileNotFoundError, NotADirectoryError):
+        return ()
     return (Pin(release),) if release else ()
 
 
 def read_node_modules(folder: Path) -> tuple[Pin, ...]:
-    """The packages at any depth, by what their package.json says, so aliases hide nothing."""
-    found: dict[Target | None, None] = {}
-    seen: set[tuple[int, int]] = set()
+    """For an install, which replaces a package whose package.json is garbled."""
+    found: dict[Target, None] = {}
+    for path, outcome in walk_node_modules(folder, set()):
+        if isinstance(outcome, OSError):
+            raise Unreadable(path, cause_of(outcome))
+        if isinstance(outcome, Target):
+            found[outcome] = None
+    return tuple(map(Pin, found))
+
+
+def walk_node_modules(
+    folder: Path, seen: set[tuple[int, int]]
+) -> Iterator[tuple[str, Target | KeelError | OSError | None]]:
+    """The packages at any depth, by what their package.json says, so aliases hide nothing.
+
+    Gives each package.json with its release, or a path with why it could not be read. Folders
+    whose device and inode are in `seen` are left out.
+    """
     pending = [os.path.realpath(folder)]
-    try:
-        while pending:
+    while pending:
+        packages = []
+        try:
             for entry in _children(modules := pending.pop(), seen):
                 if entry.name in _STORES:
                     for each in _children(entry.path, seen):
@@ -57,16 +83,18 @@ def read_node_modules(folder: Path) -> tuple[Pin, ...]:
                     if (target := os.readlink(entry.path)).count("/node_modules/"):
                         store = target.rpartition("/node_modules/")[0] + "/node_modules"
                         pending.append(os.path.normpath(os.path.join(modules, store)))
-                elif not entry.name.startswith(".") and entry.is_dir():
+                elif entry.name[0] != "." and entry.name != "node_modules" and entry.is_dir():
                     pending.append(f"{entry.path}/node_modules")
-                    try:
-                        with open(f"{entry.path}/package.json", "rb") as file:
-                            found[_release(file.read())] = None
-                    except (FileNotFoundError, IsADirectoryError):
-                        continue
-    except OSError as error:
-        raise KeelError(f"cannot read {error.filename}: {error.strerror}") from None
-    return tuple(Pin(release) for release in found if release)
+                    packages.append(f"{entry.path}/package.json")
+        except OSError as error:
+            yield error.filename, error
+        for path in packages:
+            try:
+                yield path, stated_release(read_bytes(path))
+            except FileNotFoundError:
+                yield path, None
+            except (KeelError, OSError) as error:
+                yield path, error
 
 
 def _children(folder: str, seen: set[tuple[int, int]]) -> Iterator[os.DirEntry[str]]:

@@ -14,10 +14,17 @@ GIT_ARCHIVE = (
     r"|bitbucket\.org/[^/]+/[^/]+/get/|gitlab\.com/[^?]+/(repository/archive|-/archive/))"
 )
 GIT = re.compile(rf"{GIT_ARCHIVE}|[^#]*\.git(#|$)")
+# Git, and folders on this machine: what comes from them is no registry's file.
+SOURCE_TREE = re.compile(
+    r"(git(\+\w+|hub|lab)?|bitbucket|gist|ssh|file|link|portal|workspace|exec):"
+    r"|git@|\.\.?$|~/|[^:]*/[^:]*(#|$)",
+    re.I,
+)
 _TARBALL_URL = re.compile(r"/((?:@[^/]+/)?([^/]+))/-/(?:@[^/]+/)?\2-([^/]+)\.tgz(?:[#?]|$)")
 _LOCAL = re.compile(
     r"(?:@?[^@:]+@(?=file:|[./~]))?(?:file:(?://)?)?([^:]+\.(?:tgz|tar\.gz|tar))", re.I
 )
+_ALIAS = re.compile(r"npm:((?:@[^/@]+/)?[^/@]+)(?:@(.*))?")
 _CPU = {"x86_64": "x64", "aarch64": "arm64"}.get(platform.machine(), platform.machine())
 
 
@@ -26,6 +33,13 @@ def release_in_url(url: str) -> Target | None:
     named = _TARBALL_URL.search(unquote(url))
     version = named and semver.clean(named[3])
     return Target("npm", named[1], version) if named and version else None
+
+
+def aliased(name: str, spec: str) -> tuple[str, str]:
+    """The real name and its range, where the spec may be `npm:real@range`."""
+    if alias := _ALIAS.fullmatch(spec):
+        return alias[1], alias[2] or ""
+    return name, spec
 
 
 def local_tarball(spec: str) -> str | None:

@@ -1,10 +1,13 @@
 """Reading requirement files, and single requirements."""
 
+import codecs
+import locale
 import re
 import shlex
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
 from keelmirror.ecosystems.pins import Holding, Pin, file_reader
@@ -19,10 +22,47 @@ _NAMED = re.compile(
     re.ASCII,
 )
 _EXACT = re.compile(r"(?:^|,)\s*===?\s*([\w.!+-]+)\s*(?:,|$)")
-_OPTION = re.compile(r"(--[a-z-]+|-[a-z])[\s=]*(.*)")
-_INCLUDES = ("-r", "--requirement", "--requirements")
-_CONSTRAINTS = ("-c", "--constraint", "--constraints")
-_PLACES = ("-e", "--editable", "-f", "--find-links", "-i", "--index-url", "--extra-index-url")
+_OPTION = re.compile(r"(--[a-z][a-z-]*|-[a-zA-Z])=?(.*)", re.DOTALL)
+_OWN_OPTIONS = re.compile(r"\s(?=--(?:hash|config-settings|global-option|install-option)|-C)")
+INCLUDES = ("-r", "--requirement", "--requirements")
+CONSTRAINTS = ("-c", "--constraint", "--constraints")
+EDITABLES = ("-e", "--editable")
+INDEXES = ("-f", "--find-links", "-i", "--index-url", "--extra-index-url", "--pypi-url")
+_VALUED = (
+    *(*INCLUDES, *CONSTRAINTS, *EDITABLES, *INDEXES, "-C", "--config-settings", "--hash"),
+    *("--no-binary", "--only-binary", "--trusted-host", "--use-feature"),
+    *("--all-releases", "--only-final", "--global-option", "--install-option"),
+)
+_FLAGS = ("--no-index", "--pre", "--prefer-binary", "--require-hashes", "--no-require-hashes")
+OPTIONS = (*_VALUED, *_FLAGS)
+# The mark of UTF-32 starts with that of UTF-16.
+_MARKS = (
+    (codecs.BOM_UTF8, "utf-8-sig"),
+    ((codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE), "utf-32"),
+    ((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE), "utf-16"),
+)
+_CODING = re.compile(rb"(?:.*\n)??#.*?coding[:=][ \t]*([-\w.]+)")
+PYLOCK = re.compile(r"pylock(\.[^.]+)?\.toml", re.IGNORECASE)
+
+
+class Line(NamedTuple):
+    """A logical line of a requirement file, without its comment."""
+
+    text: str
+    options: str  # those that belong to one requirement, such as its hashes
+
+
+class Requirement(NamedTuple):
+    """A project with its specifiers, or a path or an address."""
+
+    project: str = ""
+    versions: str = ""
+    place: str = ""
+
+    @property
+    def release(self) -> Target | None:
+        exact = _EXACT.search(self.versions)
+        return release_of(self.project, exact[1]) if exact else None
 
 
 @dataclass
@@ -33,8 +73,7 @@ class Wanted:
     versions: dict[str, str] = field(default_factory=dict)  # the specifiers, by project
     paths: list[Path] = field(default_factory=list)  # local archives, indexes and source trees
     wheels: list[Target] = field(default_factory=list)  # those that it names by address
-    unreadable: list[str] = field(default_factory=list)  # an installer will say so itself
-    _seen: set[Path] = field(default_factory=set)
+    _seen: set[tuple[Path, bool]] = field(default_factory=set)
 
     def add_words(self, words: Iterable[str], cwd: Path) -> None:
         """Requirements from a command line."""
@@ -46,18 +85,18 @@ class Wanted:
 
         Without `pinned` only its places count, as for constraints.
         """
-        queue = [(path, pinned)]
+        is_lock = (
+            path.suffix.lower() in (".toml", ".lock") and "requirements" not in path.stem.lower()
+        )
+        queue = [(path, pinned, is_lock)]
         while queue:
-            path, pinned = queue.pop()
-            if (real := path.resolve()) in self._seen:
+            path, pinned, is_lock = queue.pop()
+            if (key := (path.resolve(), pinned)) in self._seen:
                 continue
-            self._seen.add(real)
+            self._seen.add(key)
             pins: list[Pin] = []
             folders = [cwd, path.parent]  # installers differ on where paths start
-            if (
-                path.suffix.lower() in (".toml", ".lock")
-                and "requirements" not in path.stem.lower()
-            ):
+            if is_lock:
                 lock = read_lock(path)
                 pins += lock.pins
                 self.add_places(lock.paths, [path.parent])
@@ -65,16 +104,19 @@ class Wanted:
                     pin.release.project: f"=={pin.release.version}" for pin in pins if pin.release
                 }
             else:
-                for line, digests in _read_lines(path):
-                    line = expanded(line, env)
-                    if not (option := _OPTION.fullmatch(line)):
-                        pins += filter(None, [self._requirement(line, digests, folders)])
-                    elif option[1] in _PLACES:
-                        self.add_places([_first_word(option[2])], folders)
-                    elif option[1] in _INCLUDES + _CONSTRAINTS and (
-                        included := local_path(_first_word(option[2]), path.parent)
-                    ):
-                        queue.append((included, pinned and option[1] in _INCLUDES))
+                for line in read_lines(path):
+                    text = expanded(line.text, env)
+                    if not text.startswith("-"):
+                        digests = digests_in(line.options)
+                        pins += filter(None, [self._requirement(text, digests, folders)])
+                    for option, value in options_in(text):
+                        if option in EDITABLES + INDEXES:
+                            self.add_places([value], folders)
+                        elif option in INCLUDES + CONSTRAINTS and (
+                            included := local_path(value, path.parent)
+                        ):
+                            is_lock = bool(PYLOCK.fullmatch(included.name))
+                            queue.append((included, pinned and option in INCLUDES, is_lock))
             if pinned:
                 way_out = f"choose another version of {{name}} in {path.name}"
                 self.holdings.append(Holding(path, tuple(pins), way_out))
@@ -88,16 +130,11 @@ class Wanted:
     def _requirement(
         self, text: str, digests: tuple[bytes, ...], folders: list[Path]
     ) -> Pin | None:
-        named = _NAMED.fullmatch(text := text.strip())
-        if named and not named["url"] and not named["name"].lower().endswith(PyPI.suffixes):
-            self.versions[PyPI().normalize(named["name"])] = versions = named["versions"].strip()
-            exact = _EXACT.search(versions)
-            return Pin(release_of(named["name"], exact[1]), digests) if exact else None
-        is_place = re.search(r"[/:]|^\.|\.(whl|gz|zip)\b", text)
-        if not named and (not is_place or text.lower().startswith(("pkg:", "sha256:"))):
-            self.unreadable.append(text)
-        place = named["url"] if named and named["url"] else text
-        place = re.sub(r"\[[\w ,.-]*\]$", "", place.partition(";")[0].strip())
+        asked = parse_requirement(text)
+        if not (place := asked.place):
+            if asked.project:
+                self.versions[asked.project] = asked.versions
+            return Pin(release, digests) if (release := asked.release) else None
         self.add_places([place], folders)
         if (file := file_target(filename_in(place))) is None:
             return None
@@ -105,6 +142,33 @@ class Wanted:
         if local_path(place, folders[0]):
             return None  # it is judged by its bytes
         return Pin(file.release, digests or digests_in(place), (filename_in(place),))
+
+
+def parse_requirement(text: str) -> Requirement:
+    """As loosely as any installer does. What is no project is taken for a place."""
+    named = _NAMED.fullmatch(text := text.strip())
+    if named and not named["url"] and not named["name"].lower().endswith(PyPI.suffixes):
+        return Requirement(PyPI().normalize(named["name"]), named["versions"].strip())
+    project, place = (named["name"], named["url"]) if named and named["url"] else ("", text)
+    place = re.sub(r"\[[\w ,.-]*\]$", "", place.partition(";")[0].strip())
+    return Requirement(project and PyPI().normalize(project), place=place)
+
+
+def options_in(line: str) -> Iterator[tuple[str, str]]:
+    """The options of a line that starts with one, each under its full name and with its value."""
+    if not line.startswith("-"):
+        return
+    try:
+        words = iter(shlex.split(line[:4096]))
+    except ValueError:  # an open quote
+        words = iter(line.split(maxsplit=1))
+    for word in words:
+        if option := _OPTION.fullmatch(word):
+            name, value = option.groups()
+            if name not in OPTIONS:  # pip takes any start of a name that is unambiguous
+                fitting = {it.removesuffix("s"): it for it in OPTIONS if it.startswith(name)}
+                name = fitting.popitem()[1] if len(fitting) == 1 else name
+            yield name, value or (next(words, "") if name in _VALUED else "")
 
 
 def expanded(text: str, env: Mapping[str, str]) -> str:
@@ -122,18 +186,25 @@ def local_path(place: str, folder: Path) -> Path | None:
     return None if "://" in place or "\0" in place else folder / place
 
 
-def _first_word(text: str) -> str:
+def decode(data: bytes) -> str:
+    """As pip does: by a byte order mark, a `# coding:` line, as UTF-8, or by the locale."""
+    for marks, encoding in _MARKS:
+        if data.startswith(marks):
+            return data.decode(encoding)
+    if declared := _CODING.match(data):
+        return data.decode(declared[1].decode())
     try:
-        return next(iter(shlex.split(text[:4096])), "")
-    except ValueError:
-        return text
+        return data.decode()
+    except UnicodeDecodeError:
+        return data.decode(locale.getencoding())
 
 
-@file_reader
-def _read_lines(text: str) -> list[tuple[str, tuple[bytes, ...]]]:
-    """Each logical line without its comment and its hashes, and those hashes."""
-    joined = re.sub(r"(?m)^[ \t]*#.*", "", text)
+def split_lines(text: str) -> list[Line]:
+    joined = re.sub(r"(?m)^[ \t]*#.*", "", "\n".join(text.splitlines()))
     joined = re.sub(r"\\[ \t]*(\n|\Z)", "", joined)
     lines = (re.split(r"(?:^|\s)#", line, maxsplit=1)[0].strip() for line in joined.split("\n"))
-    parts = (re.split(r"\s--(?=hash|config-settings)", line, maxsplit=1) for line in lines if line)
-    return [(first.strip(), digests_in("".join(rest))) for first, *rest in parts]
+    parts = (_OWN_OPTIONS.split(line, maxsplit=1) for line in lines if line)
+    return [Line(first.strip(), "".join(rest)) for first, *rest in parts]
+
+
+read_lines = file_reader(split_lines, decode)
