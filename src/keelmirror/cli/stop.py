@@ -142,7 +142,7 @@ def confirm(question: str, nothing_done: str) -> None:
 
 def _write(ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool = False) -> Saved:
     async def send() -> Saved:
-        async with Writer(config := load_client_config(), timeout=timeout) as writer:
+        async with Writer(config := load_client_config(to="write"), timeout=timeout) as writer:
             saved = await save_stops(writer, config, home_path(), ops, preview=preview)
             if not (preview or wait):
                 await writer.spread(saved.outcome)
@@ -164,7 +164,7 @@ def save(ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float) 
     lines = outcomes.lines(title, ops, outcome) if extent or not shortfalls else []
     if wait and (extent or not shortfalls):
         (note if as_json else say)(*lines)  # at once: the wait may be long, or interrupted
-        reach, lines = uvloop.run(wait_for(load_client_config(), outcome, timeout))
+        reach, lines = uvloop.run(wait_for(load_client_config(to="write"), outcome, timeout))
         fields |= reach
     _end(as_json, fields, lines, shortfalls)
 
