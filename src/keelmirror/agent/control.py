@@ -26,7 +26,7 @@ from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
 if TYPE_CHECKING:
     from keelmirror.config import ClientConfig
 
-FORMAT = 1  # of the state file and of the /keel/ requests
+FORMAT = 2  # of the state file and the /keel/ requests. An agent with another is replaced
 HOST = "127.0.0.1"
 DEFAULT_PORT = 7337
 PATIENCE = 60.0

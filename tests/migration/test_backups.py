@@ -1,0 +1,109 @@
+"""Backups that the released keel made."""
+
+import pytest
+
+from tests.migration import history
+from tests.migration.history import PEOPLES, file_of
+from tests.migration.upgrading import answer, answers, assert_states, digest_of, events, on_replica
+from tests.support.blobs import on_disk
+from tests.support.cluster import eventually
+from tests.support.operating import token, write_and_install
+from tests.support.packages import wheel
+
+ALONE = "--without=mirror-0", "--without=mirror-1"
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return tmp_path / "backup"
+
+
+@pytest.fixture
+def site(make_old, backup):
+    site = make_old()
+    history.make_peoples_history(site)
+    on_replica(site.old, "backup", backup)
+    return site
+
+
+def restore_alone(cluster, backup):
+    cluster.wipe(*cluster.names())
+    on_replica(cluster, "restore", backup, *ALONE)
+    cluster.up()
+
+
+def assert_log_after_restore(cluster, earlier):
+    repair, *rest = events(cluster)
+    assert repair["action"] == "repair" and rest == earlier
+
+
+def assert_shut_out(cluster, name):
+    config = cluster.base / f"{name}.toml"
+    assert "withdrawn" in answer(cluster, "pkg:pypi/plain@1.0", config=config).reason
+
+
+def test_a_backup_alone_restores_everything_and_still_serves_the_old_release(site, backup):
+    old, new = site.old, site.new
+    before, log = answers(old, list(PEOPLES), home="used"), events(old)
+
+    restore_alone(new, backup)
+
+    assert {target: it.state for target, it in before.items()} == PEOPLES
+    assert answers(new, list(PEOPLES)) == answers(new, list(PEOPLES), home="used") == before
+    assert_log_after_restore(new, log)
+    assert_shut_out(new, "leaver")
+    new.publish(wheel(site.dist, "team-tool"), config=new.base / "publisher.toml")
+    assert not on_disk(new.data("authority-0") / "blobs", (new.base / "METADATA").read_bytes())
+
+    restore_alone(old, backup)  # the way back
+    assert answers(old, list(PEOPLES)) == before
+    upgraded_home = answer(old, "pkg:pypi/plain@1.0", home="used")
+    assert "has format 2, and this release reads 1" in upgraded_home.reason
+
+
+@pytest.mark.parametrize("mirrors", ["upgraded", "released"])
+def test_a_restore_keeps_what_the_mirrors_have_learned_since(site, backup, mirrors):
+    new, dist = site.new, site.dist
+    if mirrors == "upgraded":
+        site.upgrade()
+    writer = new if mirrors == "upgraded" else site.old
+    writer.revoke("pkg:pypi/large@1.0", digest_of(wheel(dist, "bulk7")), "pkg:pypi/partly@1.0")
+    history.hold(writer, "pkg:pypi/byversion", file_of("plain"), reason="later")
+    token(writer, "withdraw", "publisher")
+    site.settle()
+    log = events(writer)
+
+    new.wipe("authority-0")
+    on_replica(new, "restore", backup)
+    new.stop("mirror-0", "mirror-1")
+    new.up()
+    site.wait_migrated()
+
+    revoked = ("pkg:pypi/large@1.0", "pkg:pypi/bulk7@1.0", "pkg:pypi/partly@1.0")
+    held = "pkg:pypi/byversion@2.0", "pkg:pypi/plain@1.0"
+    assert_states(new, PEOPLES | dict.fromkeys(revoked, "revoked") | dict.fromkeys(held, "held"))
+    assert_log_after_restore(new, log)
+    assert_shut_out(new, "publisher")
+    large = next(dist.glob("large-*")).read_bytes()
+    eventually(lambda: not on_disk(new.data("authority-0") / "blobs", large))
+    write_and_install(new)
+
+
+def test_an_old_backup_is_brought_up_to_date(site, backup):
+    new = site.new
+    site.upgrade()
+    new.publish(wheel(site.dist, "later"))
+    new.revoke("pkg:pypi/plain@1.0")
+    log = events(new)
+    on_replica(site.old, "backup", backup, code=1)
+
+    on_replica(new, "backup", backup)
+
+    assert not on_disk(backup / "blobs", (new.base / "METADATA").read_bytes())
+    new.wipe(*new.names())
+    assert "not a backup" in on_replica(site.old, "restore", backup, *ALONE, code=1).stderr
+    on_replica(new, "restore", backup, *ALONE)
+    new.up()
+    changes = {"pkg:pypi/later@1.0": "allowed", "pkg:pypi/plain@1.0": "revoked"}
+    assert_states(new, PEOPLES | changes)
+    assert_log_after_restore(new, log)

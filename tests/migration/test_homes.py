@@ -1,0 +1,88 @@
+"""A KEEL_HOME that the released keel has used."""
+
+import random
+
+import pytest
+
+from keelmirror.agent import control
+from tests.migration.history import hold
+from tests.migration.upgrading import answer, assert_states
+from tests.support.liar import Replays, lying_mirror, withholds_bytes
+from tests.support.packages import npm_tarball, wheel
+from tests.support.tools import VENV, js_path
+
+UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
+
+
+@pytest.fixture
+def site(make_old):
+    return make_old()
+
+
+def test_cached_files_are_kept_and_stops_made_meanwhile_reach_them(site):
+    old, new, dist = site.old, site.new, site.dist
+    names = "small", "before", "after", "held"
+    large = wheel(dist, "large", files={"large/data": random.Random(0).randbytes(3 << 20)})
+    old.publish(large, *(wheel(dist, name) for name in names))
+    targets = [f"pkg:pypi/{name}@1.0" for name in ("large", *names)]
+    old.keel("fetch", "--to", "out", *targets, home="used")
+    old.revoke("pkg:pypi/before@1.0")
+    site.upgrade()
+    new.revoke("pkg:pypi/after@1.0")
+    hold(new, "pkg:pypi/held", reason="later")
+    site.settle()
+
+    with lying_mirror(new) as liar:
+        liar.lie, env = withholds_bytes, {"KEEL_MIRRORS": liar.url}
+        expected = "allowed", "allowed", "revoked", "revoked", "held"
+        assert_states(new, dict(zip(targets, expected, strict=True)), home="used", env=env)
+        assert answer(new, targets[1], "--timeout", "2", env=env).state == "unavailable"
+
+
+def test_it_never_goes_back_to_before_what_the_old_release_saw(site):
+    old, new, target = site.old, site.new, "pkg:pypi/bad@1.0"
+    old.publish(wheel(site.dist, "bad"), wheel(site.dist, "other"))
+    with lying_mirror(new) as liar:
+        liar.lie, env = Replays(), {"KEEL_MIRRORS": liar.url}
+        assert answer(new, target, env=env).state == "allowed"
+        liar.lie.frozen = True
+        old.revoke(target)
+        site.settle()
+        assert answer(old, "pkg:pypi/other@1.0", home="used").state == "allowed"
+        site.upgrade()
+
+        refused = answer(new, target, "--timeout", "3", home="used", env=env)
+
+        assert refused.state in ("stale", "unavailable") and not refused.files
+        assert answer(new, target, env=env).state == "allowed", "the replayed beat is still fresh"
+
+
+def test_the_old_agent_is_replaced_and_the_installers_caches_stay_vetted(site, tmp_path):
+    old, new = site.old, site.new
+    old.publish(wheel(site.dist, "lib"), npm_tarball(site.dist, "lib"))
+    env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
+
+    def install(cluster, name, *, code=0):
+        """Returns what was installed."""
+        (folder := tmp_path / name).mkdir()
+        (folder / "package.json").write_text("{}")
+        for command in ((*UV, "--target", folder, "lib"), ("npm", "install", "lib@1.0.0")):
+            cluster.keel("run", "--", *command, home="used", cwd=folder, env=env, code=code)
+        return [it for it in ("lib", "node_modules/lib") if (folder / it).exists()]
+
+    def caches():
+        return sorted((new.base / "used/run/caches").glob("*/*.served"))
+
+    assert len(install(old, "old")) == 2
+    kept, agent = caches(), control.Folder(new.base / "used").holder()
+
+    assert len(install(new, "machine-upgraded")) == 2
+    assert control.Folder(new.base / "used").holder() != agent
+    site.upgrade()
+    assert len(install(new, "cluster-upgraded")) == 2
+    assert kept and caches() == kept
+
+    new.revoke("pkg:pypi/lib@1.0", "pkg:npm/lib@1.0.0")
+    site.settle()
+    assert install(new, "revoked", code=None) == []
+    assert set(caches()).isdisjoint(kept)

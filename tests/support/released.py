@@ -1,0 +1,69 @@
+"""Other releases of keel, each in a virtual environment that borrows this one's dependencies.
+
+Nodes, agents and shims start `sys.executable` again, some of them with `-I`. So only an environment
+of its own keeps all of a release's processes on its code.
+"""
+
+import compileall
+import shutil
+import subprocess
+import sys
+import sysconfig
+import venv
+from pathlib import Path
+
+from keelmirror.disk import locked
+from keelmirror.verify.leaves import FORMAT
+from tests.support.cluster import run
+
+RELEASED = "8f4055acd6b9d29822da8932e9027bda7613af80"  # the last with a catalog of format 1
+CHECKOUT = Path(__file__).parents[2]
+
+
+def released_keel(folder):
+    """The words that run the released `keel`. Callers that share the folder build it once."""
+    return _installed(folder / "released", _export_released)
+
+
+def next_keel(folder):
+    """The same for this checkout as it would be with the next format of the catalog."""
+    return _installed(folder / "next", _export_next)
+
+
+def _export_released(folder):
+    command = "git", "-C", CHECKOUT, "archive", RELEASED, "src"
+    archive = subprocess.run(command, capture_output=True)
+    assert archive.returncode == 0, (
+        f"the migration is tested on data that commit {RELEASED} makes, and this checkout lacks"
+        f" it. Run `git fetch --unshallow`. {archive.stderr.decode(errors='replace')}"
+    )
+    subprocess.run(("tar", "-x", "-C", folder), input=archive.stdout, check=True)
+
+
+def _export_next(folder):
+    package = shutil.copytree(CHECKOUT / "src/keelmirror", folder / "src/keelmirror")
+    for file, old, new in (
+        ("verify/leaves.py", f"FORMAT: Final = {FORMAT}", f"FORMAT: Final = {FORMAT + 1}"),
+        ("authority/payload.py", f", {FORMAT}]", f", {FORMAT}, {FORMAT + 1}]"),
+    ):
+        text = (package / file).read_text()
+        assert text.count(old) == 1, f"{file} no longer has {old!r}"
+        (package / file).write_text(text.replace(old, new))
+
+
+def _installed(folder, export):
+    python, source, done = folder / "venv/bin/python", folder / "src", folder / "installed"
+    with locked(folder.with_suffix(".lock")):
+        if not done.exists():
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir()
+            export(folder)
+            compileall.compile_dir(source, quiet=1)
+            venv.create(folder / "venv", symlinks=True)
+            site = folder / "venv/lib/python{}.{}/site-packages".format(*sys.version_info)
+            # The .pth files in these folders are not read, and so neither is the editable install.
+            (site / "keel.pth").write_text(f"{source}\n{sysconfig.get_path('purelib')}\n")
+            found = run([python, "-P", "-c", "import keelmirror; print(keelmirror.__file__)"])
+            assert Path(found.stdout.strip()).is_relative_to(source), "PYTHONPATH names other code"
+            done.touch()
+    return str(python), "-P", "-m", "keelmirror"
