@@ -69,7 +69,7 @@ def _start(stack, folders, **options):
     upstream = stack.enter_context(running_upstream(folders.mktemp("upstream")))
     options = upstream.options | {"refresh": 1} | options
     if feed := options.get("feed"):
-        options["feed"] = upstream.url + feed
+        options["feed"] = [upstream.url + path for path in feed.split()]
     return Site(stack.enter_context(running_cluster(folders.mktemp("keel"), **options)), upstream)
 
 

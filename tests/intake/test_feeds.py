@@ -1,10 +1,15 @@
 import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
+import msgspec
 import pytest
 
+from keelmirror.disk import format_of, seal
 from tests.support import packages
-from tests.support.cluster import eventually
-from tests.support.upstream import Said, advisory
+from tests.support.upstream import Said, advisory, as_json
 
 OPEN = [{"introduced": "0"}]
 
@@ -20,7 +25,16 @@ def tell(site, *advisories):
     site.upstream.after("/feed.json", 2)
 
 
-def test_named_versions_are_revoked_whether_admitted_or_not(site):
+def erase_intake(site):
+    site.cluster.wipe("intake-0")
+    site.cluster.start("intake-0")
+
+
+def states(site, project, *versions):
+    return [site.state(f"pkg:npm/{project}@{version}") for version in versions]
+
+
+def test_named_versions_are_held_whether_admitted_or_not(site):
     upstream = site.upstream
     for version in ("1.0", "2.0", "3.0"):
         upstream.add_python("Bad.Lib", version)
@@ -35,11 +49,14 @@ def test_named_versions_are_revoked_whether_admitted_or_not(site):
     )
     for target in ("pypi/bad-lib@1.0", "pypi/bad-lib@2.0", "npm/@bad/lib@1.0.0"):
         refusal = site.fetch(f"pkg:{target}", code=3).json
-        assert refusal["error"] == "revoked" and refusal["reason"].startswith("MAL-")
+        assert refusal["error"] == "held" and refusal["reason"].startswith("MAL-")
     assert site.agent.get("/npm/@bad/lib/-/lib-1.0.0.tgz").status == 403
     assert list(site.listing("bad-lib")) == ["bad_lib-3.0-py3-none-any.whl"]
     assert site.state("pkg:pypi/bad-lib@3.0") == "allowed"
-    assert not [path for path in upstream.hits if "lib-2.0" in path or path.endswith(".tgz")]
+    assert not [path for path in upstream.hits if "lib-2.0" in path]
+    assert [it["action"] for it in site.keel("log", "--json").json["events"]].count("admit") == 2
+    site.warns("pkg:pypi/bad-lib@1.0 is held: MAL-1")
+    assert "bad-lib@2.0" not in site.warnings()
 
 
 def test_the_log_gives_each_advisory_its_own_files(site):
@@ -48,9 +65,9 @@ def test_the_log_gives_each_advisory_its_own_files(site):
     site.fetch("pkg:npm/one@1.0.0", "pkg:npm/two@1.0.0")
     tell(site, *(advisory(f"MAL-{name}", "npm", name, ["1.0.0"]) for name in ("one", "two")))
     for name in ("one", "two"):
-        revoked, admitted = site.keel("log", "--json", f"pkg:npm/{name}").json["events"]
-        assert (revoked["who"], revoked["action"]) == ("node:intake-0", "revoke")
-        assert revoked["detail"].startswith(f"MAL-{name}") and admitted["action"] == "admit"
+        held, admitted = site.keel("log", "--json", f"pkg:npm/{name}").json["events"]
+        assert (held["who"], held["action"]) == ("node:intake-0", "hold")
+        assert held["detail"].startswith(f"MAL-{name}") and admitted["action"] == "admit"
 
 
 def test_an_open_range_holds_the_project_until_it_is_withdrawn(site):
@@ -82,7 +99,7 @@ def test_a_closed_range_holds_versions_that_are_first_seen_later(site):
     assert states == ["allowed", "held", "held", "allowed"]
 
 
-def test_a_version_that_a_range_held_is_revoked_once_it_is_named(site):
+def test_a_narrowed_record_frees_the_rest_and_a_persons_release_stands(site):
     versions = "1.1.0", "1.2.0", "1.3.0"
     for version in versions:
         site.upstream.add_npm("sharpened", version)
@@ -94,8 +111,8 @@ def test_a_version_that_a_range_held_is_revoked_once_it_is_named(site):
         site.becomes(target, "held")
     site.keel("release", targets[1])
     tell(site, advisory("MAL-1", "npm", "sharpened", versions[:2]))
-    site.becomes(targets[2], "allowed")  # lifts are saved last
-    assert [site.state(target) for target in targets[:2]] == ["revoked", "allowed"]
+    site.becomes(targets[2], "allowed")
+    assert [site.state(target) for target in targets[:2]] == ["held", "allowed"]
 
 
 def test_a_feed_never_hits_an_internal_package(site, tmp_path):
@@ -108,40 +125,203 @@ def test_a_feed_never_hits_an_internal_package(site, tmp_path):
     site.fetch("pkg:npm/before@1.0.0", "pkg:npm/after@2.0.0")
 
 
-def test_a_large_batch_is_held_and_a_person_confirms_it(site):
-    site.upstream.add_npm("mass-7")
-    tell(site, *(advisory(f"MAL-{n}", "npm", f"mass-{n}", ["1.0.0"]) for n in range(3000)))
-    assert site.state("pkg:npm/mass-7@1.0.0") == "held"
-    site.cluster.wipe("intake-0")
-    site.upstream.twists["/feed.json"] = lambda said: Said(503)
-    site.cluster.start("intake-0")
-    site.warns("3,000 versions named by a feed are held")
-    assert b"keel_intake_versions_in_review 3000" in site.cluster.get("intake-0", "/metrics")[1]
-    site.keel("review", config=site.cluster.client_file, code=2)
-    site.keel("review", "--revoke", code=2)  # there is no terminal to ask on
-    site.keel("review", "--revoke", "--yes")
-    assert site.fetch("pkg:npm/mass-7@1.0.0", code=3).json["reason"].startswith("MAL-7")
-    eventually(lambda: "named by a feed" not in site.warnings())
+def test_an_open_range_spares_the_versions_before_it(site):
+    for version in ("1.0.0", "2.0.0-rc.1", "2.0.0", "10.0.0"):
+        site.upstream.add_npm("taken", version)
+    tell(site, advisory("MAL-1", "npm", "taken", events=[{"introduced": "2.0.0"}]))
+    assert states(site, "taken", "1.0.0", "2.0.0-rc.1") == ["allowed", "allowed"]
+    assert states(site, "taken", "2.0.0", "10.0.0") == ["held", "held"]
 
 
-def test_a_hot_batch_is_held_even_if_it_drips_in_and_a_release_stands(site):
-    names = [f"hot-{number}" for number in range(25)]
+def test_what_a_feed_took_back_while_intake_was_erased_is_freed(site):
+    names = "withdrawn", "narrowed", "moved", "harmless", "vanished"
     for name in names:
         site.upstream.add_npm(name)
-    targets = [f"pkg:npm/{name}@1.0.0" for name in names]
-    site.fetch(*targets)
-    records = [advisory(f"MAL-{name}", "npm", name, ["1.0.0"]) for name in names]
-    tell(site, *records[:15])
+    malware = {"database_specific": {"cwe_ids": ["CWE-506"]}}
+    tell(site, *(advisory(f"GHSA-{it}", "npm", it, ["1.0.0"], **malware) for it in names))
+    assert [states(site, name, "1.0.0") for name in names] == [["held"]] * 5
+    site.cluster.kill("intake-0")
+    site.upstream.advisories = [
+        {"id": "GHSA-withdrawn", "withdrawn": "2025-02-01T00:00:00Z"},
+        advisory("GHSA-narrowed", "npm", "narrowed", ["1.0.1"], **malware),
+        advisory("GHSA-moved", "npm", "another", ["1.0.0"], **malware),
+        advisory("GHSA-harmless", "npm", "harmless", ["1.0.0"]),
+    ]
+    erase_intake(site)
+    tell(site, *site.upstream.advisories)
+    assert [states(site, name, "1.0.0") for name in names] == [["allowed"]] * 4 + [["held"]]
+
+
+def test_a_withdrawal_waits_for_its_time(site):
+    site.upstream.add_npm("dated")
+    soon = datetime.fromtimestamp(time.time() + 8, UTC).isoformat()
+    tell(site, advisory("MAL-1", "npm", "dated", ["1.0.0"], withdrawn=soon))
+    assert site.state("pkg:npm/dated@1.0.0") == "held"
+    site.becomes("pkg:npm/dated@1.0.0", "allowed")
+
+
+def test_a_version_is_held_while_either_of_two_feeds_names_it(make_site):
+    site = make_site(feed="/feed.json /other.json")
+    upstream, versions = site.upstream, ("1.0.0", "2.0.0")
+    for version in versions:
+        upstream.add_python("twice", version)
+
+    def serve_other(record):
+        upstream.twists["/other.json"] = lambda said: as_json(record)
+        upstream.after("/other.json", 2)
+
+    def both():
+        return [site.state(f"pkg:pypi/twice@{version}") for version in versions]
+
+    serve_other(other := advisory("MAL-1", "PyPI", "twice", versions[1:], summary="other"))
+    tell(site, first := advisory("MAL-1", "PyPI", "twice", versions[:1]))
+    assert both() == ["held", "held"]
+    version = site.cluster.status()["version"]
+    upstream.twists["/other.json"] = lambda said: Said(404)
+    erase_intake(site)
+    tell(site, first)
+    serve_other(other)
+    assert site.cluster.status()["version"] == version
+    upstream.twists["/other.json"] = lambda said: Said(404)
+    erase_intake(site)
+    tell(site, first | {"withdrawn": "2025-02-01T00:00:00Z"})
+    assert both() == ["held", "held"]
+    serve_other(other)
+    assert both() == ["allowed", "held"]
+
+
+def test_status_asks_for_a_review_but_not_of_each_name_that_nobody_uses(site):
+    site.upstream.add_npm("mass-7")
+    site.upstream.add_npm("listed")
+    assert site.agent.get("/npm/listed").status == 200
+    records = [advisory(f"MAL-{n}", "npm", f"mass-{n}", ["1.0.0"]) for n in range(3000)]
+    tell(site, *records)
+    assert site.state("pkg:npm/mass-7@1.0.0") == "held"
+    site.warns("3,000 versions or ranges named by a feed are held: look at them with `keel review`")
+    assert b"keel_intake_versions_in_review 3000" in site.cluster.get("intake-0", "/metrics")[1]
+    site.keel("review", "--dismiss")
+    tell(site, *records, advisory("MAL-unused", "npm", "unused", events=OPEN))
     site.cluster.restart("intake-0")
     tell(site, *records)
-    assert (site.state(targets[14]), site.state(targets[15])) == ("revoked", "held")
-    doubts = site.keel("review", "--json").json["doubts"]
-    assert {it["target"] for it in doubts if it["admitted"]} == set(targets[15:])
-    site.keel("review", "--release")
-    site.cluster.wipe("intake-0")
-    site.cluster.start("intake-0")
+    assert not site.warnings()
+    tell(site, advisory("MAL-listed", "npm", "listed", events=OPEN))
+    site.warns("1 versions or ranges named by a feed are held")
+    site.upstream.twists["/feed.json"] = lambda said: Said(503)
+    erase_intake(site)
+    site.warns("3,002 versions or ranges")
+
+
+def test_a_release_stands_and_a_restart_sends_nothing_again(site):
+    for name in ("freed", "held"):
+        site.upstream.add_npm(name)
+    site.fetch("pkg:npm/freed@1.0.0", "pkg:npm/held@1.0.0")
+    records = [advisory(f"MAL-{name}", "npm", name, ["1.0.0"]) for name in ("freed", "held")]
+    records.append(advisory("MAL-all", "npm", "all", ["1.0.0"], OPEN))
     tell(site, *records)
-    site.fetch(*targets[15:])
+    site.keel("release", "pkg:npm/freed@1.0.0")
+    assert b"keel_intake_advisory_ops_total 3" in site.cluster.get("intake-0", "/metrics")[1]
+    erase_intake(site)
+    tell(site, *records)
+    assert states(site, "freed", "1.0.0") + states(site, "held", "1.0.0") == ["allowed", "held"]
+    assert b"keel_intake_advisory_ops_total 0" in site.cluster.get("intake-0", "/metrics")[1]
+
+
+def test_bad_advisories_stop_no_others_and_each_gives_a_warning(site):
+    for name in ("good", "garbled", "huge", "invalid", "mangled"):
+        site.upstream.add_npm(name)
+    tell(site, advisory("MAL-mangled", "npm", "mangled", ["1.0.0"]))
+    tell(
+        site,
+        advisory("MAL-garbled", "npm", "garbled", ["1.0.0"], summary="\ud800"),
+        advisory("MAL-huge", "npm", "huge", [f"1.0.{n}" for n in range(100_001)]),
+        advisory("MAL-invalid", "npm", "invalid", ["", "1.0.0", "a/b"]),
+        advisory("MAL-name", "npm", "no name/at/all", ["1.0.0"]),
+        advisory("MAL-mangled", "npm", "mangled") | {"affected": [{"versions": "1.0.0"}]},
+        advisory("MAL-good", "npm", "good", ["1.0.0"]),
+    )
+    assert {site.state(f"pkg:npm/{name}@1.0.0") for name in site.upstream.npm} == {"held"}
+    for name in ("garbled", "huge", "invalid", "name", "mangled"):
+        site.warns(f"MAL-{name} ")
+
+
+def test_nothing_is_admitted_until_a_feed_has_been_read_once(make_site):
+    site = make_site(feed="/late.json")
+    for name in ("bad", "good"):
+        site.upstream.add_npm(name)
+    assert "has not been read yet" in site.warnings()
+    erase_intake(site)
+    assert "has been read" in site.fetch("pkg:npm/bad@1.0.0", code=6).json["reason"]
+    assert site.agent.get("/npm/bad").status == 503
+    site.upstream.files["/late.json"] = json.dumps(
+        advisory("MAL-1", "npm", "bad", ["1.0.0"])
+    ).encode()
+    site.becomes("pkg:npm/good@1.0.0", "allowed")
+    assert site.state("pkg:npm/bad@1.0.0") == "held"
+    assert "has not been read yet" not in site.warnings()
+
+
+def test_an_index_whose_records_cannot_be_had_is_not_a_reading(make_site):
+    site = make_site(feed="/osv/modified_id.csv")
+    site.upstream.add_npm("bad")
+    site.upstream.files["/osv/modified_id.csv"] = b"2025-01-01T00:00:00Z,MAL-1"
+    site.upstream.after("/osv/MAL-1.json", 4)
+    site.fetch("pkg:npm/bad@1.0.0", code=6)
+
+
+def test_after_a_start_admissions_wait_for_the_feed_beyond_a_clients_timeout(site):
+    for name in ("earlier", "bad", "good"):
+        site.upstream.add_npm(name)
+    site.fetch("pkg:npm/earlier@1.0.0")
+    site.cluster.kill("intake-0")
+    site.upstream.advisories = [advisory("MAL-1", "npm", "bad", ["1.0.0"])]
+    answer = threading.Event()
+    site.upstream.twists["/feed.json"] = lambda said: answer.wait(60) and said
+    site.cluster.start("intake-0")
+    with ThreadPoolExecutor() as pool:
+        fetches = [
+            pool.submit(site.fetch, f"pkg:npm/{name}@1.0.0", "--timeout", "3", code=code)
+            for name, code in (("bad", 3), ("good", 0))
+        ]
+        site.fetch("pkg:npm/earlier@1.0.0", home="fresh")
+        assert "has not been read yet" in site.warnings()
+        time.sleep(6)
+        answer.set()
+        for fetch in fetches:
+            fetch.result()
+
+
+def test_an_erased_intake_admits_by_the_catalogs_holds_while_its_feed_is_down(site):
+    for version in ("1.1.0", "2.0.0"):
+        site.upstream.add_npm("ranged", version)
+    events = [{"introduced": "1.0.0"}, {"fixed": "2.0.0"}]
+    tell(site, advisory("MAL-1", "npm", "ranged", events=events))
+    site.upstream.twists["/feed.json"] = lambda said: Said(404)
+    erase_intake(site)
+    assert states(site, "ranged", "1.1.0", "2.0.0") == ["held", "allowed"]
+    site.warns("an advisory feed is not followed")
+
+
+def test_the_ranges_of_a_format_1_folder_move_into_the_catalog(site):
+    cluster, versions = site.cluster, ("0.5.0", "1.0.0", "2.0.0", "3.0.0")
+    for version in versions:
+        site.upstream.add_npm("old", version)
+    tell(site, advisory("MAL-1", "npm", "old", ["3.0.0"]))
+    cluster.kill("intake-0")
+    kept = {
+        "alerts": {"a": "an old alert", "b": ""},
+        "revocations": [[1.5, 1, 0]],
+        "spans": {"pkg:npm/old": {"MAL-1": [["0", "1.0.0", True]]}},
+    }
+    (memory := cluster.data("intake-0") / "memory").write_bytes(
+        seal(1, msgspec.msgpack.encode(kept))
+    )
+    unmarked = (f"{site.upstream.url}/gone.json",)
+    intake = msgspec.structs.replace(cluster.node_config("intake-0").intake, feeds=unmarked)
+    cluster.configure("intake-0", intake=intake)
+    cluster.start("intake-0")
+    assert format_of(memory.read_bytes()) == 2 and "an old alert" in site.warnings()
+    erase_intake(site)
+    assert states(site, "old", *versions) == ["held", "held", "allowed", "held"]
 
 
 def test_a_broken_or_emptied_feed_lifts_nothing(site):
@@ -167,11 +347,11 @@ def test_an_index_of_changes_is_followed_after_one_whole_archive(make_site):
     for record in (*records, advisory("MAL-new", "npm", "new", ["1.0.0"])):
         export(record)
     files["/osv/modified_id.csv"] = "\r\n".join(rows).encode()
-    site.becomes("pkg:npm/new@1.0.0", "revoked")
+    site.becomes("pkg:npm/new@1.0.0", "held")
     site.becomes("pkg:npm/old-1199@1.0.0", "held")
     export(advisory("MAL-late", "npm", "late", ["1.0.0"], modified="2024-01-01T00:00:00Z"))
     files["/osv/modified_id.csv"] = "\r\n".join(rows).encode()
-    site.becomes("pkg:npm/late@1.0.0", "revoked")
+    site.becomes("pkg:npm/late@1.0.0", "held")
     hits = site.upstream.hits
     asked = {path: n for path, n in hits.items() if path.endswith((".json", ".zip"))}
     assert asked == {"/osv/all.zip": 1, "/osv/npm/MAL-new.json": 1, "/osv/npm/MAL-late.json": 1}

@@ -5,8 +5,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from keelmirror.ecosystems.targets import Target
 from keelmirror.intake import osv
 from keelmirror.intake.web import is_public
+from keelmirror.verify.leaves import Hold, Project, Range, Source
 from tests.support.packages import zip_bytes
 from tests.support.upstream import advisory
 
@@ -33,41 +35,102 @@ def claims(record):
 def test_every_form_of_a_feed_reads_the_same(tmp_path, content):
     (tmp_path / "feed").write_bytes(content)
     batch = osv.read_file(tmp_path / "feed")
-    assert [it.claims for it in batch.advisories] == [(("pypi", "bad-lib", ("1.0",), (), False),)]
+    claimed = [claim for it in batch.advisories for claim in it.claims]
+    assert claimed == [("pypi", "bad-lib", ("1.0",), ())]
     assert not batch.unreadable
 
 
 def test_only_malware_counts_and_only_until_it_is_withdrawn():
     ordinary = RECORD | {"id": "GHSA-1", "database_specific": {"cwe_ids": ["CWE-5060"]}}
-    assert claims(ordinary) == []
+    assert claims(ordinary) == [()]
     assert claims(ordinary | {"database_specific": {"cwe_ids": ["CWE-506"]}}) == claims(RECORD)
     assert claims(RECORD | {"withdrawn": "2026-01-01T00:00:00Z"}) == [()]
     assert claims(RECORD | {"affected": None}) == [()]
     git = {"type": "GIT", "events": [{"introduced": "0"}]}
     ((claim,),) = claims(RECORD | {"affected": [RECORD["affected"][0] | {"ranges": [git]}]})
-    assert not claim.open_ended
+    assert not claim.ranges
 
 
-@settings(derandomize=True, deadline=None, database=None)
+def is_held(claim, version):
+    hold = Hold(Source.ADVISORY, versions=claim.versions, ranges=claim.ranges)
+    leaves = [Project(*claim[:2], holds=(hold,))] if claim.versions or claim.ranges else []
+    return Target(*claim[:2], version).ruling(leaves).stopped
+
+
+@settings(max_examples=500, derandomize=True, deadline=None, database=None)
 @given(
     st.sampled_from(["npm", "PyPI"]),
     st.dictionaries(st.integers(1, 12), st.sampled_from(["introduced", "fixed", "last_affected"])),
-    st.none() | st.integers(1, 12),
+    st.booleans(),
+    st.lists(st.integers(1, 12), max_size=2),
 )
-def test_ranges_take_in_what_the_schemas_rule_does(ecosystem, events, limit):
+def test_ranges_take_in_what_the_schemas_rule_does(ecosystem, events, from_zero, limits):
     stated = [{kind: f"{number}.0.0"} for number, kind in events.items()]
-    stated += [{"limit": f"{limit}.0.0"}] if limit else []
+    stated += [{"introduced": "0"}] * from_zero + [{"limit": f"{it}.0.0"} for it in limits]
     ((claim,),) = claims(advisory("MAL-1", ecosystem, "lib", events=stated))
+    events = events | ({-1: "introduced"} if from_zero else {})
 
     def affected(number):
-        passed = [n for n, kind in events.items() if n + (kind == "last_affected") <= number]
-        return bool(passed) and events[max(passed)] == "introduced" and number < (limit or 99)
+        passed = [n for n, kind in events.items() if n + (kind == "last_affected") / 2 <= number]
+        below = number < max(limits, default=99)
+        return bool(passed) and events[max(passed)] == "introduced" and below
 
-    assert claim.open_ended == affected(50)
-    for number in () if claim.open_ended else range(14):
-        version = f"{number}.0.0"
-        within = any(osv.within(claim.ecosystem, version, span) for span in claim.spans)
-        assert (within or version in claim.versions) == affected(number)
+    for major in range(14):
+        assert is_held(claim, f"{major}.0.0") == affected(major)
+        assert is_held(claim, f"{major}.5.0") == affected(major + 0.5)
+
+
+@pytest.mark.parametrize(
+    ("events", "ranges", "flawed"),
+    [
+        ("introduced 1 fixed 2 introduced 2.0 fixed 3", [("1", "2"), ("2.0", "3")], False),
+        ("introduced 1 last_affected 2 introduced 2", [("1", "2", True), ("2",)], False),
+        ("introduced 1 limit *", [("1",)], False),
+        ("introduced 0 last_affected 0", [("", "0", True)], False),
+        ("introduced soon fixed 2", [("", "2")], True),
+        ("introduced 1 fixed later", [("1",)], True),
+    ],
+)
+def test_bounds_that_meet_or_that_are_no_versions(events, ranges, flawed):
+    words = events.split()
+    stated = [{kind: at} for kind, at in zip(words[::2], words[1::2], strict=True)]
+    text = json.dumps(advisory("MAL-1", "PyPI", "lib", events=stated))
+    (read,) = osv.read_json(text.encode()).advisories
+    assert read.claims[0].ranges == tuple(Range(*each) for each in ranges)
+    assert bool(read.flaw) == flawed
+
+
+BAD_RECORDS = {
+    "surrogate": json.dumps(
+        advisory("MAL-2", "npm", "\ud800", summary="\udfff \U0001f600 \\ud800")
+    ),
+    "deep": '{"id": "MAL-2", "affected": [' + "[" * 100_000 + "]" * 100_000 + "]}",
+    "number": '{"id": "MAL-2", "modified": 1e999}',
+    "types": json.dumps({"id": "MAL-2", "affected": [{"versions": "all"}]}),
+    "version": json.dumps(advisory("MAL-2", "npm", "lib", ["", "a/b", "9" * 5000])),
+    "bound": json.dumps(advisory("MAL-2", "PyPI", "lib", events=[{"introduced": "9" * 5000}])),
+    "nothing": "null",
+}
+
+
+@pytest.mark.parametrize("form", ["list", "lines", "zip"])
+@pytest.mark.parametrize("bad", BAD_RECORDS.values(), ids=BAD_RECORDS)
+def test_a_bad_record_is_reported_and_costs_no_other(tmp_path, bad, form):
+    forms = {
+        "list": f"[{bad}, {TEXT}]".encode(),
+        "lines": f"{bad}\n{TEXT}".encode(),
+        "zip": zip_bytes({"bad.json": bad, "good.json": TEXT}),
+    }
+    (tmp_path / "feed").write_bytes(forms[form])
+    batch = osv.read_file(tmp_path / "feed")
+    *others, good = batch.advisories
+    assert [good.claims] == claims(RECORD)
+    assert batch.unreadable + sum(bool(it.flaw) for it in others) == 1
+
+
+def test_a_document_that_was_cut_short_is_not_read_as_lines():
+    with pytest.raises(ValueError, match="truncated"):
+        osv.read_json(f"[\n{TEXT},\n{TEXT}".encode())
 
 
 def test_no_spelling_of_an_internal_address_is_public():
@@ -79,6 +142,4 @@ def test_no_spelling_of_an_internal_address_is_public():
 
 def test_a_range_that_is_fixed_where_it_starts_is_empty():
     events = [{"introduced": "1.0"}, {"fixed": "1.0"}]
-    assert claims(advisory("MAL-1", "PyPI", "lib", events=events)) == [
-        (("pypi", "lib", (), (), False),)
-    ]
+    assert claims(advisory("MAL-1", "PyPI", "lib", events=events)) == [(("pypi", "lib", (), ()),)]

@@ -112,6 +112,40 @@ def test_a_storm_of_404s_removes_nothing_although_the_first_page_answers(site):
     site.warns("it denies having")
 
 
+def test_a_mass_takedown_is_held_and_so_is_a_later_one(site):
+    names = [f"spam-{number}" for number in range(26)]
+    for name in names:
+        site.upstream.add_python(name)
+    targets = [f"pkg:pypi/{name}@1.0" for name in names]
+    site.fetch(*targets)
+    for name in names[1:]:
+        del site.upstream.pypi[name]
+    eventually(lambda: len(site.fetch(*targets, code=None).json.get("refusals", ())) == 25)
+    assert site.state(targets[0]) == "allowed"
+    del site.upstream.pypi[names[0]]
+    site.becomes(targets[0], "held")
+    site.fetch(ONE, TWO)
+
+
+def test_a_public_project_is_the_witness_when_every_known_one_is_gone(site):
+    site.upstream.add_python("other")
+    site.upstream.add_python("six")
+    site.fetch("pkg:pypi/other@1.0")
+    del site.upstream.pypi["lib"], site.upstream.pypi["other"]
+    site.becomes(ONE, "held")
+    site.becomes("pkg:pypi/other@1.0", "held")
+
+
+def test_an_outage_that_ends_as_a_witness_is_asked_removes_nothing(site):
+    version, upstream = site.cluster.status()["version"], site.upstream
+    upstream.add_python("six")
+    upstream.twists["/simple/six/"] = lambda said: upstream.twists.clear() or said
+    upstream.twists["/simple/lib/"] = lambda said: Said(404)
+    eventually(lambda: not upstream.twists)
+    upstream.after("/simple/lib/", 3)
+    assert site.cluster.status()["version"] == version
+
+
 def test_one_bad_listing_removes_nothing(site):
     version, once = site.cluster.status()["version"], [site.upstream.pypi["lib"][WHEEL]]
     site.upstream.twists["/simple/lib/"] = lambda said: (

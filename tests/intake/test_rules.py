@@ -8,15 +8,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import Objection, step_of
-from keelmirror.authority.upstream import UpstreamPlan
 from keelmirror.catalog import store
 from keelmirror.cluster.deployment import SCOPES
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import Grant
-from keelmirror.verify.leaves import Blob, Entry, Project, State
+from keelmirror.verify.leaves import Blob, Entry, Project, Range, State
 from keelmirror.verify.records import encode_delta
-from keelmirror.wire.writes import Describe, Flag, Publish, Stop, Take
+from keelmirror.wire.writes import Advise, Describe, FeedRead, Publish, Removal, Stop, Take
 
 ADMIN, INTAKE = Grant("admin", SCOPES["admin"]), Grant("intake", SCOPES["intake"])
 PROJECT = Target("npm", "lib")
@@ -31,9 +31,13 @@ def seen(version):
     return replace(file(version), digest=b"", size=0, state=State.SEEN)
 
 
+def advise(name, versions=(), everything=False):
+    return Advise("npm", "lib", name, "", tuple(versions), (Range(""),) * everything)
+
+
 def write(catalog, op):
-    plan = UpstreamPlan(catalog.view(), None, 1_700_000_000)
-    plan.take(step_of(op, INTAKE if type(op) in (Take, Flag, Describe) else ADMIN, [op]))
+    plan = Plan(catalog.view(), None, 1_700_000_000)
+    plan.take(step_of(op, ADMIN if type(op) in (Publish, Stop) else INTAKE, [op]))
     if plan.changes:
         draft = catalog.begin()
         draft.apply(encode_delta(plan.changes))
@@ -42,6 +46,10 @@ def write(catalog, op):
 
 def leaves(catalog):
     return dict(catalog.view().leaves(PROJECT.prefix))
+
+
+def revoked(leaves):
+    return {key for key, leaf in leaves.items() if leaf.state is State.REVOKED}
 
 
 def standings(catalog):
@@ -58,11 +66,10 @@ versions = st.sampled_from(["1.0.0", "2.0.0"])
 files = st.builds(file, versions, st.sampled_from([b"a", b"b"]))
 releases = versions.map("pkg:npm/lib@{}".format)
 targets = releases | st.just(str(PROJECT))
-causes = st.sampled_from(["MAL-1", "removed"])
 intakes = st.one_of(
     st.builds(Take, files | versions.map(seen)),
-    st.builds(Flag, st.sampled_from(["hold", "lift"]), targets, causes),
-    st.builds(Flag, st.just("revoke"), releases, causes),
+    st.builds(advise, st.sampled_from(["MAL-1", "MAL-2"]), st.lists(versions), st.booleans()),
+    st.builds(Removal, releases, st.sampled_from(["", "removed upstream"])),
     st.just(Describe("npm", "lib", {"1.0.0": "old"}, {"latest": "1.0.0"})),
 )
 persons = st.one_of(
@@ -97,8 +104,10 @@ def test_intake_undoes_no_stop_changes_no_bytes_and_touches_nothing_internal(ops
                     assert new.blob == old.blob and new.state is not State.SEEN
                 if old and old.state is State.REVOKED:
                     assert new.state is State.REVOKED
-                if old and by_intake and old.reason == "by a person":
-                    assert new.reason == old.reason or new.state is State.REVOKED
+                if old and by_intake and "by a person" in old.reason:
+                    assert "by a person" in new.reason or new.state is State.REVOKED
+            if type(op) in (Advise, Removal):
+                assert revoked(after) == revoked(before)
         catalog.close()
 
 
@@ -106,22 +115,19 @@ def test_intake_undoes_no_stop_changes_no_bytes_and_touches_nothing_internal(ops
 @pytest.mark.parametrize("listed", [False, True])
 def test_a_download_that_a_stop_overtakes_is_not_allowed(catalog, action, state, listed):
     write(catalog, Take(seen("1.0.0" if listed else "2.0.0")))
-    write(catalog, Flag(action, "pkg:npm/lib@1.0.0", "MAL-1"))
+    write(catalog, Stop(action, "pkg:npm/lib@1.0.0", "malware"))
     write(catalog, Take(file("1.0.0")))
     assert standings(catalog)["1.0.0"] is state
-    assert bool(catalog.view().tombstone(file("1.0.0").digest)) == (
-        action == "revoke" and not listed
-    )
+    assert bool(catalog.view().tombstone(file("1.0.0").digest)) == (action == "revoke")
 
 
 def test_a_hold_ends_only_with_its_last_cause(catalog):
     write(catalog, Take(file("1.0.0")))
-    holds = [("pkg:npm/lib@1.0.0", "a"), ("pkg:npm/lib", "b"), ("pkg:npm/lib@1.0.0", "c")]
-    for hold in holds:
-        write(catalog, Flag("hold", *hold))
-    for hold in holds:
+    for op in (advise("a", ["1.0.0"]), advise("b", (), True), Removal("pkg:npm/lib@1.0.0", "gone")):
+        write(catalog, op)
+    for op in (advise("a"), advise("b"), Removal("pkg:npm/lib@1.0.0")):
         assert standings(catalog) == {"1.0.0": State.HELD}
-        write(catalog, Flag("lift", *hold))
+        write(catalog, op)
     assert standings(catalog) == {"1.0.0": State.ALLOWED}
 
 
@@ -130,7 +136,9 @@ def test_a_hold_ends_only_with_its_last_cause(catalog):
     [
         (Publish(file("1.0.0")), INTAKE),
         (Stop("release", "pkg:npm/lib"), INTAKE),
-        (Flag("revoke", f"sha256:{'0' * 64}", "MAL-1"), INTAKE),
+        (Stop("revoke", "pkg:npm/lib@1.0.0"), INTAKE),
+        (advise("MAL-1"), ADMIN),
+        (FeedRead("0" * 64), ADMIN),
         (Take(file("1.0.0")), ADMIN),
     ],
 )

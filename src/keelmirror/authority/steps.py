@@ -16,7 +16,7 @@ from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
 from keelmirror.verify.leaves import Blob, Entry, State, file_key
 from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.wire import writes
-from keelmirror.wire.writes import MAX_FILE_BYTES, AnyOp, ProblemKind, Set
+from keelmirror.wire.writes import MAX_FILE_BYTES, AnyOp, FeedRead, ProblemKind, Set
 
 MAX_SETTING_BYTES = 1 << 20
 _TAG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,99}")
@@ -95,8 +95,9 @@ class Migrate(NamedTuple):
     """The next part of bringing the catalog to this release's format."""
 
 
-Step = Add | Stop | Tag | Notice | Rotate | Set | Describe | Advise | Removal | Sweep | Migrate
-_IntakeOp = writes.Take | writes.Describe | writes.Advise | writes.Removal
+IntakeStep = Add | Describe | Advise | Removal | FeedRead
+Step = IntakeStep | Stop | Tag | Notice | Rotate | Set | Sweep | Migrate
+_IntakeOp = writes.Take | writes.Describe | writes.Advise | writes.Removal | FeedRead
 
 
 def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
@@ -152,6 +153,8 @@ def _tag(tag: str) -> str:
 
 def _from_upstream(op: _IntakeOp, grant: Grant) -> Step:
     _require(grant, "intake")
+    if isinstance(op, FeedRead):
+        return op
     if isinstance(op, writes.Removal):
         if (target := parse_target(op.target)).version is None:
             raise KeelError(f"{target} is no version and no file")

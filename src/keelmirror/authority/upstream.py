@@ -7,14 +7,21 @@ from msgspec.structs import replace
 from keelmirror.authority.marking import mark, sweep
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.publishing import MAX_TAGS, dropped
-from keelmirror.authority.steps import Add, Advise, Describe, Objection, Removal
+from keelmirror.authority.steps import Add, Advise, Describe, IntakeStep, Objection, Removal
 from keelmirror.authority.stopping import with_hold
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry, Hold, Project, Range, Release, Source, State, Status
 from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire import writes
+
+FEED_SETTINGS = "feeds"  # one for each feed that has been read whole
+EVERYTHING = Range("")
 
 
-def take(plan: Overlay, step: Add | Describe | Advise | Removal, now: int) -> None:
+def take(plan: Overlay, step: IntakeStep, now: int) -> None:
+    if isinstance(step, writes.FeedRead):
+        plan.put_setting(FEED_SETTINGS, step.feed, b"read")
+        return
     named = Target.of(step.entry) if isinstance(step, Add) else step.target
     key, known = plan.project(named, named.prefix)
     if known and not known.upstream:
@@ -66,20 +73,25 @@ def _describe(plan: Overlay, step: Describe, key: bytes, project: Project) -> No
 
 
 def _advise(plan: Overlay, step: Advise, key: bytes, project: Project) -> None:
-    op, owner = step.op, (Source.ADVISORY, step.op.id)
-    old = next((hold for hold in project.holds if hold.owner == owner), None)
-    hold = Hold(*owner, op.reason or op.id)
-    if Range("") not in op.ranges:
-        hold = replace(hold, versions=op.versions, ranges=op.ranges)
-    if not (op.versions or op.ranges):
-        changed = replace(project, holds=tuple(it for it in project.holds if it is not old))
-    elif old and old.status is Status.ENDED and _takes_in(old, hold):
-        changed = project  # a person's word stands until the advisory names more
-    else:
-        changed = with_hold(project, hold)
-    if changed != project:
+    if (changed := advised(project, step.op)) != project:
         plan.amend(key, changed)
         sweep(plan, step.target)
+
+
+def advised(project: Project, op: writes.Advise) -> Project:
+    """A project's leaf after an op. Intake asks too, and sends no op that would change nothing."""
+    old = hold_of(project, op.id)
+    if not (op.versions or op.ranges):
+        return replace(project, holds=tuple(it for it in project.holds if it is not old))
+    scope = ((), ()) if EVERYTHING in op.ranges else (op.versions, op.ranges)
+    hold = Hold(Source.ADVISORY, op.id, op.reason or op.id, Status.ACTIVE, *scope)
+    if old and old.status is Status.ENDED and _takes_in(old, hold):
+        return project  # a person's word stands until the advisory names more
+    return with_hold(project, hold)
+
+
+def hold_of(project: Project, advisory: str) -> Hold | None:
+    return next((it for it in project.holds if it.owner == (Source.ADVISORY, advisory)), None)
 
 
 def _takes_in(old: Hold, new: Hold) -> bool:

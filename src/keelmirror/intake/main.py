@@ -14,15 +14,18 @@ from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, IntakeConfig, NodeConfig
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Damaged, KeelError, UsageError
-from keelmirror.intake.advising import Adviser
-from keelmirror.intake.books import Books
-from keelmirror.intake.bringing import Bringer
+from keelmirror.intake.admission import Admitter
+from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.digests import DigestLearner
 from keelmirror.intake.feeds import Feed
+from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import Memory
-from keelmirror.intake.refreshing import Refresher
+from keelmirror.intake.polling import FeedPoller
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.refresh import Refresher
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
-from keelmirror.intake.web import Absent, Web, shown
+from keelmirror.intake.web import Absent, Web
 from keelmirror.intake.work import Workers
 from keelmirror.mirror.following import Follower, outlast_damage
 from keelmirror.mirror.ranks import Ranks
@@ -38,14 +41,13 @@ log = logging.getLogger(__name__)
 
 MAX_WANTS = 20_000
 REPORT_SECONDS = 0.5
-RECALL_SECONDS = 3600  # which finds what another intake node has brought in
-FEED_SECONDS = 30
 SHOWN_ALERTS = 10
 
 ALERTS = Gauge("keel_intake_alerts", "Alerts that nobody has dismissed")
-IN_REVIEW = Gauge("keel_intake_versions_in_review", "Versions held until a person decides")
+IN_REVIEW = Gauge(
+    "keel_intake_versions_in_review", "Versions and ranges that feeds hold, unreviewed"
+)
 TROUBLES = Gauge("keel_intake_troubles", "Upstreams and feeds that cannot be followed")
-FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
 MISSES = Counter("keel_intake_misses", "Requests that brought nothing", ["kind"])
 
 
@@ -62,7 +64,8 @@ class Intake:
         shutil.rmtree(spool, ignore_errors=True)
         spool.mkdir()
         self._memory = Memory(Path(node.dir) / "memory")
-        self._books = Books(keeper, config, self._memory)
+        self._reconciler = Reconciler(keeper, config, self._memory)
+        self._index = CatalogIndex(self._reconciler)
         self._workers, self._caller = Workers(), Caller(node.token, node.ca)
         self._web = Web(
             [*config.upstreams.values(), *config.feeds],
@@ -74,15 +77,18 @@ class Intake:
             name: Registry(name, base, self._web, self._workers, spool)
             for name, base in config.upstreams.items()
         }
-        self._feeds = [Feed(url, self._web, self._workers, spool) for url in config.feeds]
         self._writer = Writer(
             ClientConfig(1, node.token, node.root, (), authorities=node.authorities, ca=node.ca)
         )
         self._saver = Saver(self._writer)
-        self._bringer = Bringer(self._books, self._registries, self._saver)
-        self._adviser = Adviser(self._books, self._saver)
+        self._adviser = Adviser(self._reconciler, self._index, self._saver)
+        feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
+        self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
+        self._admitter = Admitter(
+            self._reconciler, self._registries, self._saver, self._poller.screened
+        )
         self._suspicious = asyncio.Event()
-        self._in_review, self._serving = 0, False
+        self._serving = False
 
         server = self._server = Server(keeper, "intake", lambda: self._serving)
         server.describe = self._describe
@@ -111,32 +117,27 @@ class Intake:
             for job in (follower.run(), self._saver.run(), self._audit()):
                 group.create_task(job)
             await self._catch_up()
-            await self._recall()
-            group.create_task(self._tend())
+            reconciler, index, saver = self._reconciler, self._index, self._saver
+            for job in (index.run(), self._poller.run(), self._memory.run()):
+                group.create_task(job)
+            await index.update()
             for registry in self._registries.values():
-                group.create_task(Refresher(self._books, registry, self._saver, self._period).run())
-            for feed in self._feeds:
-                group.create_task(self._follow(feed))
-            while True:
-                await asyncio.sleep(RECALL_SECONDS)
-                await self._recall()
+                group.create_task(Refresher(reconciler, index, registry, saver, self._period).run())
+                group.create_task(DigestLearner(reconciler, index, registry, saver).run())
 
     async def _catch_up(self) -> None:
         """Reach every write saved so far, since the catalog holds all earlier decisions."""
         while not self._serving:
             try:
                 await self._keeper.beat_at((await self._writer.write([], preview=True)).index)
+                if self._memory.kept.spans is not None:
+                    await self._adviser.adopt(self._memory.kept.spans)
+                    await self._poller.adopt()
+                    self._memory.upgraded()
                 self._serving = True
             except KeelError as error:
                 log.info("cannot catch up: %s", error)
                 await asyncio.sleep(1)
-
-    async def _recall(self) -> None:
-        for project in await self._books.upstream_projects():
-            self._adviser.recall(project, known := self._books.known(project))
-            if known.entries:
-                self._books.followed.add(project)
-            await asyncio.sleep(0)
 
     async def _audit(self) -> None:
         while await self._suspicious.wait():
@@ -145,55 +146,37 @@ class Intake:
                 raise Damaged("the catalog failed its audit")
             await asyncio.sleep(10)
 
-    async def _tend(self) -> None:
-        version = 0
-        while True:
-            self._memory.save()
-            if version != (version := self._keeper.view().version):
-                self._in_review = len(await self._adviser.doubts())
-                await asyncio.sleep(self._in_review / 1000)
-            await asyncio.sleep(1)
-
-    async def _follow(self, feed: Feed) -> None:
-        while True:
-            try:
-                await self._adviser.act(await feed.news())
-                feed.done()
-                FEED_READ.labels(shown(feed.url)).set_to_current_time()
-                self._memory.trouble(feed.url, feed.trouble)
-            except Exception as error:
-                if not isinstance(error, KeelError | OSError):
-                    log.exception("cannot follow %s", shown(feed.url))
-                self._memory.trouble(feed.url, f"an advisory feed is not followed: {error}")
-            await asyncio.sleep(min(FEED_SECONDS, self._period / 3))
-
     def _describe(self, status: Status) -> None:
         alerts, troubles = self._memory.alerts, list(self._memory.troubles.values())
+        unreviewed = self._index.unreviewed()
         ALERTS.set(len(alerts))
         TROUBLES.set(len(troubles))
-        IN_REVIEW.set(self._in_review)
-        if self._in_review:
-            held = f"{self._in_review:,} versions named by a feed are held, not revoked"
-            status.warnings.append(f"{held}: decide with `keel review`")
+        IN_REVIEW.set(unreviewed)
+        status.warnings += self._poller.warnings()
+        if unreviewed:
+            status.warnings.append(
+                f"{unreviewed:,} versions or ranges named by a feed are held:"
+                " look at them with `keel review`, and clear this with `keel review --dismiss`"
+            )
         status.warnings += troubles + alerts[:SHOWN_ALERTS]
         if len(alerts) > SHOWN_ALERTS:
             status.warnings.append(f"{len(alerts) - SHOWN_ALERTS} more alerts: see `keel review`")
 
     async def _review(self, request: web.Request) -> web.Response:
-        review = Review(await self._adviser.doubts(), self._memory.alerts)
+        review = Review(self._memory.alerts)
         if request.method == "POST":
             self._memory.dismiss()
         return reply(review)
 
     async def _want(self, request: web.Request) -> web.StreamResponse:
         texts = (await read_message(request, Want)).targets
-        if len(self._bringer.wants) + len(texts) > MAX_WANTS:
+        if len(self._admitter.wants) + len(texts) > MAX_WANTS:
             raise web.HTTPTooManyRequests(text="intake is busy", headers={"Retry-After": "1"})
         misses: list[Miss] = []
 
         async def bring(position: int, text: str) -> int:
             try:
-                return await self._bringer.bring(parse_target(text))
+                return await self._admitter.bring(parse_target(text))
             except Exception as error:  # one strange file must not cost its batch
                 if not isinstance(error, KeelError | OSError):
                     log.exception("cannot bring %r", text)
@@ -210,7 +193,7 @@ class Intake:
         try:
             progress = self._progress()
             while not (await asyncio.wait([work], timeout=REPORT_SECONDS))[0]:
-                if progress != (progress := self._progress()):
+                if progress != (progress := self._progress()) or self._poller.is_awaited:
                     await response.write(frame(WORKING))
             index = max([(await self._keeper.beat_at()).says.index, *work.result()])
         finally:

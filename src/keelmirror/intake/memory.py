@@ -1,54 +1,81 @@
-"""The little that intake keeps outside the catalog. Losing it costs no right answer."""
+"""What intake keeps outside the catalog: what it has to tell people. No answer depends on it."""
 
+import asyncio
 import logging
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 
-from keelmirror.disk import replace_file, seal, unseal
+from keelmirror.disk import format_of, replace_file, seal, unseal
 from keelmirror.errors import KeelError
-from keelmirror.intake.osv import Span
 
 log = logging.getLogger(__name__)
 
-FORMAT = 1
-MAX_ALERTS = 1000
+FORMAT = 2
+MAX_ALERTS = 20_000
+LARGE_BATCH = 100  # projects
+Spans = dict[str, dict[str, list[tuple[str, str, bool]]]]  # by project, by advisory
 
 
-class Kept(msgspec.Struct):
+class Kept(msgspec.Struct, omit_defaults=True):
     alerts: dict[str, str] = {}  # by subject; "" once dismissed
-    revocations: list[tuple[float, int, int]] = []  # when, how many, and how many were admitted
-    # Closed ranges, which can name versions that no listing has shown yet: by project, by advisory.
-    spans: dict[str, dict[str, list[Span]]] = {}
+    unreviewed: set[str] | None = None  # projects that feeds have held since; None is all of them
+    spans: Spans | None = None  # format 1's closed ranges, until the catalog has them
 
 
 class Memory:
     def __init__(self, path: Path) -> None:
-        self._path, self._saved = path, b""
+        self._path, self._changed = path, True
         try:
-            self.kept = msgspec.msgpack.decode(unseal(FORMAT, path.read_bytes(), path), type=Kept)
+            sealed = path.read_bytes()
+            self.kept = msgspec.msgpack.decode(unseal(FORMAT, sealed, path), type=Kept)
+            if format_of(sealed) < FORMAT:
+                self.kept.spans = self.kept.spans or {}
         except (OSError, KeelError, msgspec.DecodeError) as error:
             if path.exists():
                 log.error("starting without the earlier alerts: %s", error)
             self.kept = Kept()
         self.troubles: dict[str, str] = {}  # by subject; each ends by itself
 
+    async def run(self) -> None:
+        while True:
+            self.save()
+            await asyncio.sleep(1)
+
     def save(self) -> None:
-        if (data := msgspec.msgpack.encode(self.kept)) != self._saved:
+        if self._changed and self.kept.spans is None:
             try:
-                replace_file(self._path, seal(FORMAT, data))
-                self._saved = data
+                replace_file(self._path, seal(FORMAT, msgspec.msgpack.encode(self.kept)))
+                self._changed = False
             except OSError as error:
                 log.error("cannot write %s: %s", self._path, error.strerror)
+
+    def upgraded(self) -> None:
+        """Call it once the catalog has format 1's ranges."""
+        self.kept.spans, self._changed = None, True
+        self.save()
 
     def alert(self, subject: str, text: str) -> None:
         """Tell a person, once for each subject."""
         alerts = self.kept.alerts
         if subject not in alerts:
             log.warning("%r", text)
-            alerts[subject] = text[:1000]
+            alerts[subject], self._changed = text[:1000], True
             if len(alerts) > MAX_ALERTS:
                 del alerts[next(iter(alerts))]
+
+    def ask_for_review(self, listed: Collection[str], count: int) -> None:
+        """Note a batch of holds on `count` projects, of which the catalog lists some.
+
+        A public feed names new projects all day, so a few that nobody here uses ask for nothing.
+        """
+        if count > LARGE_BATCH:
+            self.kept.unreviewed, self._changed = None, True
+        elif listed and self.kept.unreviewed is not None:
+            self.kept.unreviewed.update(listed)
+            self._changed = True
+        self.save()
 
     def trouble(self, subject: str, text: str) -> None:
         """Say what is wrong with something, or with "" that nothing is."""
@@ -64,4 +91,5 @@ class Memory:
 
     def dismiss(self) -> None:
         self.kept.alerts = dict.fromkeys(self.kept.alerts, "")
+        self.kept.unreviewed, self._changed = set(), True
         self.save()

@@ -1,76 +1,90 @@
-"""Reading OSV advisories, and keeping what those about malware say of PyPI and npm."""
+"""Reading OSV records, and keeping what those about malware say of PyPI and npm."""
 
 import gzip
+import re
+import time
 import zipfile
 import zlib
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
-from packaging.version import InvalidVersion, Version
 
 from keelmirror.ecosystems import ECOSYSTEMS
-from keelmirror.ecosystems.npm import semver
+from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
+from keelmirror.intake.pages import seconds_of
+from keelmirror.verify.leaves import Range
 
 MAX_RECORD_BYTES = 16 << 20
 MAX_DOCUMENT_BYTES = 1 << 30
+MAX_DEPTH = 50
 EMBEDDED_MALICIOUS_CODE = "CWE-506"
-
-
-class Span(NamedTuple):
-    """A closed range of versions."""
-
-    start: str
-    end: str
-    inclusive: bool  # of the end
+_MALFORMED = msgspec.DecodeError, UnicodeDecodeError, RecursionError
+_BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError
+_STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
+_ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
 
 class Claim(NamedTuple):
+    """All that one advisory says of one project."""
+
     ecosystem: str
     project: str
     versions: tuple[str, ...]
-    spans: tuple[Span, ...]
-    open_ended: bool
+    ranges: tuple[Range, ...]
 
 
 class Advisory(NamedTuple):
     id: str
-    reason: str
-    claims: tuple[Claim, ...]  # none once it is withdrawn
+    reason: str = ""
+    claims: tuple[Claim, ...] = ()  # none if it is withdrawn, or is not about malware
+    withdrawn: int = 0  # seconds since 1970, if that time is still to come
+    flaw: str = ""  # the first part of it that could not be understood
+    partial: bool = False  # it may name more than its claims, so it ends no hold
 
 
 class Batch(NamedTuple):
     advisories: list[Advisory]
-    modified: dict[str, str]  # by id, of every record
+    modified: dict[str, str]  # by id, of every record: to the second
     unreadable: int
 
 
-class _Package(msgspec.Struct):
+class _Package(msgspec.Struct, gc=False):
     ecosystem: str = ""
     name: str = ""
 
 
-class _Range(msgspec.Struct):
+class _Range(msgspec.Struct, gc=False):
     type: str
-    events: list[dict[str, str]]
+    events: list[dict[str, Any]]
 
 
-class _Affected(msgspec.Struct):
+class _Affected(msgspec.Struct, gc=False):
     package: _Package | None = None
-    versions: list[str] | None = None
+    versions: list[Any] | None = None
     ranges: list[_Range] | None = None
 
 
-class _Record(msgspec.Struct):
+class _Specific(msgspec.Struct, gc=False):
+    cwe_ids: Any = None
+
+
+class _Record(msgspec.Struct, gc=False):
     id: str
     modified: str = ""
     withdrawn: str | None = None
-    summary: str | None = None
-    affected: list[_Affected] | None = None
-    database_specific: dict[str, Any] | None = None
+    summary: Any = None
+    affected: list[msgspec.Raw] | None = None
+    database_specific: _Specific | None = None
+
+
+_decode_document = msgspec.json.Decoder(list[msgspec.Raw] | dict[str, msgspec.Raw]).decode
+_decode_list = msgspec.json.Decoder(list[msgspec.Raw]).decode
+_decode_record = msgspec.json.Decoder(_Record).decode
+_decode_affected = msgspec.json.Decoder(_Affected).decode
 
 
 def read_file(path: Path) -> Batch:
@@ -82,115 +96,170 @@ def read_file(path: Path) -> Batch:
             return _batch(_members(path))
         with gzip.open(path) if start == b"\x1f\x8b" else path.open("rb") as source:
             return read_json(source.read(MAX_DOCUMENT_BYTES))
-    except (zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError) as error:
+    except _BAD_ARCHIVE as error:
         raise ValueError(str(error)) from None
 
 
 def read_json(body: bytes) -> Batch:
-    text = body.decode("utf-8-sig", "replace")
     try:
-        document = msgspec.json.decode(text)
-    except msgspec.DecodeError:
-        document = [msgspec.json.decode(line) for line in text.split("\n") if line.strip()]
-    if isinstance(document, dict):
-        document = document.get("vulns", [document] if document else [])
-    return _batch(iter(msgspec.convert(document, list[object])))
+        return _batch(_records(body))
+    except _MALFORMED:
+        pass
+    try:
+        return _batch(_records(_repaired(body)))
+    except _MALFORMED:
+        lines = [line for line in body.split(b"\n") if line.strip()]
+        batch = _batch(lines)
+        if 2 * batch.unreadable > len(lines):  # it is one document, which was cut short
+            raise
+        return batch
 
 
-def _members(path: Path) -> Iterator[object]:
+def _records(body: bytes) -> list[msgspec.Raw]:
+    document: list[msgspec.Raw] | dict[str, msgspec.Raw] = _decode_document(body)
+    if isinstance(document, list):
+        return document
+    if "vulns" in document:
+        return _decode_list(document["vulns"])
+    return [msgspec.Raw(body)] if document else []
+
+
+def _repaired(body: bytes) -> bytes:
+    """Without what would make the decoder give up on a whole document for one record's sake:
+    bytes that are not UTF-8, lone surrogates, and nesting without end.
+    """
+    text = body.decode("utf-8-sig", "replace")
+    text = _ESCAPE.sub(lambda escape: "\ufffd" if escape[1] else escape[0], text)
+    parts, depth, start = [], 0, 0
+    for token in _STRING_OR_BRACKET.finditer(text):
+        if token[0] in "[{" and (depth := depth + 1) == MAX_DEPTH:
+            parts.append(text[start : token.start()] + "null")
+        elif token[0] in "]}" and (depth := depth - 1) == MAX_DEPTH - 1:
+            start = token.end()
+    return "".join([*parts, text[start:]]).encode()
+
+
+def _members(path: Path) -> Iterator[bytes]:
     with zipfile.ZipFile(path) as archive:
         for member in archive.infolist():
             if member.filename.endswith(".json"):
-                with archive.open(member) as file:
-                    text = file.read(MAX_RECORD_BYTES).decode("utf-8-sig", "replace")
                 try:
-                    yield msgspec.json.decode(text)
-                except msgspec.DecodeError:
-                    yield None
+                    with archive.open(member) as file:
+                        yield file.read(MAX_RECORD_BYTES)
+                except _BAD_ARCHIVE:
+                    yield b""
 
 
-def _batch(documents: Iterator[object]) -> Batch:
+def _record(document: bytes | msgspec.Raw) -> _Record | None:
+    try:
+        return _decode_record(document)
+    except _MALFORMED:
+        pass
+    try:
+        return _decode_record(_repaired(bytes(document)))
+    except _MALFORMED:
+        return None
+
+
+def _batch(documents: Iterable[bytes | msgspec.Raw]) -> Batch:
     modified: dict[str, str] = {}
     advisories, unreadable = {}, 0
     for document in documents:
-        try:
-            record = msgspec.convert(document, _Record)
-        except msgspec.ValidationError:
+        if not ((record := _record(document)) and record.id):
             unreadable += 1
-            continue
-        if record.modified[:19] < modified.get(record.id, "")[:19]:
-            continue
-        modified[record.id] = record.modified
-        weaknesses = str((record.database_specific or {}).get("cwe_ids"))
-        if record.id.startswith("MAL-") or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses:
-            name = record.id.replace("/", "-")[:200]
-            claims = () if record.withdrawn else tuple(_claims(record))
-            reason = f"{name}: {(record.summary or 'malware')[:300]}"
-            advisories[name] = Advisory(name, reason, claims)
+        elif record.modified[:19] >= modified.get(record.id, ""):
+            advisories[record.id] = _advisory(record)
+            modified[record.id] = record.modified[:19]
     return Batch(list(advisories.values()), modified, unreadable)
 
 
-def _claims(record: _Record) -> Iterator[Claim]:
-    for affected in record.affected or ():
-        package = affected.package or _Package()
-        if not (kind := ECOSYSTEMS.get(package.ecosystem.lower())):
-            continue
+def _advisory(record: _Record) -> Advisory:
+    name = record.id.replace("/", "-")[:200]
+    weaknesses = str(record.database_specific.cwe_ids) if record.database_specific else ""
+    withdrawn = seconds_of(record.withdrawn.upper()) if record.withdrawn else 0
+    if not (name.startswith("MAL-") or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses) or (
+        record.withdrawn and withdrawn <= time.time()
+    ):
+        return Advisory(name)
+    reason = f"{name}: {str(record.summary or 'malware')[:300]}"
+    flaws = ["its text is not valid Unicode"] if "\ufffd" in reason else []
+    named: dict[tuple[str, str], tuple[dict[str, None], dict[Range, None]]] = {}
+    partial = False
+    for raw in record.affected or ():
         try:
-            project = kind.normalize(package.name.strip())
-        except KeelError:
-            continue  # no such name can be installed
-        spans: list[Span] = []
-        open_ended = False
-        for each in affected.ranges or ():
-            if each.type in ("SEMVER", "ECOSYSTEM"):
-                open_ended |= _add_spans(kind.name, each.events, spans)
-        # A range of one version names it as well as a list does.
-        single = [span for span in spans if span.inclusive and span.start == span.end != "0"]
-        versions = []
-        for version in (*(affected.versions or ()), *(span.end for span in single)):
-            with suppress(KeelError):
-                kind.check_version(version := version.strip())
-                versions.append(version)
-        wide = tuple(span for span in spans if span not in single)
-        yield Claim(kind.name, project, tuple(dict.fromkeys(versions)), wide, open_ended)
+            affected = _decode_affected(raw)
+        except _MALFORMED as error:
+            flaws.append(f"one of its packages is malformed: {error}")
+            partial = True
+            continue
+        package = affected.package or _Package()
+        if kind := ECOSYSTEMS.get(package.ecosystem.lower()):
+            try:
+                project = kind.normalize(package.name.strip())
+            except KeelError as error:
+                flaws.append(str(error))
+                continue
+            _add_affected(kind, affected, *named.setdefault((kind.name, project), ({}, {})), flaws)
+    claims = (Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
+    return Advisory(name, reason, tuple(claims), withdrawn, flaws[0] if flaws else "", partial)
 
 
-def _add_spans(ecosystem: str, events: list[dict[str, str]], spans: list[Span]) -> bool:
-    """Returns whether a range is left open. Events may come in any order."""
-    ranks = {"fixed": 0, "introduced": 1, "last_affected": 2}
-    pairs = [pair for event in events for pair in event.items()]
-    limits = [version for kind, version in pairs if kind == "limit"]
-    limit = None
-    if limits and not any("*" in each for each in limits):
-        limit = max(limits, key=lambda each: _order(ecosystem, each))
-        pairs = [it for it in pairs if _order(ecosystem, it[1]) < _order(ecosystem, limit)]
-        pairs.append(("fixed", limit))
-    pairs = [pair for pair in pairs if pair[0] in ranks]
-    start = empty = None
-    for kind, version in sorted(pairs, key=lambda it: (_order(ecosystem, it[1]), ranks[it[0]])):
-        if kind == "introduced":
-            start = start or (None if version == empty else version)
+def _add_affected(
+    kind: Ecosystem,
+    affected: _Affected,
+    versions: dict[str, None],
+    ranges: dict[Range, None],
+    flaws: list[str],
+) -> None:
+    stated = affected.versions or []
+    for each in affected.ranges or ():
+        if each.type not in ("SEMVER", "ECOSYSTEM"):
+            continue
+        events = [(name, str(at).strip()) for event in each.events for name, at in event.items()]
+        start = events[0][1] if events else "0"
+        if start != "0" and sorted(events) == [("introduced", start), ("last_affected", start)]:
+            stated.append(start)  # which needs no place in the order of versions
+        else:
+            ranges.update(dict.fromkeys(_ranges(kind, events, flaws)))
+    for version in stated:
+        try:
+            kind.check_version(version := str(version).strip())
+            versions[version] = None
+        except KeelError as error:
+            flaws.append(str(error))
+
+
+def _ranges(kind: Ecosystem, events: list[tuple[str, str]], flaws: list[str]) -> Iterator[Range]:
+    """OSV's events, which come in any order, as intervals. A bound that is no version is none."""
+    start: str | None = None
+    placed: list[tuple[Any, str, str]] = []
+    limits: list[tuple[Any, str] | None] = []  # None is no limit
+    for name, version in events:
+        if name == "introduced" and version == "0":
+            start = ""
+        elif name == "limit" and "*" in version:
+            limits.append(None)
+        elif name in ("introduced", "fixed", "last_affected", "limit"):
+            order = kind.version_order(version) if len(version) < 256 else None
+            if order is None:
+                flaws.append(f"a range has no bound where it says {name} {version[:80]!r}")
+                start = "" if name == "introduced" else start
+            if name == "limit":
+                limits.append(None if order is None else (order, version))
+            elif order is not None:
+                placed.append((order, name, version))
+    if limits and None not in limits:
+        order, version = max(filter(None, limits))
+        placed = [*(it for it in placed if it[0] < order), (order, "fixed", version)]
+    for _, group in groupby(sorted(placed), lambda it: it[0]):
+        at = {name: version for _, name, version in group}
+        introduced, end = at.get("introduced"), at.get("fixed") or at.get("last_affected")
+        if end is None:
+            start = introduced if start is None else start
         elif start is not None:
-            spans.append(Span(start, version, kind == "last_affected"))
-            start = None
-        elif kind == "fixed":
-            empty = version  # introduced and fixed at once, which takes in nothing
-    return start is not None
-
-
-def _order(ecosystem: str, version: str) -> tuple[int, Any]:
-    """The version "0" comes before all, and then any that cannot be compared."""
-    if version == "0":
-        return 0, ""
-    if ecosystem == "npm":
-        padded = version + ".0" * (2 - version.count("."))
-        return (2, semver.order(padded)) if semver.clean(padded) else (1, version)
-    try:
-        return 2, Version(version)
-    except InvalidVersion:
-        return 1, version
-
-
-def within(ecosystem: str, version: str, span: Span) -> bool:
-    start, it, end = (_order(ecosystem, each) for each in (span.start, version, span.end))
-    return start <= it and (it <= end if span.inclusive else it < end)
+            yield Range(start, end, "fixed" not in at)
+            start = introduced
+        elif introduced and "fixed" not in at:
+            yield Range(introduced, end, True)
+    if start is not None:
+        yield Range(start)

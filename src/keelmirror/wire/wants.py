@@ -36,14 +36,5 @@ class Brought(Packed, frozen=True):
     misses: Batch[Miss]
 
 
-class Doubt(Packed, frozen=True):
-    """A version that a feed would revoke, and that is held until a person decides."""
-
-    target: str
-    reason: str
-    admitted: bool
-
-
 class Review(Packed, frozen=True):
-    doubts: list[Doubt]
     alerts: list[str]

@@ -102,7 +102,13 @@ class Removal(Op, frozen=True):
     reason: Reason = ""
 
 
-AnyOp = Publish | Stop | Tag | Notice | Set | Take | Describe | Advise | Removal
+class FeedRead(Op, frozen=True):
+    """Record that the catalog has the holds of one whole reading of a feed."""
+
+    feed: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]  # a hash of its URL
+
+
+AnyOp = Publish | Stop | Tag | Notice | Set | Take | Describe | Advise | Removal | FeedRead
 
 
 class Write(msgspec.Struct, frozen=True):

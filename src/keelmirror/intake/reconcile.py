@@ -1,23 +1,21 @@
 """Comparing what an upstream says with the catalog, and working out the writes that follow."""
 
-import asyncio
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.intake.memory import Memory
-from keelmirror.intake.osv import within
 from keelmirror.intake.pages import Remote
 from keelmirror.node.ledger import Ledger
-from keelmirror.verify.leaves import Blob, Entry, Project, Release, State, own_key
-from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
-
-IN_RANGE = "in a range of malicious versions"
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
+from keelmirror.wire.writes import AnyOp, Describe, Take
 
 
 class Known(NamedTuple):
@@ -33,10 +31,9 @@ class Changes(NamedTuple):
     contents: dict[Blob, bytes]
 
 
-class Books:
+class Reconciler:
     def __init__(self, ledger: Ledger, config: IntakeConfig, memory: Memory) -> None:
         self.ledger, self.config, self.memory = ledger, config, memory
-        self.followed: set[Target] = set()  # the projects to refresh
         self._reserved = tuple(
             re.sub(r"[-_.]+", "-", prefix) if prefix.startswith("pypi/") else prefix
             for prefix in (each.removesuffix("*") for each in config.reserved)
@@ -46,27 +43,31 @@ class Books:
         return f"{target.ecosystem}/{target.project}".lower().startswith(self._reserved)
 
     def project(self, target: Target) -> Project | None:
-        leaf = self.ledger.view().get(own_key(whole(target).prefix))
-        return leaf if isinstance(leaf, Project) else None
+        for leaf in self.ledger.view().at(own_key(target.whole.prefix)):
+            if type(leaf) is Project and target.concerns(leaf):
+                return leaf
+        return None
 
     def known(self, target: Target) -> Known:
-        releases, entries = {}, {}
-        for _, leaf in self.ledger.view().leaves(target.release.prefix):
-            if type(leaf) is Release:
+        releases, entries, release = {}, {}, target.release
+        for _, leaf in self.ledger.view().leaves(release.prefix):
+            if type(leaf) is Release and release.includes(leaf):
                 releases[release_id(leaf)] = leaf
-            elif type(leaf) is Entry and not leaf.dropped:
+            elif type(leaf) is Entry and release.names(leaf):
                 entries[leaf.filename] = leaf
         return Known(self.project(target), releases, entries)
 
-    async def upstream_projects(self) -> list[Target]:
-        found = []
-        for number, name in enumerate(list(self.ledger.view().projects())):
-            target = Target(*name.split("/", 1))  # type: ignore[arg-type]
-            if (project := self.project(target)) and project.upstream:
-                found.append(target)
-            if number % 500 == 0:
-                await asyncio.sleep(0)
-        return found
+    def leaves_about(self, file: Entry) -> list[Leaf]:
+        """All that can stop a file, listed or not."""
+        target, view = Target.of(file).with_digest(file.digest), self.ledger.view()
+        return [leaf for key in (target.prefix, *target.wider_keys) for leaf in view.at(key)]
+
+    def is_stopped(self, file: Entry) -> bool:
+        """Whether a file is stopped by its name, or would be by its bytes."""
+        target, leaves = Target.of(file), self.leaves_about(file)
+        return (
+            target.verdict(leaves).stopped or target.with_digest(file.digest).ruling(leaves).stopped
+        )
 
     def barred(self, remote: Remote) -> str:
         """Why a file is not to be taken, if it is not."""
@@ -81,13 +82,6 @@ class Books:
             return f"it is below the minimum age for another {left / 3600:.1f} hours"
         return ""
 
-    def advised(self, project: Target, version: str) -> Iterator[Flag]:
-        """Holds for the advisories whose closed ranges take in a version."""
-        target = Target(project.ecosystem, project.project, version)
-        for name, spans in self.memory.kept.spans.get(str(whole(project)), {}).items():
-            if any(within(project.ecosystem, version, span) for span in spans):
-                yield Flag("hold", str(target), name, f"{name}: {IN_RANGE}")
-
     def listing(self, project: Target, known: Known, files: Sequence[Remote]) -> Changes:
         """What it takes for the catalog to list some whole releases as their upstream does."""
         ops: list[AnyOp] = []
@@ -101,14 +95,12 @@ class Books:
                 old = known.entries.get(remote.filename)
                 if old and remote.contradicts(old):
                     self._changed(remote, old)
-                if not self.barred(remote) and (not old or _outdated(old, remote)):
-                    takes.append(Take(remote.seen))
+                if not self.barred(remote) and (new := _relisted(old, remote)):
+                    takes.append(Take(new))
                     contents[Blob.of(remote.manifest)] = remote.manifest
             if not takes and not any(each.filename in known.entries for each in remotes):
                 continue
             version, release = remotes[0].version, known.releases.get(identity)
-            flags = release.flags if release else {}
-            ops += [flag for flag in self.advised(project, version) if flag.cause not in flags]
             ops += takes
             notice = next((each.notice for each in remotes if each.notice is not None), None)
             if notice != (release.notice if release else None):
@@ -125,16 +117,16 @@ class Books:
         )
 
 
-def whole(target: Target) -> Target:
-    return Target(target.ecosystem, target.project)
-
-
 def release_id(leaf: Remote | Entry | Release) -> str:
     return ecosystem(leaf.ecosystem).release_id(leaf.version)
 
 
-def _outdated(old: Entry, remote: Remote) -> bool:
-    if old.state is not State.SEEN:
-        return False
+def _relisted(old: Entry | None, remote: Remote) -> Entry | None:
+    """The entry to list for a file, unless the catalog's will do."""
     new = remote.seen
-    return (old.blob, old.manifest, old.origin) != (new.blob, new.manifest, new.origin)
+    if old is None:
+        return new
+    if old.origin == new.origin and not new.digest and old.digest:
+        new = replace(new, digest=old.digest, size=old.size)  # as learned from its bytes
+    same = (old.blob, old.manifest, old.origin) == (new.blob, new.manifest, new.origin)
+    return None if same or old.state is not State.SEEN else new

@@ -11,30 +11,44 @@ from msgspec.structs import replace
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.intake.books import Books, Known, release_id
+from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.pages import Page
+from keelmirror.intake.reconcile import Known, Reconciler, release_id
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import each
-from keelmirror.verify.leaves import State
-from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
+from keelmirror.verify.leaves import Entry, Release, Source, State
+from keelmirror.wire.writes import Describe, Removal, Take
 
 log = logging.getLogger(__name__)
 
-REMOVED = "removed"
 AT_ONCE = 4
 PAUSE_SECONDS = 0.4  # after each project, in each lane: ten requests a second at most
 CONFIRM_SECONDS = 5.0
 WITNESSES = 3
-MOST_VANISHED = 20
+# Small and long-lived projects, for when none of the known ones is left to be a witness.
+PUBLIC_WITNESS = {"pypi": "six", "npm": "ms"}
 
 
 class Refresher:
     """A removal counts once it is seen twice, on an upstream that otherwise works."""
 
-    def __init__(self, books: Books, registry: Registry, saver: Saver, period: float) -> None:
-        self._books, self._registry, self._saver, self._period = books, registry, saver, period
+    def __init__(
+        self,
+        reconciler: Reconciler,
+        index: CatalogIndex,
+        registry: Registry,
+        saver: Saver,
+        period: float,
+    ) -> None:
+        self._reconciler, self._registry, self._saver, self._period = (
+            reconciler,
+            registry,
+            saver,
+            period,
+        )
+        self._index = index
         self._etags: dict[Target, tuple[str, int]] = {}
         self._suspects: dict[Target, set[Target]] = {}  # by project: missing at the last look
         self._vanished: set[Target] = set()  # projects that it denies, and that are not yet held
@@ -45,27 +59,25 @@ class Refresher:
         name = self._registry.ecosystem
         while True:
             started = time.monotonic()
-            projects = [it for it in self._books.followed if it.ecosystem == name]
+            projects = [it for it in self._index.followed if it.ecosystem == name]
             self._failures, self._suspects, self._vanished = [], {}, set()
             await each(projects, self._refresh, AT_ONCE)
             if self._suspects:
                 await asyncio.sleep(min(CONFIRM_SECONDS, self._period / 2))
                 await each(list(self._suspects), self._refresh, AT_ONCE)
             trouble = "".join(self._failures[-1:])
-            self._books.memory.trouble(
+            self._reconciler.memory.trouble(
                 name, trouble and f"{name}'s listings are not refreshed; nothing is lost: {trouble}"
             )
             await asyncio.sleep(started + self._period - time.monotonic())
 
     async def _refresh(self, project: Target) -> None:
-        books = self._books
-        known = books.known(project)
+        reconciler = self._reconciler
+        known = reconciler.known(project)
         if not (known.project and known.project.upstream and known.entries):
-            if known.project and not known.project.upstream:
-                books.followed.discard(project)
             return
         try:
-            if books.is_reserved(project):
+            if reconciler.is_reserved(project):
                 seen = [entry for entry in known.entries.values() if entry.state is State.SEEN]
                 await self._saver.save(
                     [Take(replace(it, dropped=True, manifest=None)) for it in seen]
@@ -80,12 +92,12 @@ class Refresher:
         await asyncio.sleep(PAUSE_SECONDS)
 
     async def _compare(self, project: Target, count: int) -> None:
-        books, vanished = self._books, False
+        reconciler, vanished = self._reconciler, False
         etag, counted = self._etags.pop(project, ("", 0))
         earlier = self._suspects.pop(project, set())
         self._answered.discard(project)
         # Read first: a file that is admitted meanwhile may be newer than the page.
-        known = books.known(project)
+        known = reconciler.known(project)
         try:
             page = await self._registry.page(project.project, etag if counted == count else "")
         except Absent:
@@ -101,69 +113,70 @@ class Refresher:
         listed = bool(known.project and known.project.listed)
         releases = {release_id(entry) for entry in known.entries.values()}
         files = [it for it in page.files if listed or release_id(it) in releases]
-        ops, contents = books.listing(project, known, files)
+        ops, contents = reconciler.listing(project, known, files)
         if known.project and listed and page.files and page.tags != known.project.tags:
             ops.append(Describe(project.ecosystem, project.project, tags=page.tags))
         missing = lacking = set(_missing(known, page))
-        ops += _returned(project, known, page)
+        ops += _returned(known, page)
         if missing and vanished:
             self._vanished.add(project)
-            if earlier and not await self._is_healthy():
+            if earlier and not await self._is_gone(project):
                 raise Trouble(f"it denies having {len(self._vanished):,} known projects")
         if page.files and len(missing) <= WITNESSES:
             # npm's cached packument can be minutes older than a version that was just admitted.
             missing = {it for it in missing if not await self._still_there(it)}
-        reason = f"{page.emptied or REMOVED} upstream"
-        ops += [Flag("hold", str(target), REMOVED, reason) for target in missing & earlier]
+        reason = f"{page.emptied or 'removed'} upstream"
+        ops += [Removal(str(target), reason) for target in missing & earlier]
         await self._saver.save(ops, contents)
-        self._report(project, known, missing & earlier, reason)
         if missing - earlier:
             self._suspects[project] = missing
         elif missing == lacking and not any(
-            it.hashes and books.barred(it) for it in files
+            it.hashes and reconciler.barred(it) for it in files
         ):  # those may come of age
             self._etags[project] = page.etag, count
 
     async def _still_there(self, release: Target) -> bool:
         return bool(await self._registry.version(release.project, release.version or ""))
 
-    def _report(self, project: Target, known: Known, held: set[Target], reason: str) -> None:
-        admitted = [entry for entry in known.entries.values() if entry.state is State.ALLOWED]
-        for target in held:
-            if any(map(target.names, admitted)):
-                self._books.memory.alert(f"{REMOVED} {target}", f"{target} is held: {reason}")
-
-    async def _is_healthy(self) -> bool:
-        """Whether a 404 is about its project, rather than about the upstream."""
-        if len(self._vanished) > min(MOST_VANISHED, max(2, len(self._answered))):
+    async def _is_gone(self, project: Target) -> bool:
+        """Whether a 404 is about its project: another answers, and then it is denied again."""
+        if not await self._has_witness():
             return False
-        if not self._answered:
-            return len(self._vanished) == 1 and await self._registry.is_up()
-        for witness in random.sample(list(self._answered), min(WITNESSES, len(self._answered))):
+        try:
+            await self._registry.page(project.project)
+        except Absent:
+            return True
+        return False
+
+    async def _has_witness(self) -> bool:
+        name, alone = self._registry.ecosystem, not self._answered and len(self._vanished) == 1
+        witnesses = random.sample(list(self._answered), min(WITNESSES, len(self._answered)))
+        for witness in (*witnesses, Target(name, PUBLIC_WITNESS[name])):
             with suppress(Absent, Trouble):
                 if (page := await self._registry.page(witness.project)) and page.files:
                     return True
-        return False
+        return alone and await self._registry.is_up()
+
+
+def _was_removed(leaf: Entry | Release) -> bool:
+    """Whether it has a removal's hold, even one that a person has ended."""
+    return any(hold.source is Source.REMOVAL for hold in leaf.holds)
 
 
 def _missing(known: Known, page: Page) -> Iterator[Target]:
-    """The releases, or else single files, that a page lacks and that are not yet flagged."""
+    """The releases, or else single files, that a page lacks and that are have no such hold yet."""
     releases = {release_id(each) for each in page.files}
     names = page.named | {each.filename for each in page.files}
     for entry in known.entries.values():
         if entry.state is State.REVOKED or entry.filename in names or entry.version in page.named:
             continue
         release = known.releases.get(release_id(entry))
-        if not release or not {REMOVED, f"{REMOVED}/{entry.filename}"} & release.flags.keys():
+        if not (_was_removed(entry) or (release and _was_removed(release))):
             yield Target.of(entry) if release_id(entry) in releases else Target.of(entry).release
 
 
-def _returned(project: Target, known: Known, page: Page) -> Iterator[AnyOp]:
-    present = {(release_id(it), name) for it in page.files for name in ("", it.filename)}
-    for identity, release in known.releases.items():
-        for cause, _, filename in (flag.partition("/") for flag in release.flags):
-            if cause == REMOVED and (identity, filename) in present:
-                target = Target(
-                    project.ecosystem, project.project, release.version, filename or None
-                )
-                yield Flag("lift", str(target), REMOVED)
+def _returned(known: Known, page: Page) -> Iterator[Removal]:
+    releases, names = {release_id(it) for it in page.files}, {it.filename for it in page.files}
+    present: list[Entry | Release] = [it for key, it in known.releases.items() if key in releases]
+    present += [it for name, it in known.entries.items() if name in names]
+    return (Removal(str(Target.of(leaf))) for leaf in present if _was_removed(leaf))

@@ -1,9 +1,9 @@
-"""Bringing in what clients want: listing projects, and admitting releases and files."""
+"""Answering what clients want: listing projects, and admitting releases and files."""
 
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 from prometheus_client import Counter
@@ -11,15 +11,15 @@ from prometheus_client import Counter
 from keelmirror.client.writer import Source
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
-from keelmirror.intake.books import Books, Known, release_id, whole
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.pages import Page, Remote
+from keelmirror.intake.reconcile import Known, Reconciler, release_id
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Blob, State
-from keelmirror.wire.writes import AnyOp, Describe, Flag, Take
+from keelmirror.wire.writes import AnyOp, Describe, Take
 
 LINGER_SECONDS = 1.0  # for this node's own catalog to catch up, and against repeated misses
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
@@ -29,9 +29,18 @@ SPOOLED_FILES = 500
 ADMITTED = Counter("keel_intake_admitted_files", "Files admitted from upstream")
 
 
-class Bringer:
-    def __init__(self, books: Books, registries: Mapping[str, Registry], saver: Saver) -> None:
-        self._books, self._registries, self._saver = books, registries, saver
+class Admitter:
+    """`screened` returns once the catalog has what the feeds name, or raises."""
+
+    def __init__(
+        self,
+        reconciler: Reconciler,
+        registries: Mapping[str, Registry],
+        saver: Saver,
+        screened: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._screened = screened
+        self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self.wants: Flights[int] = Flights(LINGER_SECONDS)
         self._files: Flights[int] = Flights(LINGER_SECONDS)
         self._fetches: Flights[Page] = Flights(0)
@@ -43,46 +52,48 @@ class Bringer:
         """Returns the index of a beat that has the result, or 0. Raises Absent or a KeelError."""
         if target.ecosystem not in self._registries:
             raise Absent(f"no upstream registry is set for {target.ecosystem}")
-        if self._books.is_reserved(target):
+        if self._reconciler.is_reserved(target):
             raise Absent("its name is reserved, so it is never taken from upstream")
-        if (project := self._books.project(target)) and not project.upstream:
+        if (project := self._reconciler.project(target)) and not project.upstream:
             raise Absent("its name is published here, so it is never taken from upstream")
         work = self._admit if target.version else self._list
         return await self.wants.run(target, lambda: work(target))
 
     async def _list(self, target: Target) -> int:
-        project = self._books.project(target)
-        if project and (project.listed or project.state is not State.ALLOWED):
+        project = self._reconciler.project(target)
+        if project and project.listed:
             return 0
+        await self._screened()
         page = await self._page(target)
-        known = self._books.known(target)
-        ops, contents = self._books.listing(target, known, page.files)
+        known = self._reconciler.known(target)
+        ops, contents = self._reconciler.listing(target, known, page.files)
         if not ops and not known.entries:
-            why = self._books.barred(page.files[-1]) if page.files else ""
+            why = self._reconciler.barred(page.files[-1]) if page.files else ""
             raise Absent(why or f"upstream lists no file of it {page.emptied}".strip())
-        self._books.followed.add(target)
         ops.append(Describe(target.ecosystem, target.project, tags=page.tags))
         return await self._saver.save(ops, contents)
 
     async def _admit(self, target: Target) -> int:
-        books, project = self._books, whole(target)
-        known = books.known(target)
-        if not _has_work(target, known):
+        reconciler, project = self._reconciler, target.whole
+        if not _has_work(target, reconciler.known(target)):
             return 0
+        await self._screened()
         files = await self._release(target)
         named = [each for each in files if target.filename in (None, each.filename)]
-        if not (wanted := [each for each in named if not books.barred(each)]):
-            raise Absent(books.barred(named[0]) if named else "upstream does not have it")
-        known = books.known(target)
-        ops, contents = books.listing(project, known, files)
-        books.followed.add(project)
-        held = any(type(op) is Flag for op in ops)
+        if not (wanted := [each for each in named if not reconciler.barred(each)]):
+            raise Absent(reconciler.barred(named[0]) if named else "upstream does not have it")
+        known = reconciler.known(target)
+        ops, contents = reconciler.listing(project, known, files)
+        wanted = [
+            each
+            for each in wanted
+            if _has_work(Target.of(each.seen), known) and not reconciler.is_stopped(each.seen)
+        ]
         index = 0
-        if len(files) > 1 or held:
+        if len(files) > 1 or not wanted:
             # The release is listed first, so that it never looks whole while a file is missing.
             index, ops = await self._saver.save(ops, contents), []
         notices = [op for op in ops if type(op) is Describe]
-        wanted = [it for it in wanted if not held and _has_work(Target.of(it.seen), known)]
         try:
             indexes = await asyncio.gather(*(self._file(each, notices) for each in wanted))
         except Exception:
@@ -94,28 +105,26 @@ class Bringer:
         return await self._files.run(Target.of(remote.seen), lambda: self._take(remote, [*more]))
 
     async def _take(self, remote: Remote, more: list[AnyOp]) -> int:
-        books, seen = self._books, remote.seen
-        contents: dict[Blob, Source] = {Blob.of(remote.manifest): remote.manifest}
-        if seen.digest and books.ledger.view().tombstone(seen.digest):
-            return await self._saver.save([Take(seen)], contents)
+        reconciler, seen = self._reconciler, remote.seen
         try:
             async with self._spool, self._registries[remote.ecosystem].file(remote) as found:
                 (entry, attachments), path = found
-                if books.ledger.view().tombstone(entry.digest):
-                    # Naming the digest is enough for the authority to mark the file as revoked.
-                    revoked = replace(seen, digest=entry.digest, size=entry.size)
-                    return await self._saver.save([Take(revoked)], contents)
-                contents = {entry.blob: path, **{Blob.of(each): each for each in attachments}}
+                if reconciler.is_stopped(entry):  # by its bytes, or while they were on their way
+                    listed = replace(seen, digest=entry.digest, size=entry.size)
+                    manifest = {Blob.of(remote.manifest): remote.manifest}
+                    return await self._saver.save([Take(listed)], manifest)
+                contents: dict[Blob, Source] = {Blob.of(each): each for each in attachments}
+                contents[entry.blob] = path
                 index = await self._saver.save([Take(entry), *more], contents)
         except WrongBytes as error:
-            books.memory.alert(f"wrong {Target.of(seen)}", f"{error}, so it was not admitted")
+            reconciler.memory.alert(f"wrong {Target.of(seen)}", f"{error}, so it was not admitted")
             raise
         ADMITTED.inc()
         return index
 
     async def _release(self, target: Target) -> list[Remote]:
         """Upstream's files of one release, from the cheapest page that has what is wanted."""
-        project, version = whole(target), target.version or ""
+        project, version = target.whole, target.version or ""
         identity = ecosystem(target.ecosystem).release_id(version)
 
         def files_of(page: Page | None) -> list[Remote]:
@@ -125,7 +134,7 @@ class Bringer:
         when, page = self._pages.get(project, (0, None))
         if time.monotonic() - when < PAGE_SECONDS and (files := files_of(page)):
             return files
-        if not self._books.config.min_age:
+        if not self._reconciler.config.min_age:
             page = await self._registries[target.ecosystem].version(target.project, version)
             if files := files_of(page):
                 return files
@@ -149,8 +158,6 @@ class Bringer:
 
 
 def _has_work(target: Target, known: Known) -> bool:
-    """Whether a release or a file is neither admitted nor stopped."""
-    if entries := [entry for entry in known.entries.values() if target.names(entry)]:
-        return any(entry.standing is State.SEEN for entry in entries)
-    owners = known.project, *known.releases.values()
-    return not any(owner and owner.state is not State.ALLOWED for owner in owners)
+    """Whether a release or a file is unlisted, or has a file that waits to be admitted."""
+    entries = [entry for entry in known.entries.values() if target.names(entry)]
+    return not entries or any(entry.standing is State.SEEN for entry in entries)

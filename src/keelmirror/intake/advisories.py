@@ -1,0 +1,193 @@
+"""Making the catalog's holds what the feeds' malware advisories say. A feed never revokes."""
+
+import asyncio
+import time
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+from prometheus_client import Counter
+
+from keelmirror.authority.upstream import EVERYTHING, advised, hold_of
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import Rejected
+from keelmirror.intake.index import CatalogIndex
+from keelmirror.intake.memory import Spans
+from keelmirror.intake.osv import Advisory
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.saving import LANES, Saver
+from keelmirror.intake.work import each
+from keelmirror.node.pace import Pace
+from keelmirror.verify.leaves import Hold, Project, Range, Status
+from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise
+
+MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
+BATCH_BYTES = 4 << 20
+MAX_REJECTED = 100  # more than these are no fault of single advisories
+
+SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, changed or ended")
+
+
+class Adviser:
+    """A version is held while any feed's record of an id names it. So a hold is narrowed only
+    once every feed has had its say since this node started.
+    """
+
+    def __init__(self, reconciler: Reconciler, index: CatalogIndex, saver: Saver) -> None:
+        self._reconciler, self._index, self._saver = reconciler, index, saver
+        self._memory = reconciler.memory
+        self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
+            url: {} for url in reconciler.config.feeds
+        }
+        self._unheard = set(self._records)
+        self._pending: set[str] = set()  # ids that the catalog may not agree with
+        self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
+        self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
+        self._acting = asyncio.Lock()
+        self._rejected = 0
+
+    async def apply(self, feed: str, advisories: Sequence[Advisory], *, whole: bool) -> None:
+        """Returns once this node's catalog has the result. `whole`: no more is to be had."""
+        async with self._acting:
+            self._note(feed, advisories, whole)
+            if not self._pending:
+                return
+            await self._index.update()
+            # What is in use is stopped first, and holds end last, so that nothing slips between.
+            stages: list[list[tuple[bytes, Advise]]] = [[], [], [], []]
+            listed, count, pace = set(), 0, Pace()
+            for name in self._pending:
+                for project, op, old in self._changes(name):
+                    followed, ends = project in self._index.followed, not (op.versions or op.ranges)
+                    stage = 3 if ends else 2 if old else 0 if followed else 1
+                    stages[stage].append((project.prefix, op))
+                    count += not ends
+                    if followed and not ends:
+                        listed.add(str(project))
+                if pace.due():
+                    await pace.rest()
+            self._memory.ask_for_review(listed, count)
+            for rows in stages:
+                rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
+                await self._save([op for _, op in rows])
+            self._pending.clear()
+
+    async def adopt(self, spans: Spans) -> None:
+        """Save the ranges that format 1 kept in this node's folder alone."""
+        ops = []
+        for text, by_advisory in spans.items():
+            project = parse_target(text)
+            leaf = self._reconciler.project(project)
+            for name, closed in by_advisory.items():
+                ranges = tuple(Range("" if it[0] == "0" else it[0], it[1], it[2]) for it in closed)
+                reason = f"{name}: in a range of malicious versions"
+                op = Advise(project.ecosystem, project.project, name, reason, (), ranges)
+                if leaf and (old := hold_of(leaf, name)):
+                    op = _joined(op, old) if old.status is Status.ACTIVE else op
+                ops.append(op)
+        await self._save(ops)
+
+    def _note(self, feed: str, advisories: Iterable[Advisory], whole: bool) -> None:
+        records, now = self._records[feed], time.time()
+        due = [name for (url, name), at in self._withdrawals.items() if url == feed and at <= now]
+        for advisory in (*map(Advisory, due), *advisories):
+            name = advisory.id
+            records[name] = advisory
+            self._pending.add(name)
+            self._withdrawals.pop((feed, name), None)
+            if advisory.withdrawn:
+                self._withdrawals[feed, name] = advisory.withdrawn
+            if advisory.flaw:
+                text = f"a part of the advisory {name} is not understood: {advisory.flaw}"
+                self._memory.alert(f"flawed {name} {advisory.flaw}", text)
+        if whole and feed in self._unheard:
+            self._unheard.remove(feed)
+            if not self._unheard:
+                self._pending |= self._deferred
+                self._deferred.clear()
+
+    def _changes(self, name: str) -> Iterator[tuple[Target, Advise, Hold | None]]:
+        """The ops that one id needs, each with its project and the hold that it replaces."""
+        records = [by_id[name] for by_id in self._records.values() if name in by_id]
+        wanted = _wanted(records)
+        for project in self._index.advised.get(name, ()):
+            wanted.setdefault(project, Advise(project.ecosystem, project.project, name))
+        for project, op in wanted.items():
+            leaf = self._reconciler.project(project)
+            if leaf and not leaf.upstream:
+                if op.versions or op.ranges:
+                    text = f"{name} names {project}, which is published here and is left alone"
+                    self._memory.alert(f"{name} {project}", text)
+                continue
+            if not leaf and self._reconciler.is_reserved(project):
+                continue
+            leaf = leaf or Project(project.ecosystem, project.project, upstream=True)
+            old = hold_of(leaf, name)
+            if old and (self._unheard or any(it.partial for it in records)):
+                if advised(leaf, op) != leaf:
+                    self._deferred.add(name)
+                if not (op.versions or op.ranges):
+                    continue
+                op = _joined(op, old) if old.status is Status.ACTIVE else op
+            if _weight(op) > MAX_HOLD_BYTES or len(op.versions) + len(op.ranges) > MAX_ADVISED:
+                text = f"{name} names too many versions of {project}, so all of them are held"
+                self._memory.alert(f"huge {name} {project}", text)
+                op = replace(op, versions=(), ranges=(EVERYTHING,))
+            if advised(leaf, op) != leaf:
+                yield project, op, old
+
+    async def _save(self, ops: Sequence[Advise]) -> None:
+        self._rejected = 0
+        await each(_batches(ops), self._send, LANES)
+
+    async def _send(self, ops: Sequence[Advise]) -> None:
+        """A write that is rejected is halved, until the advisory at fault is alone."""
+        try:
+            index = await self._saver.save(ops)
+        except Rejected as error:
+            if len(ops) > 1:
+                await self._send(ops[: len(ops) // 2])
+                return await self._send(ops[len(ops) // 2 :])
+            if (rejected := self._rejected + 1) > MAX_REJECTED:
+                raise
+            self._rejected, (op,) = rejected, ops
+            text = f"the advisory {op.id} holds nothing of {op.project}: {error}"
+            return self._memory.alert(f"rejected {op.id} {op.project}", text)
+        SENT.inc(len(ops))
+        await self._reconciler.ledger.beat_at(index)
+        return None
+
+
+def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
+    wanted: dict[Target, Advise] = {}
+    for record in records:
+        for claim in record.claims:
+            project = Target(claim.ecosystem, claim.project)
+            op = Advise(*claim[:2], record.id, record.reason, claim.versions, claim.ranges)
+            wanted[project] = _joined(op, wanted[project]) if project in wanted else op
+    return wanted
+
+
+def _joined(op: Advise, earlier: Advise | Hold) -> Advise:
+    """An op that holds what an earlier one or a hold does as well, and keeps its reason."""
+    everything = isinstance(earlier, Hold) and not (earlier.versions or earlier.ranges)
+    return replace(
+        op,
+        reason=earlier.reason,
+        versions=tuple(dict.fromkeys((*earlier.versions, *op.versions))),
+        ranges=(EVERYTHING,) if everything else tuple(dict.fromkeys((*earlier.ranges, *op.ranges))),
+    )
+
+
+def _weight(op: Advise) -> int:
+    return sum(map(len, op.versions)) + sum(len(it.start) + len(it.end) for it in op.ranges)
+
+
+def _batches(ops: Iterable[Advise]) -> Iterator[list[Advise]]:
+    batch, size = [], 0
+    for op in ops:
+        batch.append(op)
+        if (size := size + _weight(op)) >= BATCH_BYTES or len(batch) == ENTRY_FILES:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch

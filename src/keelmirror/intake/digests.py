@@ -1,0 +1,88 @@
+"""Learning the SHA-256 of stopped files that were never admitted, to stop their copies too."""
+
+import asyncio
+import logging
+import random
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
+from keelmirror.intake.index import CatalogIndex
+from keelmirror.intake.pages import Remote
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.registry import Registry
+from keelmirror.intake.saving import Saver
+from keelmirror.intake.web import Absent
+from keelmirror.intake.work import each
+from keelmirror.verify.leaves import Blob
+from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.writes import Take
+
+log = logging.getLogger(__name__)
+
+AT_ONCE = 4  # projects
+FILES_A_TURN = 20  # of one project, so that a large one delays no other for long
+LOOK_SECONDS = 0.2
+MAX_RETRY_SECONDS = 3600
+
+
+class DigestLearner:
+    """npm states no SHA-256, so each file is downloaded, hashed and thrown away."""
+
+    def __init__(
+        self, reconciler: Reconciler, index: CatalogIndex, registry: Registry, saver: Saver
+    ) -> None:
+        self._reconciler, self._registry, self._saver = reconciler, registry, saver
+        self._waiting = index.undigested
+        self._retries: dict[Target, tuple[float, float]] = {}  # when, and after what pause
+
+    async def run(self) -> None:
+        while True:
+            name, now = self._registry.ecosystem, time.monotonic()
+            due = [
+                project
+                for project in self._waiting
+                if project.ecosystem == name and self._retries.get(project, (0,))[0] < now
+            ]
+            await each(due, self._attempt, AT_ONCE)
+            await asyncio.sleep(LOOK_SECONDS)
+
+    async def _attempt(self, project: Target) -> None:
+        version, (_, pause) = self._waiting[project], self._retries.pop(project, (0, 1))
+        try:
+            if await self._learn(project) and self._waiting[project] == version:
+                del self._waiting[project]
+        except Exception as error:  # one strange file must not end the node
+            strange = not isinstance(error, KeelError | OSError)
+            log.warning("cannot learn the digests of %s: %s", project, error, exc_info=strange)
+            self._retries[project] = time.monotonic() + pause, min(2 * pause, MAX_RETRY_SECONDS)
+
+    async def _learn(self, project: Target) -> bool:
+        """Returns whether that was all that upstream still has."""
+        entries = self._reconciler.known(project).entries
+        lacking = {name: it for name, it in entries.items() if not it.digest and is_stopped(it)}
+        remotes: list[Remote] = []
+        if lacking and not self._reconciler.is_reserved(project):
+            with suppress(Absent):
+                page = await self._registry.page(project.project)
+                remotes = [it for it in page.files if it.filename in lacking] if page else []
+        remotes = [it for it in remotes if it.hashes and not it.contradicts(lacking[it.filename])]
+        random.shuffle(remotes)  # files that always fail must not keep the others from their turn
+        failure = None
+        for remote in remotes[:FILES_A_TURN]:
+            try:
+                await self._save(remote)
+            except KeelError as error:
+                failure = error
+        if failure:
+            raise failure
+        return len(remotes) <= FILES_A_TURN
+
+    async def _save(self, remote: Remote) -> None:
+        async with self._registry.file(remote) as (package, _):
+            entry = replace(remote.seen, digest=package.entry.digest, size=package.entry.size)
+        index = await self._saver.save([Take(entry)], {Blob.of(remote.manifest): remote.manifest})
+        await self._reconciler.ledger.briefly(30, index)  # or the next turn would fetch it again

@@ -1,0 +1,102 @@
+"""What intake looks up in the catalog that no key finds. It is built anew at each start."""
+
+import asyncio
+from collections.abc import Iterable
+
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.node.pace import Pace
+from keelmirror.verify.leaves import Entry, Leaf, Project, Source, State, Status, decode_leaves
+from keelmirror.verify.records import decode_delta
+from keelmirror.verify.verdict import is_stopped
+
+
+class CatalogIndex:
+    """One scan, and then each version's changes, whoever made them."""
+
+    def __init__(self, reconciler: Reconciler) -> None:
+        self._reconciler, self._ledger = reconciler, reconciler.ledger
+        self.followed: set[Target] = set()  # upstream's projects that have files here
+        self.advised: dict[str, set[Target]] = {}  # by advisory: the projects that it has held
+        self.undigested: dict[Target, int] = {}  # projects with such files stopped: at what version
+        self._held: dict[Target, int] = {}  # by project: the versions and ranges that feeds hold
+        self._version = 0
+        self._updating = asyncio.Lock()
+
+    async def run(self) -> None:
+        while True:
+            await self.update()
+            await self._ledger.beat_at(version=self._version + 1)
+
+    async def update(self) -> None:
+        """Reach the version that this node's catalog has now."""
+        async with self._updating:
+            goal, pace = self._ledger.view().version, Pace()
+            while self._version < goal:
+                if self._version and (delta := self._ledger.view().delta(self._version + 1)):
+                    self._version += 1
+                    self._note(
+                        it for _, value in decode_delta(delta) for it in decode_leaves(value)
+                    )
+                else:
+                    self._version = goal
+                    await self._scan(pace)
+                if pace.due():
+                    await pace.rest()
+
+    async def _scan(self, pace: Pace) -> None:
+        start: bytes | None = b""
+        while start is not None:
+            start = self._scan_from(start, pace)
+            await pace.rest()
+
+    def _scan_from(self, start: bytes, pace: Pace) -> bytes | None:
+        """Returns where to go on, so that no view is kept for long."""
+        for key, value in self._ledger.view().rows(b"", start):
+            if key != start and pace.due():
+                return key
+            self._note(decode_leaves(value))
+        return None
+
+    def _note(self, leaves: Iterable[Leaf]) -> None:
+        for leaf in leaves:
+            if type(leaf) is Project:
+                self._note_project(Target(leaf.ecosystem, leaf.project), leaf)
+            elif type(leaf) is Entry and not leaf.dropped:
+                self._note_file(Target(leaf.ecosystem, leaf.project), leaf)
+
+    def _note_project(self, project: Target, leaf: Project) -> None:
+        if not leaf.upstream:
+            self.followed.discard(project)
+        self._held.pop(project, None)
+        for hold in leaf.holds:
+            if hold.source is Source.ADVISORY:
+                self.advised.setdefault(hold.id, set()).add(project)
+                if hold.status is Status.ACTIVE:
+                    count = len(hold.versions) + len(hold.ranges) or 1
+                    self._held[project] = self._held.get(project, 0) + count
+
+    def _note_file(self, project: Target, file: Entry) -> None:
+        if project not in self.followed:
+            if not ((own := self._reconciler.project(project)) and own.upstream):
+                return
+            self.followed.add(project)
+        if not file.digest and is_stopped(file):
+            self.undigested[project] = self._version
+        elif file.state is State.HELD:
+            self._alert(file)
+
+    def _alert(self, file: Entry) -> None:
+        """An admitted file may be installed somewhere, so a person is told of intake's holds."""
+        target = Target.of(file)
+        for hold in target.with_digest(file.digest).holds(self._reconciler.leaves_about(file)):
+            if hold.source is not Source.PERSON:
+                held = target if hold in file.holds else target.release
+                text = f"{held} is held: {hold.reason}; it had been admitted"
+                self._reconciler.memory.alert(f"{hold.id or 'removed'} {held}", text)
+
+    def unreviewed(self) -> int:
+        """How many versions and ranges feeds hold that a person should look at."""
+        if (names := self._reconciler.memory.kept.unreviewed) is None:
+            return sum(self._held.values())
+        return sum(self._held.get(parse_target(name), 0) for name in names)

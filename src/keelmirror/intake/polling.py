@@ -1,0 +1,139 @@
+"""Polling the feeds, and holding admissions back until the catalog has what they name."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from hashlib import sha256
+
+from prometheus_client import Gauge
+from yarl import URL
+
+from keelmirror.authority.upstream import FEED_SETTINGS
+from keelmirror.errors import KeelError
+from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.feeds import Feed
+from keelmirror.intake.osv import Advisory
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.saving import Saver
+from keelmirror.intake.web import Trouble, shown
+from keelmirror.verify.leaves import Source
+from keelmirror.wire.writes import FeedRead
+
+log = logging.getLogger(__name__)
+
+FEED_SECONDS = 30
+RETRY_SECONDS = 2  # while admissions wait
+DOWNLOAD_SECONDS = 60  # that admissions wait for a feed's records to arrive
+
+FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
+
+
+class FeedPoller:
+    """After each start, admissions wait for a reading of every feed. If that fails, they go on
+    where the catalog has an earlier reading, and are unavailable where it has none.
+    """
+
+    def __init__(
+        self,
+        feeds: Sequence[Feed],
+        adviser: Adviser,
+        reconciler: Reconciler,
+        saver: Saver,
+        period: float,
+    ) -> None:
+        self._feeds, self._adviser, self._saver = feeds, adviser, saver
+        self._ledger, self._memory = reconciler.ledger, reconciler.memory
+        self._pause = min(FEED_SECONDS, period / 3)
+        self._awaited = dict.fromkeys(feeds, "")  # each with why its last reading failed
+        self._changed = asyncio.Event()
+
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self._awaited)
+
+    def warnings(self) -> list[str]:
+        return [
+            f"the feed {shown(feed.url)} has not been read yet: nothing new is admitted, and"
+            " what it names of earlier admissions may still install"
+            for feed in self._awaited
+        ]
+
+    async def screened(self) -> None:
+        """Return once admissions may go on. Raises Trouble if a feed has never been readable."""
+        while self._awaited:
+            for feed, failure in self._awaited.items():
+                if failure:
+                    first = f"nothing is admitted until the feed {shown(feed.url)} has been read"
+                    raise Trouble(f"{first}: {failure}")
+            await self._changed.wait()
+
+    async def adopt(self) -> None:
+        """Format 1 did not record its readings, but an advisory's hold shows that there was one."""
+        held = (leaf for _, leaf in self._ledger.view().held())
+        if any(it.source is Source.ADVISORY for leaf in held for it in getattr(leaf, "holds", ())):
+            await self._record(self._feeds)
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._follow, self._feeds))
+
+    async def _follow(self, feed: Feed) -> None:
+        given, before = False, ""
+        while True:
+            try:
+                advisories = await self._news(feed)
+                # Records that are lacking are given up on once another try brings no more of them.
+                given |= bool(advisories)
+                whole = not feed.trouble or (given and feed.trouble == before)
+                before = feed.trouble
+                self._wait_for(feed, "" if given or whole else feed.trouble)
+                await self._adviser.apply(feed.url, advisories, whole=whole)
+                feed.done()
+                if whole:
+                    await self._record([feed])
+                    self._stop_waiting(feed)
+                FEED_READ.labels(shown(feed.url)).set_to_current_time()
+                self._memory.trouble(feed.url, feed.trouble)
+            except Exception as error:
+                if not isinstance(error, KeelError | OSError):
+                    log.exception("cannot follow %s", shown(feed.url))
+                self._memory.trouble(feed.url, f"an advisory feed is not followed: {error}")
+                self._wait_for(feed, str(error) or repr(error))
+            waiting = feed in self._awaited
+            await asyncio.sleep(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
+
+    async def _news(self, feed: Feed) -> list[Advisory]:
+        """A feed that is silent or slow goes on being read, but counts as failing meanwhile."""
+        late = f"it has taken more than {DOWNLOAD_SECONDS} s so far"
+        timer = asyncio.get_running_loop().call_later(DOWNLOAD_SECONDS, self._wait_for, feed, late)
+        try:
+            return await feed.news()
+        finally:
+            timer.cancel()
+
+    def _wait_for(self, feed: Feed, failure: str) -> None:
+        if feed not in self._awaited:
+            return
+        self._awaited[feed] = failure
+        if failure and self._was_read(feed):
+            del self._awaited[feed]
+        self._wake()
+
+    def _stop_waiting(self, feed: Feed) -> None:
+        self._awaited.pop(feed, None)
+        self._wake()
+
+    def _wake(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def _was_read(self, feed: Feed) -> bool:
+        return bool(self._ledger.view().setting(FEED_SETTINGS, _name(feed)))
+
+    async def _record(self, feeds: Sequence[Feed]) -> None:
+        ops = [FeedRead(_name(feed)) for feed in feeds if not self._was_read(feed)]
+        await self._ledger.beat_at(await self._saver.save(ops))
+
+
+def _name(feed: Feed) -> str:
+    """Any client can read a setting, and a URL's query may be a secret."""
+    return sha256(str(URL(feed.url).with_user(None)).encode()).hexdigest()

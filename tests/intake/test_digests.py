@@ -1,0 +1,63 @@
+"""A file that is stopped before its admission is stopped by its bytes too."""
+
+import pytest
+
+from tests.support.upstream import Said, advisory
+
+TARGET, PATH = "pkg:npm/early@1.0.0", "/npm/early/-/early-1.0.0.tgz"
+COPY = "pkg:pypi/copy@1.0"
+
+
+@pytest.fixture
+def site(make_site):
+    """COPY has the bytes of TARGET. Each has a later version, for the agent to prefetch."""
+    site = make_site(feed="/feed.json")
+    site.upstream.add_npm("early", "1.0.0")
+    site.upstream.add_npm("early", "2.0.0")
+    site.upstream.add_file("copy", "copy-1.0.tar.gz", site.upstream.files[PATH])
+    site.upstream.add_python("copy", "2.0")
+    return site
+
+
+def was_admitted(site):
+    events = site.keel("log", "--json", TARGET).json["events"]
+    return "admit" in [event["action"] for event in events]
+
+
+def test_a_revoked_tarballs_digest_is_learned_after_an_outage_and_an_erasure(site):
+    assert site.agent.get("/npm/early").status == 200
+    site.upstream.twists[PATH] = lambda said: Said(body=b"other bytes")
+    site.cluster.revoke(TARGET)
+    site.upstream.after(PATH, 1)
+    site.cluster.wipe("intake-0")
+    site.cluster.start("intake-0")
+    site.upstream.after(PATH, 1)
+    site.upstream.twists.clear()
+    site.becomes(COPY, "revoked")
+    assert not was_admitted(site)
+
+
+def test_an_advisory_holds_a_listed_tarballs_bytes_until_it_is_withdrawn(site):
+    assert site.agent.get("/npm/early").status == 200
+    site.upstream.advisories = [record := advisory("MAL-1", "npm", "early", ["1.0.0"])]
+    site.becomes(COPY, "held")
+    site.upstream.after("/npm/early", 3)
+    assert site.upstream.hits[PATH] == 1 and not was_admitted(site)
+    site.upstream.advisories = [record | {"withdrawn": "2025-02-01T00:00:00Z"}]
+    site.becomes(COPY, "allowed")
+    site.fetch(TARGET)
+
+
+def test_bytes_that_are_held_under_another_name_are_not_admitted(site):
+    assert len(site.listing("copy")) == 2
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "copy", ["1.0"])]
+    site.upstream.after("/feed.json", 2)
+    assert site.state(TARGET) == "held" and not was_admitted(site)
+
+
+def test_a_held_project_is_listed_so_that_all_its_versions_can_be_revoked(site):
+    site.fetch("pkg:npm/early@2.0.0")
+    site.keel("hold", "pkg:npm/early", "--reason", "unsure")
+    site.keel("revoke", "pkg:npm/early", "--all-versions", "--reason", "malware", "--yes")
+    site.becomes(COPY, "revoked")
+    assert site.state(TARGET) == "revoked" and not was_admitted(site)
