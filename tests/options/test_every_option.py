@@ -9,9 +9,7 @@ from tests.options.inventory import HELP, all_usages, commands, usages_in
 from tests.options.marker import requiring
 from tests.support.cluster import run
 
-KNOWN_GAPS = {"revoke --all-versions"} | {
-    usage for usage in all_usages() if usage.split()[0] == "review"
-}
+KNOWN_GAPS = {"revoke --all-versions"}
 
 
 def test_every_command_and_option_has_a_test(pytestconfig):

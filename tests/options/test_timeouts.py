@@ -25,6 +25,7 @@ CLIENTS = {
     "release": (TARGET, *UNKNOWN_FATE),
     "who": (TARGET, 6, "no mirror answered"),
     "log": ("", 1, "no node can show the log"),
+    "review": ("", 1, "no replica can show the holds"),
     "status": ("", 4, "no node gave its status"),
     "vouch": ("a1", 1, "cannot vouch for a1"),
 }

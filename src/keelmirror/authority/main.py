@@ -16,6 +16,7 @@ from keelmirror.authority.links import Links
 from keelmirror.authority.machine import CatalogTrouble
 from keelmirror.authority.member import Member, settings_of
 from keelmirror.authority.receipts import Copier
+from keelmirror.authority.review import serve_stops
 from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.upkeep import Collector, Stock
 from keelmirror.authority.vault import Vault
@@ -81,6 +82,7 @@ class Authority:
         route("POST", messages.STAMP, "node", self._stamp, always=True)
         route("POST", messages.WITNESS, "node", self.guard.serve, always=True)
         route("POST", inquiries.LOG, "audit", partial(serve_log, keeper))
+        route("POST", inquiries.STOPS, None, partial(serve_stops, keeper))
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         route("GET", writes.LEADER, None, self._leader, always=True)
         route("POST", writes.WRITE, None, self._write, always=True)

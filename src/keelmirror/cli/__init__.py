@@ -21,7 +21,7 @@ COMMANDS = {
         "release": ("stop:release", "End a hold"),
         "who": ("who:who", "List the machines that fetched a file"),
         "log": ("log:log", "Show who changed what, when and why"),
-        "review": ("review:review", "Decide on what intake has held, and read its alerts"),
+        "review": ("review:review", "Show why things are stopped, and decide on intake's holds"),
         "import": ("importing:import_", "Move another registry, or a folder, in"),
     },
     "Running a cluster": {

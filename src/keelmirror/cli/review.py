@@ -1,74 +1,111 @@
 """`keel review`."""
 
+from collections.abc import Sequence
+
 import click
-import msgspec
 import uvloop
 
+from keelmirror.cli import decisions, findings
+from keelmirror.cli.batches import save_all
 from keelmirror.cli.options import json_option, timeout_option
-from keelmirror.cli.report import count, finish, note
-from keelmirror.cli.stop import confirm, save
-from keelmirror.cli.targets import SHOWN
+from keelmirror.cli.progress import progress
+from keelmirror.cli.report import Failure, count, finish, note, say
+from keelmirror.cli.stop import confirm
+from keelmirror.cli.targets import gather
+from keelmirror.cluster.review import Alerts, Stops, read_alerts, read_stops
 from keelmirror.config import ClientConfig, load_client_config
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.wire.http import NODE_FAILURES, Caller, describe
-from keelmirror.wire.wants import REVIEW, Review
-from keelmirror.wire.writes import MAX_OPS, Stop
 
 
 @click.command()
-@click.option("--revoke", "action", flag_value="revoke", help="Revoke those versions for good.")
-@click.option("--release", "action", flag_value="release", help="The feed is wrong: release them.")
-@click.option("--dismiss", is_flag=True, help="Show the alerts for the last time.")
-@click.option("--yes", "-y", is_flag=True, help="Do not ask before revoking.")
+@click.argument("texts", metavar="[TARGET]...", nargs=-1)
+@click.option("--revoke", is_flag=True, help="Revoke for good the versions that advisories hold.")
+@click.option(
+    "--release", is_flag=True, help="Overrule advisories; for a TARGET, upstream's removals too."
+)
+@click.option("--dismiss", is_flag=True, help="Show intake's alerts for the last time.")
+@click.option("--yes", "-y", is_flag=True, help="Do not ask before revoking or releasing.")
 @json_option
 @timeout_option
-def review(action: str | None, dismiss: bool, yes: bool, as_json: bool, timeout: float) -> None:
-    """Show intake's alerts, and the versions that a feed named in too large or too hot a batch.
+def review(
+    texts: Sequence[str],
+    revoke: bool,
+    release: bool,
+    dismiss: bool,
+    yes: bool,
+    as_json: bool,
+    timeout: float,
+) -> None:
+    """Show why things are stopped, and decide on what intake holds.
 
-    They are held until you decide. `keel revoke` and `keel release` decide on single ones.
+    Without a TARGET it shows all holds and intake's alerts. With one, it shows every revocation and
+    hold that covers it or lies within it. Only `keel release` ends a person's hold.
     """
-    found = uvloop.run(_ask(load_client_config(to="write"), dismiss, timeout))
-    doubts = found.doubts[:MAX_OPS] if action else found.doubts
-    admitted = sum(doubt.admitted for doubt in doubts)
-    lines = [
-        f"In review: {count(len(doubts), 'version')}, {admitted:,} of them with admitted files.",
-        *(f"  {it.target}{' (admitted)' * it.admitted}  {it.reason}" for it in doubts[:SHOWN]),
-        *["  and more: --json lists them all"] * (len(doubts) > SHOWN),
-    ]
-    if not action or not doubts:
-        fields = {name: list(map(_plain, getattr(found, name))) for name in ("doubts", "alerts")}
-        return finish(as_json, {**fields}, *lines, *(f"alert: {text}" for text in found.alerts))
-    if action == "release":
-        return save(
-            [Stop("release", it.target) for it in doubts], "Released", False, as_json, timeout
-        )
-    if not yes:
-        note(*lines)
-        confirm()
-    return save(
-        [Stop("revoke", it.target, it.reason) for it in doubts], "Revoked", False, as_json, timeout
-    )
+    if revoke and release:
+        raise UsageError("choose either --revoke or --release")
+    config, targets = load_client_config(to="write"), gather(texts, []) if texts else []
+    stops = _read(config, targets, timeout)
+    if not (revoke or release):
+        return _show(stops, uvloop.run(read_alerts(config, dismiss, timeout)), dismiss, as_json)
+
+    decision = decisions.revocation(stops) if revoke else decisions.release(stops)
+    verb = "revoked" if revoke else "released"
+    note(*decision.lines * bool(decision.ops), *decision.caveats)
+    if decision.ops and not yes:
+        question = "This cannot be undone. Revoke?" if revoke else "Release?"
+        confirm(question, f"nothing was {verb}")
+        if release and (new := decisions.unseen(decision, stops, _read(config, targets, timeout))):
+            raise KeelError(f"nothing was released: {new} has a new hold, so review it again")
+    fields: dict[str, object] = {"left_out": decision.caveats}
+    if dismiss:
+        alerts = uvloop.run(read_alerts(config, dismiss, timeout))
+        note(*_alert_lines(alerts))
+        fields |= _alert_fields(alerts)
+        if alerts.missing:
+            raise Failure(f"nothing was {verb}, and {_undismissed(alerts)}", 1, **fields)
+    if decision.ops:
+        return save_all(decision.ops, verb.capitalize(), fields, as_json, timeout)
+    fields |= {"version": stops.version, "changed": 0, "file_count": 0, "files": []}
+    return finish(as_json, fields, _nothing_to_do(revoke, targets, bool(decision.caveats)))
 
 
-def _plain(item: msgspec.Struct | str) -> object:
-    return item if isinstance(item, str) else msgspec.structs.asdict(item)
+def _read(config: ClientConfig, targets: Sequence[Target], timeout: float) -> Stops:
+    with progress("Reading the holds"):
+        return uvloop.run(read_stops(config, targets, timeout))
 
 
-async def _ask(config: ClientConfig, dismiss: bool, timeout: float) -> Review:
-    if not config.intakes:
-        raise UsageError("this configuration names no intake node: reviewing needs admin.toml")
-    caller, doubts, alerts = Caller(config.token, config.ca), {}, []
-    try:
-        for peer in config.intakes:
-            try:
-                body = b"" if dismiss else None
-                said = await caller.call(
-                    peer.url, REVIEW, body, Review, patience=timeout, limit=256 << 20
-                )
-            except NODE_FAILURES as error:
-                raise KeelError(f"{peer.name} does not answer: {describe(error)}") from None
-            doubts.update({doubt.target: doubt for doubt in said.doubts})
-            alerts += said.alerts
-    finally:
-        await caller.close()
-    return Review(list(doubts.values()), list(dict.fromkeys(alerts)))
+def _show(stops: Stops, alerts: Alerts, dismiss: bool, as_json: bool) -> None:
+    fields = findings.fields(stops) | _alert_fields(alerts) if as_json else {}
+    if not as_json:
+        say(*findings.explanation(stops) or findings.overview(stops.findings[None]))
+        if dismiss or not stops.verdicts:
+            say(*_alert_lines(alerts))
+        elif alerts.texts:
+            say(f"Intake has {count(len(alerts.texts), 'alert')}: see `keel review`.")
+    if dismiss and alerts.missing:
+        raise Failure(_undismissed(alerts), 1, **fields)
+    finish(as_json, fields)
+
+
+def _alert_lines(alerts: Alerts) -> list[str]:
+    missing = (f"Intake's alerts are missing ({why})." for why in alerts.missing)
+    return [*(f"alert: {text}" for text in alerts.texts), *missing]
+
+
+def _alert_fields(alerts: Alerts) -> dict[str, object]:
+    return {"alerts": alerts.texts, "alerts_missing": alerts.missing}
+
+
+def _undismissed(alerts: Alerts) -> str:
+    return f"alerts were not dismissed ({'; '.join(alerts.missing)})"
+
+
+def _nothing_to_do(revoke: bool, targets: Sequence[Target], left_out: bool) -> str:
+    title, where = f"Nothing to {'revoke' if revoke else 'release'}", " there" * bool(targets)
+    if left_out:
+        return f"{title}."
+    if revoke:
+        return f"{title}: advisories hold no listed or named version{where} that is not revoked."
+    holders = "no advisory or removal" if targets else "no advisory"
+    return f"{title}: {holders} holds anything{where}. `keel release` ends a person's hold."

@@ -1,19 +1,25 @@
-"""What is asked of nodes during an incident: who fetched a file, and who changed what."""
+"""What is asked of nodes during an incident: who fetched a file, who changed what, and why
+something is stopped.
+"""
 
-from typing import Annotated
+from collections.abc import Iterable
+from typing import Annotated, Literal
 
 import msgspec
 
+from keelmirror.verify.leaves import KEY_BYTES, Hold, Range, Source, State
 from keelmirror.wire.messages import Batch
 
 WHO = "/v1/who"  # Who, to a mirror; Fetchers
 LOG = "/v1/log"  # LogAsk; LogPage
+STOPS = "/v1/stops"  # StopsAsk, to a replica; StopsPage
 MEMBERS = "/v1/mirrors"  # GET; the mirrors that this node knows of, as a list of Peer
 WHOAMI = "/v1/whoami"  # GET; the name of the token, as text
 MACHINE_HEADER = "Keel-Machine"  # on the GET of a blob: Ask.machine, percent-encoded
 
 MAX_FETCHES = 200_000
 MAX_EVENTS = 1000
+SPELLED_OUT = 5  # of a hold's versions and ranges
 ACTIONS = ("publish", "admit", "revoke", "hold", "release", "tag", "deprecate", "set", "repair")
 Action = Annotated[str, msgspec.Meta(pattern=r"\A[a-z]{1,20}\Z")]
 Position = Annotated[bytes, msgspec.Meta(max_length=12)]
@@ -71,3 +77,98 @@ class LogPage(msgspec.Struct):
     version: int  # of the catalog that was read
     events: list[Event]  # newest first
     rest: bytes = b""  # where to go on, unless this is the end
+
+
+class StopsAsk(msgspec.Struct, frozen=True):
+    target: str = ""  # without one: all holds, and no revocations
+    start: Annotated[bytes, msgspec.Meta(max_length=KEY_BYTES)] = b""  # the last page's `rest`
+
+
+# settled: an advisory that only names versions, each of which has been revoked or overruled.
+Standing = Literal["revoked", "held", "settled", "overruled"]
+
+
+class Finding(msgspec.Struct, array_like=True, gc=False):
+    """A revocation or a hold, and what it stops of the target that was asked about."""
+
+    target: str  # what it is on
+    standing: Standing
+    hold: Hold  # a revocation has only its reason
+    admitted: int = 0  # files that it holds, and that would install otherwise
+    # What an advisory holds that is not revoked, each with whether it has admitted files:
+    versions: dict[str, bool] = {}
+    files: dict[str, bool] = {}  # as package URLs, where that is not all of their version
+
+    @property
+    def scope(self) -> str:
+        if self.target.startswith("sha256:"):
+            return "bytes"
+        if "?" in self.target:
+            return "file"
+        if self.hold.ranges:
+            return "range"
+        return "version" if self.hold.versions or "@" in self.target else "project"
+
+    @property
+    def extent(self) -> str:
+        """Its scope in words."""
+        hold = self.hold
+        if not (total := len(hold.ranges) + len(hold.versions)):
+            return f"the bytes of {hold.via}" if hold.via else _WHOLE[self.scope]
+        parts = [*map(_range, hold.ranges[:SPELLED_OUT]), *hold.versions[:SPELLED_OUT]]
+        rest = f" and {total - SPELLED_OUT:,} more" * (total > SPELLED_OUT)
+        noun = "versions" if hold.ranges or total > 1 else "version"
+        return f"{noun} {', '.join(parts[:SPELLED_OUT])}{rest}"
+
+    @property
+    def owner(self) -> str:
+        """Its source in words."""
+        others = {Source.PERSON: "a person", Source.REMOVAL: "removal from upstream"}
+        return others.get(self.hold.source) or f"advisory {self.hold.id}"
+
+
+_WHOLE = {
+    "project": "whole project",
+    "version": "whole version",
+    "file": "one file",
+    "bytes": "bytes",
+}
+
+
+def _range(span: Range) -> str:
+    end = span.end and f"{'<=' if span.inclusive else '<'}{span.end}"
+    return f"{span.start and '>=' + span.start} {end}".strip() or "all"
+
+
+def merged(findings: Iterable[Finding]) -> list[Finding]:
+    """Each stop once. It is found again for each target or file that it covers."""
+    found: dict[tuple[str, bool, Hold], Finding] = {}
+    for it in findings:
+        if old := found.get(key := (it.target, it.standing == "revoked", it.hold)):
+            versions, files = old.versions | it.versions, old.files | it.files
+            admitted = max(old.admitted, it.admitted, sum(versions.values()), sum(files.values()))
+            standing = old.standing if it.standing == "settled" else it.standing
+            found[key] = Finding(it.target, standing, it.hold, admitted, versions, files)
+        else:
+            found[key] = it
+    return list(found.values())
+
+
+class Summary(msgspec.Struct):
+    """The verdict on a target."""
+
+    state: State
+    reason: str
+    partly: bool  # some of it is stopped, and some is not
+
+    @property
+    def text(self) -> str:
+        words = {State.SEEN: "not admitted yet", State.UNLISTED: "not in the catalog"}
+        return "partly stopped" if self.partly else words.get(self.state, self.state.name.lower())
+
+
+class StopsPage(msgspec.Struct):
+    version: int  # of the catalog that was read
+    findings: list[Finding]
+    rest: bytes = b""  # where to go on, unless this is the end
+    summary: Summary | None = None  # of the target, in its first page

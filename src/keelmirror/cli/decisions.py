@@ -1,0 +1,144 @@
+"""What `keel review --revoke` and `--release` would write, worked out from what a review found."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from keelmirror.cli.findings import brief, distinct, more, revocable
+from keelmirror.cli.report import count
+from keelmirror.cli.targets import SHOWN
+from keelmirror.cluster.review import Stops
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.errors import UsageError
+from keelmirror.verify.leaves import Source
+from keelmirror.wire.inquiries import Finding
+from keelmirror.wire.writes import Stop
+
+OVERRULED = "overruled in a review"  # for the audit log
+
+
+class Decision(NamedTuple):
+    ops: list[Stop]
+    lines: list[str]  # that show them
+    caveats: list[str]  # what it leaves undone, and why
+
+
+def revocation(stops: Stops) -> Decision:
+    reasons: dict[str, str] = {}
+    admitted: set[str] = set()
+    for asked, findings in stops.findings.items():
+        for finding in filter(_is_advisory, findings):
+            if finding.hold.via and not asked:
+                continue  # the file that the advisory names takes its bytes with it
+            for target, has_files in revocable(finding).items():
+                target = str(asked) if asked and asked.digest else target
+                reasons.setdefault(target, finding.hold.reason)
+                admitted.update([target] * has_files)
+    # A feed may name what is no version. It can have no files, and would void the whole write.
+    unreadable = {target for target in reasons if not _is_readable(target)}
+    targets = [target for target in reasons if target not in unreadable]
+    digests = sum(target.startswith("sha256:") for target in targets)
+    files = sum("?" in target for target in targets)
+    numbers = {"version": len(targets) - files - digests, "file": files, "digest": digests}
+    extent = " and ".join(count(number, noun) for noun, number in numbers.items() if number)
+    shown = heapq.nsmallest(SHOWN, targets, key=lambda target: (target not in admitted, target))
+    lines = [
+        f"This would revoke {extent} for good, {len(admitted):,} with admitted files:",
+        *(f"  {it}{' (admitted)' * (it in admitted)}  {reasons[it]}" for it in shown),
+        *more(len(targets)),
+        "Their bytes are revoked under every name. The holds stay, for versions yet to come.",
+    ]
+    caveats = []
+    if unreadable:
+        left = count(len(unreadable), "name")
+        caveats.append(
+            f"Left out: {left} that no version can have, such as {min(unreadable)[:300]}"
+        )
+    return Decision([Stop("revoke", it, reasons[it]) for it in targets], lines, caveats)
+
+
+def _is_readable(target: str) -> bool:
+    try:
+        return str(parse_target(target)) == target
+    except UsageError:
+        return False
+
+
+def release(stops: Stops) -> Decision:
+    if None in stops.findings:
+        return _release_advisories(stops.findings[None])
+    targets: dict[str, None] = {}
+    for asked, findings in stops.findings.items():
+        for finding in filter(_is_intakes, findings):
+            # Overruling a project does not reach a hold that came to a file through its bytes.
+            through_bytes = finding.hold.via and asked and asked.project and not asked.version
+            targets |= dict.fromkeys(finding.files if through_bytes else [str(asked)])
+    held = list(filter(_is_intakes, distinct(stops)))
+    where = ", ".join(map(str, stops.findings))
+    where = where if len(stops.findings) <= 3 else count(len(stops.findings), "target")
+    title = f"This would overrule {count(len(held), 'hold')}, only for {where}:"
+    return Decision(list(map(_overrule, targets)), [title, *brief(held)], [])
+
+
+def _release_advisories(findings: list[Finding]) -> Decision:
+    """Overruling a target ends all of intake's holds in it, so removals have to be left out."""
+    removals: defaultdict[str, set[bytes]] = defaultdict(set)
+    for finding in findings:
+        if finding.standing == "held" and finding.hold.source is Source.REMOVAL:
+            target = parse_target(finding.target)
+            removals[str(target.whole)].add(target.release.prefix)
+    ended: list[Finding] = []
+    targets: dict[str, None] = {}
+    kept: dict[str, None] = {}
+    for finding in filter(_is_advisory, findings):
+        if finding.hold.via:
+            continue  # it ends with the advisory's hold on the name
+        names = [finding.target]
+        if removed := removals.get(finding.target):
+            names = list(_not_removed(finding, removed))
+            kept[finding.target] = None
+        targets |= dict.fromkeys(names)
+        ended += [finding] * bool(names)
+    admitted = sum(finding.admitted > 0 for finding in ended)
+    title = (
+        f"This would overrule {count(len(ended), 'hold')} by advisories, "
+        f"{admitted:,} with admitted files:"
+    )
+    caveats = [
+        f"Advisories stay on the removed and future versions of {project}: "
+        f"`keel review --release {project}` ends them together with its removals' holds."
+        for project in list(kept)[:SHOWN]
+    ]
+    caveats += [f"The same goes for {len(kept) - SHOWN:,} more."] * (len(kept) > SHOWN)
+    return Decision(list(map(_overrule, targets)), [title, *brief(ended)], caveats)
+
+
+def unseen(decision: Decision, shown: Stops, now: Stops) -> str:
+    """A target with a hold that the release would end, and that is not as it was shown."""
+    known = {(it.target, it.hold) for it in filter(_is_intakes, distinct(shown))}
+    projects = {op.target.partition("@")[0] for op in decision.ops}
+    for finding in filter(_is_intakes, distinct(now)):
+        if (finding.target, finding.hold) not in known and (
+            None not in now.findings or finding.target.partition("@")[0] in projects
+        ):
+            return finding.target
+    return ""
+
+
+def _not_removed(finding: Finding, removed: set[bytes]) -> Iterator[str]:
+    for target in filter(_is_readable, revocable(finding)):
+        if parse_target(target).release.prefix not in removed:
+            yield target
+
+
+def _overrule(target: str) -> Stop:
+    return Stop("release", target, OVERRULED, overrule=True)
+
+
+def _is_intakes(finding: Finding) -> bool:
+    return finding.standing == "held" and finding.hold.source is not Source.PERSON
+
+
+def _is_advisory(finding: Finding) -> bool:
+    return finding.standing == "held" and finding.hold.source is Source.ADVISORY

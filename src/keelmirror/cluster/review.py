@@ -1,0 +1,98 @@
+"""Asking the replicas why things are stopped, and intake for its alerts."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from keelmirror.config import ClientConfig, Peer
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import BadAnswer, Forbidden, KeelError, UsageError
+from keelmirror.node.health import ask_all
+from keelmirror.wire.http import NODE_FAILURES, Caller, HttpError, describe
+from keelmirror.wire.inquiries import STOPS, Finding, StopsAsk, StopsPage, Summary
+from keelmirror.wire.messages import Status
+from keelmirror.wire.wants import REVIEW, Review
+
+ANSWER_BYTES = 256 << 20
+ALERT_SECONDS = 5  # a review does not wait longer for an intake node
+
+
+class Stops(NamedTuple):
+    version: int  # of the catalog. No page is from an older one
+    findings: dict[Target | None, list[Finding]]  # by target, or under None if there is none
+    verdicts: dict[Target, Summary]
+
+
+class Alerts(NamedTuple):
+    texts: list[str]
+    missing: list[str]  # for each intake node that gave none, why
+
+
+async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: float) -> Stops:
+    """From the replica that is furthest, or the next if it fails."""
+    if not config.authorities:
+        raise UsageError("this configuration names no authority: reviewing needs admin.toml")
+    answers = await ask_all(config, [peer.url for peer in config.authorities], timeout)
+    serving: dict[Peer, Status] = {}
+    trouble = ""
+    for peer, answer in zip(config.authorities, answers, strict=True):
+        if isinstance(answer, Status) and answer.serving:
+            serving[peer] = answer
+        else:
+            trouble = f"{peer.name}: {answer if isinstance(answer, str) else 'catching up'}"
+    caller = Caller(config.token, config.ca)
+    try:
+        for peer in sorted(serving, key=lambda peer: -serving[peer].version):
+            try:
+                return await _read(caller, peer.url, targets, timeout)
+            except NODE_FAILURES as error:
+                if isinstance(error, HttpError) and error.status == 403:
+                    raise Forbidden(
+                        "`keel review` needs a token with the scope revoke or audit"
+                    ) from None
+                trouble = f"{peer.name}: {describe(error)}"
+    finally:
+        await caller.close()
+    raise KeelError(f"no replica can show the holds ({trouble})")
+
+
+async def _read(caller: Caller, url: str, targets: Sequence[Target], timeout: float) -> Stops:
+    stops = Stops(0, {}, {})
+    asked: Sequence[Target | None] = targets or (None,)
+    for target in asked:
+        ask = StopsAsk(str(target or ""))
+        while True:
+            page = await caller.call(
+                url, STOPS, ask, StopsPage, patience=timeout, limit=ANSWER_BYTES
+            )
+            stops = stops._replace(version=stops.version or page.version)
+            stops.findings.setdefault(target, []).extend(page.findings)
+            if target and page.summary:
+                stops.verdicts[target] = page.summary
+            if not page.rest:
+                break
+            if page.rest <= ask.start:
+                raise BadAnswer("its pages go round in circles")
+            ask = StopsAsk(ask.target, page.rest)
+    return stops
+
+
+async def read_alerts(config: ClientConfig, dismiss: bool, timeout: float) -> Alerts:
+    caller, alerts = Caller(config.token, config.ca), Alerts([], [])
+    patience = timeout if dismiss else min(timeout, ALERT_SECONDS)
+
+    async def ask(peer: Peer) -> None:
+        try:
+            body = b"" if dismiss else None
+            said = await caller.call(
+                peer.url, REVIEW, body, Review, patience=patience, limit=ANSWER_BYTES
+            )
+            alerts.texts.extend(said.alerts)
+        except NODE_FAILURES as error:
+            alerts.missing.append(f"{peer.name}: {describe(error)}")
+
+    try:
+        await asyncio.gather(*map(ask, config.intakes))
+    finally:
+        await caller.close()
+    return Alerts(list(dict.fromkeys(alerts.texts)), sorted(alerts.missing))

@@ -1,0 +1,180 @@
+"""Reading out of a node's catalog why things are stopped, a page at a time."""
+
+import time
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems.targets import Target
+from keelmirror.node.coverage import Coverage, is_admitted
+from keelmirror.node.history import subject
+from keelmirror.node.pace import Pace
+from keelmirror.verify.leaves import (
+    RELEASE_BYTES,
+    Entry,
+    HeldBytes,
+    Hold,
+    Leaf,
+    Project,
+    Release,
+    Source,
+    State,
+    Status,
+    Tombstone,
+    own_key,
+    tombstone_key,
+)
+from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.inquiries import Finding, StopsPage, Summary
+
+PAGE_SECONDS = 1
+PAGE_ITEMS = 10_000  # findings and the versions in them. One key's findings are never split
+
+
+async def read_stops(
+    view: View, target: Target | None, start: bytes = b"", items: int = PAGE_ITEMS
+) -> StopsPage:
+    """What covers a target or lies within it. Without one, every hold."""
+    reader, page = _Reader(view), StopsPage(view.version, [])
+    if target and not start:
+        page.summary = await summarize(view, target)
+    if target and target.project and not start:
+        for leaf in _wider(view, target):
+            if not target.includes(leaf):
+                page.findings += await reader.findings(leaf, target)
+    end, last = time.monotonic() + PAGE_SECONDS, b""
+    for key, leaf in _within(view, target, start) if target else view.held(start):
+        if last and key != last and (items <= 0 or time.monotonic() > end):
+            page.rest = key
+            break
+        for finding in await (reader.about(leaf, target) if target else reader.findings(leaf)):
+            page.findings.append(finding)
+            items -= 1 + len(finding.hold.versions) + len(finding.versions) + len(finding.files)
+        last = key
+        if reader.pace.due():
+            await reader.pace.rest()
+    if target and target.digest and not start:
+        for leaf in filter(target.concerns, view.at(target.prefix)):
+            page.findings[:0] = await reader.findings(leaf, target)
+    return page
+
+
+async def summarize(view: View, target: Target) -> Summary:
+    files: dict[State, Entry] = {}  # one in each state decides as all of them would
+    pace, stopped_within = Pace(), False
+    for _, leaf in _within(view, target):
+        if type(leaf) is Entry:
+            files.setdefault(leaf.standing, leaf)
+        elif isinstance(leaf, Project | Release) and not stopped_within:
+            active = any(hold.status is Status.ACTIVE for hold in leaf.holds)
+            stopped_within = active or Target.of(leaf).ruling([leaf]).stopped
+        if pace.due():
+            await pace.rest()
+    own = [*view.at(own_key(target.prefix)), *_wider(view, target)]
+    verdict = target.verdict([*files.values(), *own])
+    stopped = [is_stopped(file) for file in files.values()] or [verdict.stopped]
+    partly = not all(stopped) and (any(stopped) or (stopped_within and not target.version))
+    return Summary(verdict.state, verdict.reason, partly)
+
+
+def _wider(view: View, target: Target) -> list[Leaf]:
+    return [leaf for key in target.wider_keys for leaf in view.at(key) if target.concerns(leaf)]
+
+
+def _within(view: View, target: Target, start: bytes = b"") -> Iterator[tuple[bytes, Leaf]]:
+    """In key order: the leaves of a name, or the files that have some bytes."""
+    if target.digest:
+        files = sorted(view.entries_of(target.digest), key=lambda row: row[0])
+        return (row for row in files if row[0] >= start)
+    rows = view.leaves(prefix := target.prefix, max(start, prefix))
+    return (row for row in rows if target.includes(row[1]))
+
+
+def _would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
+    """Only a project's hold can be for other versions than the one that is asked about."""
+    if type(leaf) is not Project or not asked or not asked.version:
+        return True
+    return bool(asked.holds([replace(leaf, holds=(replace(hold, status=Status.ACTIVE),))]))
+
+
+class _Reader:
+    def __init__(self, view: View) -> None:
+        self._view, self.pace = view, Pace()
+
+    async def about(self, leaf: Leaf, asked: Target) -> list[Finding]:
+        """The stops of a leaf within a target, and those that reach a file from elsewhere."""
+        if type(leaf) is not Entry:
+            return await self.findings(leaf, asked)
+        file = Target.of(leaf)
+        if asked.digest:
+            leaves = [*_wider(self._view, file), leaf]
+        else:
+            stops = self._view.at(tombstone_key(leaf.digest)) if leaf.reason else []
+            leaves = [leaf, *(it for it in stops if type(it) is HeldBytes)]
+        return [finding for each in leaves for finding in await self.findings(each, file)]
+
+    async def findings(self, leaf: Leaf, asked: Target | None = None) -> list[Finding]:
+        """The stops that one leaf has, as far as they bear on a target."""
+        name = subject(leaf)
+        found = []
+        if asked and (reason := self._revocation(leaf)) is not None:
+            found.append(Finding(name, "revoked", Hold(Source.PERSON, "", reason)))
+        if not isinstance(leaf, Entry | Release | Project | HeldBytes) or not leaf.holds:
+            return found
+        held = []
+        for hold in leaf.holds:
+            if hold.status is Status.ACTIVE:
+                held.append(Finding(name, "held", hold))
+            elif hold.source is not Source.PERSON and _would_cover(leaf, hold, asked):
+                found.append(Finding(name, "overruled", hold))
+        if not held:
+            return found
+        if isinstance(leaf, HeldBytes):
+            return found + await self._on_bytes(leaf, held, asked)
+        return found + await self._on_name(leaf, held, asked)
+
+    def _revocation(self, leaf: Leaf) -> str | None:
+        """Its reason. A file's is left out where its version's says it all."""
+        if type(leaf) is Tombstone or (type(leaf) is Release and leaf.state is State.REVOKED):
+            return leaf.reason
+        if type(leaf) is not Entry or leaf.state is not State.REVOKED:
+            return None
+        file = Target.of(leaf)
+        version = file.ruling(self._view.at(own_key(file.prefix[:RELEASE_BYTES])))
+        return None if version[:2] == (State.REVOKED, leaf.reason) else leaf.reason
+
+    async def _on_bytes(
+        self, leaf: HeldBytes, held: list[Finding], asked: Target | None
+    ) -> list[Finding]:
+        """An advisory's hold on bytes says something new only of their other names."""
+        for _, file in self._view.entries_of(leaf.digest):
+            target = Target.of(file).with_digest(leaf.digest)
+            name = str(Target.of(file))
+            is_other = any(finding.hold.via != name for finding in held)
+            if is_other and file.state is not State.REVOKED and (not asked or asked.names(file)):
+                named = [file, *_wider(self._view, Target.of(file))]
+                holds = target.holds([*named, leaf])
+                by_name = {hold.owner for hold in target.holds(named) if hold.id}
+                for finding in held:
+                    if finding.hold in holds and finding.hold.owner not in by_name:
+                        finding.admitted += is_admitted(file)
+                        if finding.hold.source is Source.ADVISORY:
+                            finding.files[name] = is_admitted(file)
+            if self.pace.due():
+                await self.pace.rest()
+        return [it for it in held if it.files or not it.hold.via]
+
+    async def _on_name(
+        self, leaf: Entry | Release | Project, held: list[Finding], asked: Target | None
+    ) -> list[Finding]:
+        scope = Target.of(leaf)
+        if asked and not asked.includes(leaf):
+            scope, own = asked, self._view.at(own_key(asked.prefix))
+            covering = asked.holds([*own, *_wider(self._view, asked)])
+            held = [finding for finding in held if finding.hold in covering]
+        await Coverage(leaf, held, scope, self.pace).measure(self._view)
+        for it in held:
+            if it.hold.versions and not (it.hold.ranges or it.versions or it.files):
+                it.standing = "settled"
+        return held
