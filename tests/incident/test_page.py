@@ -1,10 +1,14 @@
 """The web page, in a real Chromium."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from keelmirror.verify.leaves import Range
+from tests.support.holds import Holds
 from tests.support.operating import token
-from tests.support.packages import npm_tarball, wheel
+from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.tools import CHROMIUM, NODE
 
 MARKUP = '<img src=x onerror="window.ran=1"></script><script>window.ran=1</script> &amp; {{1}}'
@@ -49,7 +53,8 @@ def test_it_shows_an_incident_as_it_unfolds(cluster, page, tmp_path):
     cluster.revoke("pkg:pypi/left-pad@1", reason=MARKUP)
     expect(page.locator("#stops li")).to_contain_text(["pkg:pypi/left-pad@1"])
     expect(page.locator("#stops p")).to_have_text(MARKUP)
-    expect(page.locator("#files .pill")).to_have_text(["revoked", "allowed"])
+    expect(page.locator("#files .pill")).to_have_text(["revoked", "revoked", "allowed"])
+    expect(page.locator("#files .stop code")).to_have_text(["pkg:pypi/left-pad@1"])
     expect(page.locator("#files")).to_contain_text(MARKUP)
     expect(page.locator("#nodes tr").last).to_contain_text("unreachable")
     page.fill("#query", "pkg:" + MARKUP)
@@ -62,6 +67,70 @@ def test_it_shows_an_incident_as_it_unfolds(cluster, page, tmp_path):
 
     cluster.kill("authority-0")
     expect(page.locator("#trouble")).to_contain_text("out of date")
+
+
+def signed_in(cluster, page):
+    page.goto(cluster.url("authority-0") + "/ui")
+    sign_in(page, cluster.token)
+
+
+def look_up(page, text, *rows):
+    """Each row is given as a pattern of its text, which ends with its state if it is a stop."""
+    page.fill("#query", text)
+    expect(page.locator("#files tr")).to_have_text([re.compile(row) for row in rows])
+
+
+def test_one_revoked_file_is_not_shown_as_its_version(cluster, page, tmp_path):
+    cluster.publish(*(build(tmp_path, "two", v) for build in (wheel, sdist) for v in "12"))
+    cluster.revoke(one := "pkg:pypi/two@1?file_name=two-1.tar.gz")
+    cluster.revoke("pkg:pypi/two@2")
+    signed_in(cluster, page)
+    expect(page.locator("#stops code")).to_have_text(["pkg:pypi/two@2", one])
+    expect(page.locator("#stops .remark")).to_have_text(["", "· one file"])
+    look_up(page, "pkg:pypi/two@1", "^two-1.tar.gz.*revoked", "^two-1-py3.*allowed")
+
+
+def test_bytes_that_were_never_published_show_as_stopped(cluster, page):
+    holds, revoked = Holds(cluster), "sha256:" + "ab" * 32
+    cluster.revoke(revoked, reason=MARKUP)
+    held = "sha256:" + holds.see("unseen", "1").digest.hex()
+    cluster.keel("hold", held, "--reason", "odd bytes")
+    signed_in(cluster, page)
+    look_up(page, revoked, f"^{revoked} · bytes{re.escape(MARKUP)}revoked$")
+    look_up(page, held, f"^{held} · bytes · a personodd bytesheld$", "^unseen-1.tar.gz.*held")
+    look_up(page, "sha256:" + "cd" * 32, "is not in the catalog")
+    expect(page.locator("#stops code")).to_have_text([re.compile("unseen"), revoked])
+
+
+def test_holds_show_with_their_scope_and_source_though_nothing_was_admitted(cluster, page):
+    holds = Holds(cluster)
+    holds.see("ranged", "1", "2", "3")
+    holds.advise("ranged", "MAL-1", ranges=[Range("1.5", "3")])
+    holds.remove("pkg:pypi/ranged@3")
+    holds.advise("named", MARKUP, "7")
+    holds.advise("whole", "MAL-3")
+    cluster.keel("hold", "pkg:pypi/whole", "--reason", "looking")
+    signed_in(cluster, page)
+    in_range = "^pkg:pypi/ranged · versions >=1.5 <3 · advisory MAL-1.*held$"
+    removed = "^pkg:pypi/ranged@3 · whole version · removal from upstream.*held$"
+    look_up(page, "ranged", in_range, removed, "^ranged-3.tar.gz.*held", "^ranged-2.tar.gz.*held")
+    look_up(page, "pkg:pypi/ranged@2.5", in_range)
+    look_up(page, "pkg:pypi/ranged@1", "is not admitted yet")
+    look_up(page, "pkg:pypi/named@7", f"version 7 · advisory {re.escape(MARKUP)}.*held$")
+    look_up(page, "pkg:pypi/named@8", "is not in the catalog")
+    look_up(page, "whole", "whole project · advisory MAL-3.*held$", "a personlookingheld$")
+    remarks = [
+        "· whole project · a person",
+        "· whole project · advisory MAL-3",
+        f"· version 7 · advisory {MARKUP}",
+        "· whole version · removal from upstream",
+        "· versions >=1.5 <3 · advisory MAL-1",
+    ]
+    expect(page.locator("#stops .remark")).to_have_text(remarks)
+
+    cluster.keel("release", "pkg:pypi/whole")
+    expect(page.locator("#stops li").first).to_contain_text("release pkg:pypi/whole · now held")
+    assert page.locator("img").count() == 0 and page.evaluate("window.ran") is None
 
 
 def test_only_a_token_that_may_audit_sees_who_acted(cluster, page, tmp_path):

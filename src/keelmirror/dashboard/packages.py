@@ -1,4 +1,4 @@
-"""Finding projects by a part of their name, and listing one's files."""
+"""Finding projects by a part of their name, and listing one's files and stops."""
 
 import heapq
 import re
@@ -7,7 +7,9 @@ from itertools import islice
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.pace import Pace
+from keelmirror.node.stops import read_stops
 from keelmirror.verify.leaves import Entry, State
+from keelmirror.wire.inquiries import Finding, merged
 
 ECOSYSTEMS = ("npm", "pypi")
 MAX_PROJECTS = 20
@@ -36,23 +38,53 @@ async def search(view: View, text: str) -> dict[str, object]:
 
 
 async def project_files(view: View, target: Target) -> dict[str, object]:
-    """Stopped files first, and then the newest."""
+    """Stopped files first, and then the newest. Of those not admitted, only the stopped."""
     leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
-    entries, pace = [], Pace()
+    shown: list[tuple[State, int, str, int, Entry]] = []  # a heap
+    total, pace = 0, Pace()
     for _, leaf in leaves:
-        if type(leaf) is Entry and leaf.state is not State.SEEN and target.names(leaf):
-            entries.append(leaf)
+        if type(leaf) is Entry and leaf.standing is not State.SEEN and target.names(leaf):
+            total += 1
+            row = leaf.standing, leaf.published, leaf.version, total, leaf
+            if len(shown) < MAX_FILES:
+                heapq.heappush(shown, row)
+            else:
+                heapq.heappushpop(shown, row)
         if pace.due():
             await pace.rest()
-    shown = heapq.nlargest(MAX_FILES, entries, lambda e: (e.state, e.published, e.version))
-    return {"count": len(entries), "files": [_fields(entry) for entry in shown]}
+    page = await read_stops(view, target, items=MAX_FILES)
+    assert page.summary
+    stops = [it for it in merged(page.findings) if not _repeats_a_file(it)]
+    return {
+        "target": str(target),
+        "state": page.summary.text,
+        "stops": [_stop_fields(finding) for finding in stops[:MAX_FILES]],
+        "more_stops": bool(page.rest) or len(stops) > MAX_FILES,
+        "count": total,
+        "files": [_fields(row[-1]) for row in sorted(shown, reverse=True)],
+    }
+
+
+def _repeats_a_file(finding: Finding) -> bool:
+    return finding.standing == "revoked" and finding.scope == "file"
+
+
+def _stop_fields(finding: Finding) -> dict[str, object]:
+    return {
+        "target": finding.target,
+        "state": finding.standing,
+        "scope": finding.extent,
+        "source": "" if finding.standing == "revoked" else finding.owner,
+        "reason": finding.hold.reason,
+    }
 
 
 def _fields(entry: Entry) -> dict[str, object]:
+    verdict = Target.of(entry).verdict([entry])
     return {
         "filename": entry.filename,
         "size": entry.size,
         "published": entry.published,
-        "state": entry.state.name.lower(),
-        "reason": entry.reason,
+        "state": verdict.state.name.lower(),
+        "reason": verdict.reason,
     }

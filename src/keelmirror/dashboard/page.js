@@ -3,7 +3,6 @@
 
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 10000;
-const SUBJECTS = 3;
 const TONES = {
   leader: "good", follower: "good", serving: "good", allowed: "good", release: "good",
   unreachable: "bad", revoked: "bad", revoke: "bad",
@@ -82,15 +81,17 @@ function showNodes({ replica, usable, health }) {
   $("gate").hidden = true;
 }
 
+const targetName = (target) => make("code", "", decodeURIComponent(target));
+const remarks = (...texts) => texts.filter(Boolean).flatMap((text) => [" · ", make("bdi", "", text)]);
+
 function stop(event) {
-  // A version stands for its files.
-  const names = [...new Set(event.subjects.map((subject) => subject.split("?")[0]))];
-  const more = names.length > SUBJECTS || event.count > event.subjects.length;
-  const what = names.slice(0, SUBJECTS).map(decodeURIComponent).join(", ") + (more ? ", …" : "");
+  const what = event.subjects.flatMap(({ target, scope, source, now }, at) => [
+    at ? ", " : "", targetName(target), make("span", "remark", ...remarks(scope, source, now && `now ${now}`)),
+  ]);
   return make(
     "li", "",
     make("small", "", ...(event.who ? [make("bdi", "", event.who), " · "] : []), utc(event.time)),
-    pill(event.action), " ", make("code", "", what),
+    pill(event.action), " ", ...what, event.more ? ", …" : "",
     make("p", "", make("bdi", "", event.detail)),
   );
 }
@@ -126,14 +127,24 @@ async function lookUp(path, query, place, render) {
   return turn === newest;
 }
 
-function fileRows({ count, files }) {
-  const rows = files.map((file) =>
-    row(
-      [make("code", "", file.filename), make("p", "", make("small", "", make("bdi", "", file.reason)))],
-      pill(file.state), size(file.size), utc(file.published).slice(0, 10),
-    ),
-  );
-  if (!count) rows.push(row("The catalog has no such file."));
+const reasonLine = (reason) => make("p", "", make("small", "", make("bdi", "", reason)));
+
+function stopRow({ target, state, scope, source, reason }) {
+  const what = [targetName(target), make("span", "remark", ...remarks(scope, source)), reasonLine(reason)];
+  return Object.assign(row(what, pill(state), "", ""), { className: "stop" });
+}
+
+function fileRow(file) {
+  const what = [make("code", "", file.filename), reasonLine(file.reason)];
+  const cells = [pill(file.state), file.size ? size(file.size) : "–", utc(file.published).slice(0, 10)];
+  return Object.assign(row(what, ...cells), { className: "file" });
+}
+
+function fileRows({ target, state, stops, more_stops, count, files }) {
+  const rows = stops.map(stopRow);
+  if (more_stops) rows.push(row("There may be more stops: keel review lists them all."));
+  rows.push(...files.map(fileRow));
+  if (!rows.length) rows.push(row([targetName(target), ` is ${state}.`]));
   if (count > files.length) rows.push(row(`and ${number(count - files.length)} more`));
   return rows;
 }

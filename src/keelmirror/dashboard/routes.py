@@ -14,15 +14,14 @@ from aiohttp import web
 
 from keelmirror.config import ClientConfig
 from keelmirror.dashboard.packages import project_files, search
+from keelmirror.dashboard.recent import recent_stops
 from keelmirror.node.health import Health, ask_all, assess
-from keelmirror.node.history import read_log
 from keelmirror.node.server import GRANT, Server, mirrors_of, read_targets
 from keelmirror.verify.beats import lifetime_ms
-from keelmirror.wire.inquiries import LogAsk
+from keelmirror.verify.records import Record
 
 PAGE = "/ui"
 SURVEY_SECONDS = 2  # how long a node may take to answer, and how long its answer is reused
-RECENT = LogAsk(actions=["revoke", "hold", "release"], limit=12, subjects=12)
 HEADERS = {
     "Cache-Control": "no-store",
     "Referrer-Policy": "no-referrer",
@@ -57,6 +56,9 @@ class Dashboard:
         self._html, self._policy = _page()
         self._health: Health | None = None
         self._surveyed, self._surveying = 0.0, asyncio.Lock()
+        self._recent: list[dict[str, object]] = []
+        self._recalled: Record | None = None
+        self._recalling = asyncio.Lock()
         server.app.router.add_get(PAGE + "{slash:/?}", self._shell)
         server.route("GET", f"{PAGE}/nodes", "read", self._nodes, always=True)
         server.route("GET", f"{PAGE}/stops", "read", self._stops)
@@ -91,10 +93,11 @@ class Dashboard:
         return assess(peers, answers, node.max_age, now)
 
     async def _stops(self, request: web.Request) -> web.Response:
-        events = (await read_log(self._ledger.view(), RECENT)).events
-        if "audit" not in request[GRANT].scopes:
-            events = [msgspec.structs.replace(event, who="") for event in events]
-        return _json(events)
+        async with self._recalling:  # and each version is read once
+            if (view := self._ledger.view()).record != self._recalled:
+                self._recent, self._recalled = await recent_stops(view), view.record
+        hidden = {} if "audit" in request[GRANT].scopes else {"who": ""}
+        return _json([event | hidden for event in self._recent])
 
     async def _search(self, request: web.Request) -> web.Response:
         return _json(await search(self._ledger.view(), request.query.get("q", "")[:300]))
