@@ -4,6 +4,7 @@ import pytest
 
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology
+from tests.support.plans import Offline
 
 
 @pytest.fixture
@@ -16,3 +17,8 @@ def replicas(make_cluster):
         return cluster
 
     return start
+
+
+@pytest.fixture
+def offline(tmp_path):
+    return Offline(tmp_path)

@@ -3,6 +3,8 @@
 import asyncio
 import resource
 import shutil
+import subprocess
+from collections import Counter
 from contextlib import closing, suppress
 from itertools import count
 
@@ -14,8 +16,8 @@ from keelmirror.client.writer import Writer
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.trust.tokens import new_token, token_id
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import KEY_BYTES
-from keelmirror.wire.writes import Set, Stop
+from keelmirror.verify.leaves import KEY_BYTES, Entry, State
+from keelmirror.wire.writes import ENTRY_FILES, Set, Stop
 from tests.support.authority import (
     blob,
     copy_disk,
@@ -31,7 +33,7 @@ from tests.support.authority import (
     warnings,
     write,
 )
-from tests.support.cluster import eventually
+from tests.support.cluster import KEEL, eventually
 
 
 def under_load(cluster, fault):
@@ -266,7 +268,7 @@ def test_an_empty_replica_loads_a_catalog_once_the_log_is_compacted(replicas):
         assert catalog.view().delta(2) is None
         view = catalog.view()
         acts = [leaf for _, key in view.acts() for leaf in view.at(key)]
-        assert len(view) - len(acts) == len(bulky) + 2
+        assert len(view) - len(acts) == len(bulky) + 3  # a file, its project and the format
         assert sum(len(act.keys) for act in acts) == (len(bulky) + 1) * KEY_BYTES
 
 
@@ -336,3 +338,24 @@ def test_a_replica_that_does_not_know_a_new_token_yet_fails_no_write(replicas):
         write(cluster, config=replace(cluster.admin_config, token=token), timeout=2)
     cluster.resume(*rest)
     write(cluster, config=replace(cluster.admin_config, token=token))
+
+
+def test_a_project_of_any_size_is_held_whole_though_its_leader_and_writer_die(replicas):
+    cluster = replicas(3)
+    items = [upload("nightly", f"1.{number}", size=8) for number in range(10 * ENTRY_FILES)]
+    version, first = publish(cluster, items).version, leader(cluster)
+    others = [name for name in cluster.names("authority") if name != first]
+    command = [*KEEL, "hold", "pkg:pypi/nightly", "--reason", "unsure"]
+    with subprocess.Popen(command, env=cluster.environment()) as writer:
+        while status(cluster, others[0])["version"] == version:
+            assert writer.poll() is None
+        cluster.kill(first)
+        writer.kill()
+
+    def states():
+        with closing(Catalog(cluster.data(others[0]) / "catalog")) as catalog:
+            return Counter(it.state for _, it in catalog.view().leaves() if type(it) is Entry)
+
+    eventually(lambda: states() == {State.HELD: len(items)}, 120, "every file is held")
+    outcome = write(cluster, Stop("release", "pkg:pypi/nightly"))
+    assert (outcome.changed, outcome.hit_count) == (len(items), len(items))

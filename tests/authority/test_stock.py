@@ -15,6 +15,7 @@ from keelmirror.catalog.view import View
 from keelmirror.disk import unseal
 from keelmirror.node.feed import follow
 from keelmirror.node.ledger import Keeper
+from keelmirror.verify.leaves import Setting, encode_value
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode
 from tests.support.authority import has_bytes, healthy, publish, stored, upload
@@ -45,15 +46,15 @@ def cluster(replicas):
 @asynccontextmanager
 async def counting_for_ever(cluster, monkeypatch):
     """The stopped replica's stock, once it has begun a count that finds nothing and never ends."""
-    began, leaves = asyncio.Event(), View.leaves
+    began, rows = asyncio.Event(), View.rows
 
     def endless(view, prefix=b"", start=b""):
         if prefix:
-            return leaves(view, prefix, start)
+            return rows(view, prefix, start)
         began.set()
-        return iter([(b"", None)])
+        return iter([(b"", encode_value(Setting("", "", b"")))])
 
-    monkeypatch.setattr(View, "leaves", endless)
+    monkeypatch.setattr(View, "rows", endless)
     config = cluster.node_config(NAME)
     keeper, caller = await Keeper.open(config), Caller(config.token)
     vault, peers = Vault(keeper, Path(config.dir)), [cluster.url(name) for name in PEERS]

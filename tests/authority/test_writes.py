@@ -246,18 +246,18 @@ def test_a_new_root_takes_effect_in_the_beat_that_holds_it(replicas):
         assert (answer.stamps[0].key, answer.roots) == (public, [(2, files[0])])
 
 
-def test_revoking_bytes_that_are_another_files_attachment_leaves_that_file_whole(replicas):
+def test_revoked_bytes_are_erased_though_they_are_another_files_attachment(replicas):
     cluster = replicas(1)
-    twin, other, plain = upload("twin"), upload("other"), upload("plain")
+    twin, other = upload("twin"), upload("other")
     entry = replace(other.entry, manifest=twin.entry.blob)
-    publish(cluster, [twin, plain, Upload(entry, other.content, [twin.content])])
-    assert write(cluster, revoke("pkg:pypi/twin@1.0"), revoke("pkg:pypi/plain@1.0")).changed == 2
-    eventually(lambda: not has_bytes(cluster, "authority-0", plain))
-    assert blob(cluster, "authority-0", twin) == (200, twin.content)
+    publish(cluster, [twin, Upload(entry, other.content, [twin.content])])
+    assert write(cluster, revoke("pkg:pypi/twin@1.0")).hit_count == 1
+    eventually(lambda: not has_bytes(cluster, "authority-0", twin))
+    assert blob(cluster, "authority-0", twin)[0] == 410
+    assert blob(cluster, "authority-0", other) == (200, other.content)
     with pytest.raises(Rejected, match="bytes were revoked"):
         publish(cluster, [upload("again", seed="twin-1.0.tar.gz")])
-    write(cluster, revoke("pkg:pypi/other@1.0"))
-    assert blob(cluster, "authority-0", twin)[0] != 200
+    healthy(cluster, "authority-0")
 
 
 def test_an_import_without_a_first_pass_keeps_the_rules_and_a_flood_is_erased(replicas):

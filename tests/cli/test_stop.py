@@ -45,11 +45,36 @@ def test_nothing_is_revoked_without_a_yes(shared_cluster, fetch, tmp_path):
     fetch("pkg:pypi/asked@1.0", code=3)
 
 
-def test_an_unknown_package_url_exits_5_and_changes_nothing(shared_cluster, fetch, tmp_path):
+def test_an_unlisted_target_exits_5_and_voids_no_other(shared_cluster, fetch, tmp_path):
     shared_cluster.publish(wheel(tmp_path, "known"))
-    answer = shared_cluster.revoke("pkg:pypi/known@1.0", "pkg:pypi/typo@1.0", code=5)
-    assert answer["package"] == "pkg:pypi/typo@1.0"
-    fetch("pkg:pypi/known@1.0")
+    targets = "pkg:pypi/typo@1.0", "pkg:pypi/known@1.0", "pkg:pypi/known@2.0"
+    answer = shared_cluster.revoke(*targets, code=5)
+    assert [it["package"] for it in answer["refusals"]] == [targets[0], targets[2]]
+    assert [it["package"] for it in answer["files"]] == [targets[1]]
+    fetch("pkg:pypi/known@1.0", code=3)
+
+    shared_cluster.publish(wheel(tmp_path, "typo"), wheel(tmp_path, "known", "2.0"))
+    fetch(targets[0], targets[2])
+    said = shared_cluster.keel("hold", "pkg:pypi/other-typo", "--reason", "why", code=5)
+    assert not said.stdout and "nothing was changed" in said.stderr
+
+
+def test_a_release_claims_only_what_it_freed(shared_cluster, fetch, tmp_path):
+    shared_cluster.publish(*(wheel(tmp_path, "mixed", version) for version in "123"))
+    keel, project = shared_cluster.keel, "pkg:pypi/mixed"
+    assert "No hold to end" in keel("release", project).stdout
+    keel("hold", project, f"{project}@1", f"{project}@2", "--reason", "unsure")
+    shared_cluster.revoke(f"{project}@1", reason="malware")
+
+    assert "revoked (malware)" in keel("release", f"{project}@1", code=3).stderr
+    said = keel("release", f"{project}@2", "--json").json
+    assert (said["file_count"], said["still_stopped"][0]["reason"]) == (0, "unsure")
+    again = keel("release", f"{project}@2", code=3)
+    assert "Released" not in again.output and "held (unsure)" in again.stderr
+
+    said = keel("release", project).stdout
+    assert "Released 2 files (2 changed)" in said and "Still stopped" in said
+    fetch(f"{project}@2", f"{project}@3")
 
 
 def test_a_list_as_windows_saves_it_is_revoked(shared_cluster, fetch, tmp_path):

@@ -19,6 +19,7 @@ from keelmirror.config import Peer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
 from keelmirror.trust.clock import Clock
+from keelmirror.verify.state import TrustedState
 from keelmirror.wire import messages
 from tests.support import liar as lies
 from tests.support.liar import lying_mirror
@@ -333,7 +334,7 @@ async def test_a_refusal_as_unlisted_names_a_version_that_lacks_the_file(
         return await fresh_head(link, *arguments)
 
     monkeypatch.setattr(Link, "fresh_head", overtaken)
-    monkeypatch.setattr(Link, "is_recent", lambda link, dated: True)  # however long that takes
+    monkeypatch.setattr(TrustedState, "is_recent", lambda *_: True)  # however long that takes
     async with client_of(shared_cluster, tmp_path, shared_cluster.url("mirror-0")) as client:
         with pytest.raises(Refused) as refused:
             await client.fetch([parse_target("pkg:npm/overtaking@1.0.0")])

@@ -77,7 +77,9 @@ def test_a_yanked_release_keeps_its_reason_intact(reason):
 
 @pytest.mark.parametrize("kind", ["pypi", "npm"])
 def test_revoked_and_held_files_are_left_out_and_seen_ones_are_listed(kind):
-    leaves = [stated(kind, f"{state.value}.0.0", state) for state in State]
+    leaves = [
+        stated(kind, f"{state.value}.0.0", state) for state in State if state < State.UNLISTED
+    ]
     leaves[3] = replace(leaves[3], digest=b"", size=0)
     page = render(leaves, accept=JSON)
     assert list(json.loads(page.body)["versions"]) == ["0.0.0", "3.0.0"]

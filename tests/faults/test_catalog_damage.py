@@ -5,17 +5,21 @@ import os
 import re
 import signal
 import sys
+from contextlib import closing
 
 import lmdb
 import pytest
 
-from keelmirror.catalog.tables import DIGEST_HINT
+from keelmirror.catalog.store import Catalog
+from keelmirror.catalog.tables import DIGEST_HINT, stored
 from keelmirror.node.ledger import Ledger
+from keelmirror.verify.leaves import RELEASE_BYTES, file_key
 from keelmirror.wire.messages import Known
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
 from tests.support.load import client_of, install
 from tests.support.mirrors import LARGE, File
+from tests.support.packages import wheel
 
 M0 = "mirror-0"
 LOCK_HEADER = 192  # bytes of lock.mdb, which the table of readers follows
@@ -156,3 +160,29 @@ async def test_a_beat_does_not_keep_a_task_from_being_cancelled(start):
         task.cancel()
         await asyncio.wait([task])
         assert task.cancelled()
+
+
+@pytest.mark.parametrize("by", ["digest", "version"])
+def test_damage_on_the_leader_never_makes_a_revocation_miss_a_file(make_cluster, tmp_path, by):
+    """A flipped bit hides the file from the index of digests, or from the run of its release."""
+    cluster = make_cluster(authorities=3, mirrors=1)
+    (file,) = cluster.publish(wheel(tmp_path, "victim"))["files"]
+    fetch = "fetch", file["package"], "--to", tmp_path / "out"
+    cluster.keel(*fetch)
+    digest, key = bytes.fromhex(file["sha256"]), file_key("pypi", "victim", "1", file["filename"])
+    leader = cluster.leader()
+    catalog = catalog_of(cluster, leader)
+    with closing(Catalog(catalog.parent)) as opened:
+        row = b"".join(stored(*next(opened.view().rows(key))))
+    wanted = digest[:DIGEST_HINT] + key if by == "digest" else row
+
+    cluster.pause(leader)
+    found = places((data := catalog / "data.mdb").read_bytes(), wanted)
+    for at in found:
+        offset = DIGEST_HINT - 1 if by == "digest" else RELEASE_BYTES - 1
+        overwrite(data, at + offset, bytes([wanted[offset] ^ 1]))
+    cluster.resume(leader)
+
+    target = f"sha256:{file['sha256']}" if by == "digest" else file["package"]
+    assert found and cluster.revoke(target, "--timeout", 120)["file_count"] == 1
+    cluster.keel(*fetch, code=3)

@@ -99,7 +99,7 @@ def test_a_write_that_changes_nothing_leaves_no_line_and_no_version(cluster, tmp
     cluster.publish(file)
     cluster.keel("hold", "pkg:pypi/twice", "--reason", "why")
     cluster.keel("revoke", "pkg:pypi/twice@1.0", "--reason", "why", "--dry-run")
-    cluster.revoke("pkg:pypi/twice@1.0", "pkg:pypi/typo@1.0", code=5)
+    cluster.revoke("pkg:pypi/twice@2.0", "pkg:pypi/typo@1.0", code=5)
     assert log(cluster) == before
 
 

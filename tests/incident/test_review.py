@@ -162,7 +162,8 @@ def test_a_release_ends_no_persons_hold_and_a_removals_only_by_name(holds):
 
     result = review(holds, "--release", "--yes")
     assert "Released 2 files" in result.stdout and "held (looking)" in result.stdout
-    assert "keel review --release pkg:pypi/pulled" in result.stderr
+    assert "held (removed from upstream)" in result.stdout
+    assert review(holds, "--json").json["counts"] == {"person": 1, "advisory": 0, "removal": 1}
     assert holds.states(*targets) == ["allowed", "held", "allowed", "held"]
     review(holds, "--release", "--yes", "pkg:pypi/lib", "pkg:pypi/pulled")
     assert holds.states(*targets) == ["allowed", "held", "allowed", "allowed"]

@@ -9,8 +9,6 @@ from tests.options.inventory import HELP, all_usages, commands, usages_in
 from tests.options.marker import requiring
 from tests.support.cluster import run
 
-KNOWN_GAPS = {"revoke --all-versions"}
-
 
 def test_every_command_and_option_has_a_test(pytestconfig):
     # Collected afresh, as this run may hold only some of the tests.
@@ -20,7 +18,7 @@ def test_every_command_and_option_has_a_test(pytestconfig):
         name, _, last = usage.rpartition(" ")
         if name in commands() and last.startswith("-") and last not in HELP:
             tested.add(name)
-    untested = sorted(all_usages() - tested - KNOWN_GAPS)
+    untested = sorted(all_usages() - tested)
     assert not untested, f"no test has @pytest.mark.option for: {', '.join(untested)}"
 
 

@@ -13,7 +13,7 @@ from keelmirror.errors import BadAnswer
 from keelmirror.trust import signing, tokens
 from keelmirror.trust.tuf_files import beat_file, make_root
 from keelmirror.verify import beats, stamps
-from keelmirror.verify.roots import Root
+from keelmirror.verify.roots import Root, canonical
 from tests.support.signing import KEYS, OFFLINE, ROOT, STRANGER, head, statement
 
 PUBLICS = [key.public for key in KEYS]
@@ -43,6 +43,7 @@ def test_the_timestamp_signature_covers_every_field(field):
 def edited_root(edit):
     document = json.loads(ROOT.raw)
     edit(document["signed"], document["signed"]["roles"]["timestamp"])
+    document["signatures"][0]["sig"] = OFFLINE.sign(canonical(document["signed"])).hex()
     return json.dumps(document).encode()
 
 

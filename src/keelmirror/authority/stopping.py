@@ -107,11 +107,15 @@ def _release(plan: Overlay, step: Stop, files: Files) -> None:
     alone, however often it is sent; and elsewhere it overrules intake, but not for a project.
     """
     op, target, prefix = step
+
+    def is_overruled(hold: Hold) -> bool:
+        return not _is_persons(hold) and hold.owner in (op.owners or [hold.owner])
+
     if target.digest:
         stopped = plan.stop_of(target.digest)
         theirs = type(stopped) is HeldBytes and any(map(_is_persons, stopped.holds))
         if type(stopped) is HeldBytes and (not files or (theirs and not op.overrule)):
-            ending = _is_persons if theirs and not op.overrule else _is_intakes
+            ending = _is_persons if theirs and not op.overrule else is_overruled
             return _change(plan, prefix, stopped, _ender(ending))
         for key, entry in files:
             _release(plan, Stop(op, Target.of(entry), key), [(key, entry)])
@@ -128,7 +132,7 @@ def _release(plan: Overlay, step: Stop, files: Files) -> None:
         for hold in leaf.holds
     )
     people = not op.overrule and (held_itself or held_wider or target.version is None)
-    ending = _is_persons if people else _is_intakes
+    ending = _is_persons if people else is_overruled
     for key, leaf in inside:
         _change(plan, key, leaf, _ender(ending))
     if target.version is None or (people and held_itself):
@@ -202,10 +206,6 @@ def _ender(ending: Callable[[Hold], bool]) -> Callable[[Hold], Hold]:
 
 def _is_persons(hold: Hold) -> bool:
     return hold.source is Source.PERSON
-
-
-def _is_intakes(hold: Hold) -> bool:
-    return hold.source is not Source.PERSON
 
 
 def _is_ended_by_person(hold: Hold) -> bool:

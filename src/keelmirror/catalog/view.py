@@ -129,9 +129,9 @@ class View:
         return ((key, it) for key, value in self.rows(prefix, start) for it in decode_leaves(value))
 
     def held(self, start: bytes = b"") -> Iterator[tuple[bytes, Leaf]]:
-        """The leaves that have holds, ended ones too, in key order from the key `start` on."""
+        """The leaves that have holds, or once had, in key order from the key `start` on."""
         for key, _ in self._range(self._tables.holds, b"", start):
-            yield from ((key, leaf) for leaf in self.at(key) if getattr(leaf, "holds", ()))
+            yield from ((key, leaf) for leaf in self.at(key))
 
     @property
     def format(self) -> int:

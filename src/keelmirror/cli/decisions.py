@@ -2,7 +2,6 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from keelmirror.cli.findings import brief, distinct, more, revocable
@@ -66,52 +65,34 @@ def _is_readable(target: str) -> bool:
 
 
 def release(stops: Stops) -> Decision:
+    """Without targets, it overrules advisories and leaves removals."""
+    owners: defaultdict[str, set[tuple[Source, str]]] = defaultdict(set)
     if None in stops.findings:
-        return _release_advisories(stops.findings[None])
-    targets: dict[str, None] = {}
-    for asked, findings in stops.findings.items():
-        for finding in filter(_is_intakes, findings):
-            # Overruling a project does not reach a hold that came to a file through its bytes.
-            through_bytes = finding.hold.via and asked and asked.project and not asked.version
-            targets |= dict.fromkeys(finding.files if through_bytes else [str(asked)])
-    held = list(filter(_is_intakes, distinct(stops)))
-    where = ", ".join(map(str, stops.findings))
-    where = where if len(stops.findings) <= 3 else count(len(stops.findings), "target")
-    title = f"This would overrule {count(len(held), 'hold')}, only for {where}:"
-    return Decision(list(map(_overrule, targets)), [title, *brief(held)], [])
-
-
-def _release_advisories(findings: list[Finding]) -> Decision:
-    """Overruling a target ends all of intake's holds in it, so removals have to be left out."""
-    removals: defaultdict[str, set[bytes]] = defaultdict(set)
-    for finding in findings:
-        if finding.standing == "held" and finding.hold.source is Source.REMOVAL:
-            target = parse_target(finding.target)
-            removals[str(target.whole)].add(target.release.prefix)
-    ended: list[Finding] = []
-    targets: dict[str, None] = {}
-    kept: dict[str, None] = {}
-    for finding in filter(_is_advisory, findings):
-        if finding.hold.via:
-            continue  # it ends with the advisory's hold on the name
-        names = [finding.target]
-        if removed := removals.get(finding.target):
-            names = list(_not_removed(finding, removed))
-            kept[finding.target] = None
-        targets |= dict.fromkeys(names)
-        ended += [finding] * bool(names)
-    admitted = sum(finding.admitted > 0 for finding in ended)
-    title = (
-        f"This would overrule {count(len(ended), 'hold')} by advisories, "
-        f"{admitted:,} with admitted files:"
-    )
-    caveats = [
-        f"Advisories stay on the removed and future versions of {project}: "
-        f"`keel review --release {project}` ends them together with its removals' holds."
-        for project in list(kept)[:SHOWN]
+        # A hold on bytes ends with the advisory's hold on the name.
+        held = [it for it in filter(_is_advisory, stops.findings[None]) if not it.hold.via]
+        for finding in held:
+            owners[finding.target].add(finding.hold.owner)
+        admitted = sum(finding.admitted > 0 for finding in held)
+        which = f" by advisories, {admitted:,} with admitted files"
+    else:
+        for asked, findings in stops.findings.items():
+            for finding in filter(_is_intakes, findings):
+                # Overruling a project does not reach a hold that came to a file through its bytes.
+                through_bytes = finding.hold.via and asked and asked.project and not asked.version
+                for target in finding.files if through_bytes else [str(asked)]:
+                    owners[target].add(finding.hold.owner)
+        held, many = list(filter(_is_intakes, distinct(stops))), len(stops.findings) > 3
+        where = (
+            count(len(stops.findings), "target") if many else ", ".join(map(str, stops.findings))
+        )
+        which = f", only for {where}"
+    ops = [
+        Stop("release", target, OVERRULED, overrule=True, owners=tuple(sorted(theirs)))
+        for target, theirs in owners.items()
     ]
-    caveats += [f"The same goes for {len(kept) - SHOWN:,} more."] * (len(kept) > SHOWN)
-    return Decision(list(map(_overrule, targets)), [title, *brief(ended)], caveats)
+    return Decision(
+        ops, [f"This would overrule {count(len(held), 'hold')}{which}:", *brief(held)], []
+    )
 
 
 def unseen(decision: Decision, shown: Stops, now: Stops) -> str:
@@ -124,16 +105,6 @@ def unseen(decision: Decision, shown: Stops, now: Stops) -> str:
         ):
             return finding.target
     return ""
-
-
-def _not_removed(finding: Finding, removed: set[bytes]) -> Iterator[str]:
-    for target in filter(_is_readable, revocable(finding)):
-        if parse_target(target).release.prefix not in removed:
-            yield target
-
-
-def _overrule(target: str) -> Stop:
-    return Stop("release", target, OVERRULED, overrule=True)
 
 
 def _is_intakes(finding: Finding) -> bool:

@@ -6,11 +6,10 @@ import click
 import uvloop
 
 from keelmirror.cli import decisions, findings
-from keelmirror.cli.batches import save_all
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, note, say
-from keelmirror.cli.stop import confirm
+from keelmirror.cli.stop import confirm, save
 from keelmirror.cli.targets import gather
 from keelmirror.cluster.review import Alerts, Stops, read_alerts, read_stops
 from keelmirror.config import ClientConfig, load_client_config
@@ -65,7 +64,7 @@ def review(
         if alerts.missing:
             raise Failure(f"nothing was {verb}, and {_undismissed(alerts)}", 1, **fields)
     if decision.ops:
-        return save_all(decision.ops, verb.capitalize(), fields, as_json, timeout)
+        return save(decision.ops, verb.capitalize(), False, as_json, timeout, **fields)
     fields |= {"version": stops.version, "changed": 0, "file_count": 0, "files": []}
     return finish(as_json, fields, _nothing_to_do(revoke, targets, bool(decision.caveats)))
 

@@ -17,7 +17,7 @@ from keelmirror.client.stopping import Saved, save_stops
 from keelmirror.client.writer import Writer
 from keelmirror.config import home_path, load_client_config
 from keelmirror.errors import KeelError, Refusal, Refused, UsageError, error_lines
-from keelmirror.wire.writes import MAX_OPS, Stop
+from keelmirror.wire.writes import Stop
 
 MAX_REASON = 1000
 
@@ -148,19 +148,19 @@ def _write(ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool
                 await writer.spread(saved.outcome)
             return saved
 
-    if len(ops) > MAX_OPS:
-        raise UsageError(f"one call takes at most {MAX_OPS:,} targets, not {len(ops):,}")
     with progress(f"{'Looking up' if preview else 'Saving'} {count(len(ops), 'target')}"):
         return uvloop.run(send())
 
 
-def save(ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float) -> None:
+def save(
+    ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float, **more: object
+) -> None:
     saved = _write(ops, timeout, wait=wait)
     outcome, shortfalls = saved.outcome, list(outcomes.shortfalls(ops, saved, preview=False))
     title = f"{verb} nothing"
     if extent := outcomes.extent(ops, outcome):
         title = f"{verb} {extent} ({outcome.changed:,} changed), in version {outcome.version}"
-    fields = outcomes.fields(ops, outcome)
+    fields = outcomes.fields(ops, outcome) | more
     lines = outcomes.lines(title, ops, outcome) if extent or not shortfalls else []
     if wait and (extent or not shortfalls):
         (note if as_json else say)(*lines)  # at once: the wait may be long, or interrupted

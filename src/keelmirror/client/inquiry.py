@@ -52,9 +52,9 @@ class Inquiry:
         return self.errand.all_or_nothing and self._has(State.REVOKED)
 
     def leaves(self, position: int) -> list[Leaf]:
-        return self.errand.evidence.leaves(
-            [self.prefixes[position], *self._wider.get(position, ())]
-        )
+        leaves = self.errand.evidence.leaves
+        wider = (leaf for leaf in leaves(self._wider.get(position, ())) if type(leaf) is not Entry)
+        return [*leaves([self.prefixes[position]]), *wider]
 
     def widen(self, positions: Sequence[int]) -> None:
         """Have these targets' versions, projects and bytes proved too."""

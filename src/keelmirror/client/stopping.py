@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import Refused
-from keelmirror.wire.writes import Outcome, Stop
+from keelmirror.errors import KeelError, Refused
+from keelmirror.wire.writes import MAX_OPS, Outcome, Stop
+
+LISTED = 1000  # as in one write's outcome
 
 
 class Saved(NamedTuple):
@@ -19,6 +21,42 @@ class Saved(NamedTuple):
 
 
 async def save_stops(
+    writer: Writer, config: ClientConfig, home: Path, ops: Sequence[Stop], *, preview: bool
+) -> Saved:
+    """In as many writes as it takes."""
+    saved = Saved(Outcome(), {})
+    for at in range(0, len(ops), MAX_OPS):
+        try:
+            more = await _save(writer, config, home, ops[at : at + MAX_OPS], preview=preview)
+        except KeelError as error:
+            if at and not preview:
+                raise KeelError(f"the first {at:,} targets were saved, but then: {error}") from None
+            raise
+        saved = _joined(saved, more, at)
+    return saved
+
+
+def _joined(first: Saved, second: Saved, offset: int) -> Saved:
+    one, other = first.outcome, second.outcome
+    stopped = [replace(it, position=it.position + offset) for it in other.stopped]
+    positions = {
+        name: [*getattr(one, name), *(at + offset for at in getattr(other, name))]
+        for name in ("unlisted", "by_name", "unheld", "blocked")
+    }
+    outcome = replace(
+        other,
+        version=max(one.version, other.version),
+        changed=one.changed + other.changed,
+        hits=(one.hits + other.hits)[:LISTED],
+        hit_count=one.hit_count + other.hit_count,
+        stopped=(one.stopped + stopped)[:LISTED],
+        stopped_count=one.stopped_count + other.stopped_count,
+        **positions,
+    )
+    return Saved(outcome, first.unasked | {at + offset: it for at, it in second.unasked.items()})
+
+
+async def _save(
     writer: Writer, config: ClientConfig, home: Path, ops: Sequence[Stop], *, preview: bool
 ) -> Saved:
     """The stops come first, since an upstream may be slow. Then intake lists the projects that

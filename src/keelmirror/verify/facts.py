@@ -6,7 +6,7 @@ from itertools import islice
 import msgspec
 
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed
+from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, own_key
 from keelmirror.verify.records import DOUBT_BYTES, Record
 from keelmirror.verify.verdict import allowed_files
 
@@ -27,8 +27,13 @@ class Finding(msgspec.Struct, frozen=True, gc=False):
 
 def finding(prefix: bytes, leaves: Sequence[Leaf], says: Statement) -> Finding:
     files = sum(type(leaf) is Entry for leaf in leaves)
-    rolls = len(prefix) >= RELEASE_BYTES and 0 < files == len(allowed_files(leaves))
+    rolls = _is_of_files(prefix) and 0 < files == len(allowed_files(leaves))
     return Finding(leaves, says.version, says.record, says.keys, rolls, says.dated)
+
+
+def _is_of_files(prefix: bytes) -> bool:
+    """A file or a release, and not the key of what is said of a release, which no record doubts."""
+    return len(prefix) >= RELEASE_BYTES and prefix != own_key(prefix[:RELEASE_BYTES])
 
 
 def _doubted(leaves: Iterable[Leaf], doubts: set[bytes]) -> bool:
@@ -105,7 +110,9 @@ class Facts:
     def get(self, prefix: bytes) -> Finding | None:
         """A fact that covers a prefix, which counts only if it `holds`."""
         leaves = self._facts.get(prefix) or self._facts.get(prefix[:RELEASE_BYTES])
-        return Finding(leaves, self.version, self._record, self._keys, True) if leaves else None
+        if not (leaves and _is_of_files(prefix)):
+            return None
+        return Finding(leaves, self.version, self._record, self._keys, True)
 
     def familiar(self, prefix: bytes) -> bool:
         """Whether a prefix was ever a fact here."""

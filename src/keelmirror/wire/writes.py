@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from keelmirror.verify.leaves import Entry, Range, State
+from keelmirror.verify.leaves import Entry, Range, Source, State
 
 LEADER = "/v1/leader"  # GET; Lead, or status 503 from a replica that does not lead
 UPLOAD = "/v1/upload"  # frames: BLOB..., END. A large blob is PUT to UPLOAD/HEX?size=BYTES
@@ -40,6 +40,7 @@ class Stop(Op, frozen=True):
     even_unknown: bool = False  # an upstream may have had it: record it though it has no files
     all_versions: bool = False  # a project may be revoked, which means each version that it has
     overrule: bool = False  # a release ends intake's holds, and not people's
+    owners: tuple[tuple[Source, str], ...] = ()  # or only theirs among those
 
 
 class Tag(Op, frozen=True):

@@ -1,0 +1,179 @@
+"""Holds have owners: a file is held while any covers it, and ending one ends no other."""
+
+import tempfile
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from keelmirror.authority import marking
+from keelmirror.authority.plan import Plan
+from keelmirror.authority.steps import Objection, step_of
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.verify.leaves import Entry, Range, State
+from keelmirror.wire.writes import Advise, Removal, Stop, Take
+from tests.support.authority import revoke, upload
+from tests.support.plans import ADMIN, NOW, ROOT, Offline, add, digest_of, hold, release
+
+PROJECT = "pkg:pypi/a"
+EVERYTHING = Range("")
+
+
+def take(version, name="a", **options):
+    return Take(upload(name, version, **options).entry)
+
+
+def advise(*versions, ranges=(), id="MAL-1", name="a"):
+    return Advise("pypi", name, id, f"{id}: malware", versions, tuple(ranges))
+
+
+def held(offline, *versions):
+    return [it for it in versions if offline.verdict(f"{PROJECT}@{it}").state is State.HELD]
+
+
+def test_the_runbooks_hold_and_release_leave_what_intake_holds(offline):
+    offline.write(*map(take, "1234"), advise("1", ranges=[Range("2", "3")]))
+    offline.write(Removal(f"{PROJECT}@3", "removed upstream"), hold(PROJECT))
+    assert held(offline, *"12345") == [*"12345"]
+    offline.write(release(PROJECT))
+    offline.write(release(PROJECT))
+    assert held(offline, *"12345", "2.5") == [*"123", "2.5"]
+
+
+@pytest.mark.parametrize("target", [f"{PROJECT}@1", f"{PROJECT}@1?file_name=a-1.tar.gz", PROJECT])
+def test_ending_a_persons_hold_never_ends_an_advisorys_however_often_it_is_sent(offline, target):
+    offline.write(take("1"), advise("1"), hold(target))
+    for each in (target, target, f"{PROJECT}@1" if target != PROJECT else target):
+        offline.write(release(each))
+        assert offline.verdict(f"{PROJECT}@1")[:2] == (State.HELD, "MAL-1: malware")
+
+
+def test_a_withdrawn_advisory_ends_only_its_own_hold(offline):
+    offline.write(*map(take, "123"), advise("1", "2", "3"), advise("1", id="MAL-2"))
+    offline.write(hold(f"{PROJECT}@2"), advise())
+    assert held(offline, *"123") == [*"12"]
+
+
+def test_a_person_overrules_an_advisory_for_one_version_and_no_later_one(offline):
+    offline.write(*map(take, "12"), advise(ranges=[EVERYTHING]), release(f"{PROJECT}@1"))
+    offline.write(advise(ranges=[Range("0.1")]), take("1", filename="late.whl"))
+    assert held(offline, *"123") == [*"23"]
+    offline.write(advise("1", id="MAL-2"))
+    assert held(offline, "1") == ["1"]
+
+
+def test_an_overruled_advisory_holds_again_only_if_it_names_more(offline):
+    offline.write(*map(take, "123"), advise("1", "2"), hold(f"{PROJECT}@2"))
+    offline.write(Stop("release", PROJECT, overrule=True), advise("1"))
+    assert held(offline, *"123") == ["2"]
+    offline.write(advise("1", "3"))
+    assert held(offline, *"123") == [*"123"]
+
+
+def test_a_version_that_is_exempt_from_a_projects_hold_is_not_from_the_next(offline):
+    offline.write(add("a", "1"), add("a", "2"), hold(PROJECT), release(f"{PROJECT}@1"))
+    assert held(offline, *"12") == ["2"]
+    offline.write(hold(PROJECT))
+    assert held(offline, *"12") == [*"12"]
+
+
+def test_an_advisory_stops_the_bytes_under_every_name_until_it_ends(offline):
+    named, twin, late = take("1", seed="x"), add("b", seed="x"), add("c", seed="x")
+    offline.write(named, twin, advise("1"))
+    offline.write(late)
+    assert offline.verdict(digest_of(twin)).state is State.HELD
+    assert {offline.state(it) for it in (named, twin, late)} == {State.HELD}
+    assert offline.catalog.view().blob(twin.entry.digest)[0] is State.HELD
+    offline.write(advise())
+    assert {offline.state(it) for it in (named, twin, late)} == {State.ALLOWED}
+    assert not offline.verdict(digest_of(twin)).stopped
+
+
+def test_held_bytes_are_freed_only_by_their_digest(offline):
+    offline.write(file := add("a"), hold(digest_of(file)))
+    offline.write(release(PROJECT), release(f"{PROJECT}@1.0"))
+    assert offline.state(file) is State.HELD
+    offline.write(release(digest_of(file)))
+    assert offline.state(file) is State.ALLOWED
+
+
+def test_a_manifest_stays_while_any_file_that_has_it_can_be_released(offline):
+    shared = upload("manifest").entry.blob
+    one, other = (replace(add(name).entry, manifest=shared) for name in "ab")
+    offline.write(*(replace(add("x"), entry=it) for it in (one, other)))
+    offline.write(revoke(f"{PROJECT}@1.0"), hold("pkg:pypi/b"))
+    assert offline.catalog.view().blob(shared.digest)[0] is State.HELD
+
+
+def test_the_next_leader_finishes_a_sweep_that_was_cut_short(offline, monkeypatch):
+    monkeypatch.setattr(marking, "ENTRY_FILES", 3)
+    versions = [str(number) for number in range(1, 11)]
+    offline.write(*(add("a", version) for version in versions))
+    plan = Plan(offline.catalog.view(), ROOT, NOW)
+    assert plan.take(step_of(hold(PROJECT), ADMIN, ()))
+    offline.put(plan.changes)
+    assert len(held(offline, *versions)) == 3
+    while steps := (plan := Plan(offline.catalog.view(), ROOT, NOW)).left_over():
+        plan.take(*steps)
+        offline.put(plan.changes)
+    assert held(offline, *versions) == versions
+
+
+_NAME, _VERSION = st.sampled_from("ab"), st.sampled_from("123")
+_FILES = st.builds(
+    lambda name, version, file, seed: take(version, name, filename=file, seed=seed),
+    *(_NAME, _VERSION, st.sampled_from("xy"), st.sampled_from("pqrs")),
+)
+_RELEASES = st.builds("pkg:pypi/{}@{}".format, _NAME, _VERSION)
+_TARGETS = st.one_of(
+    st.builds("pkg:pypi/{}".format, _NAME),
+    _RELEASES,
+    _RELEASES.map("{}?file_name=x".format),
+    _FILES.map(digest_of),
+)
+_OPS = st.one_of(
+    _FILES,
+    _FILES,
+    st.builds(hold, _TARGETS),
+    st.builds(Stop, st.just("release"), _TARGETS, overrule=st.booleans()),
+    st.builds(revoke, _TARGETS),
+    st.builds(Removal, _RELEASES, st.sampled_from(["", "removed"])),
+    st.builds(
+        lambda name, id, versions, ranges: advise(*versions, ranges=ranges, id=id, name=name),
+        *(_NAME, st.sampled_from("MN"), st.lists(_VERSION, max_size=2, unique=True)),
+        st.sampled_from([[], [], [EVERYTHING], [Range("2")]]),
+    ),
+)
+
+
+@settings(derandomize=True, max_examples=150, deadline=None, database=None)
+@given(st.lists(_OPS, min_size=10, max_size=30), st.sampled_from([1, 2000]))
+def test_each_files_state_is_always_what_its_stops_say(ops, files_in_a_version):
+    with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
+        patch.setattr(marking, "ENTRY_FILES", files_in_a_version)
+        offline, before = Offline(Path(folder)), {}
+        for op in ops:
+            try:
+                offline.write(op)
+            except Objection:
+                continue
+            leaves = [leaf for _, leaf in offline.catalog.view().leaves()]
+            files = [leaf for leaf in leaves if type(leaf) is Entry]
+            for file in files:
+                ruling = Target.of(file).with_digest(file.digest).ruling(leaves)
+                assert file.state is (ruling.state if ruling.stopped else State.ALLOWED)
+                advisories = {it.id for it in Target.of(file).holds(leaves) if it.id}
+                assert advisories <= {it.id for it in Target(digest=file.digest).holds(leaves)} or (
+                    file.state is State.REVOKED
+                )
+            if type(op) is Stop and op.action == "hold":
+                named = filter(parse_target(op.target).names, files)
+                assert all(file.state is not State.ALLOWED for file in named)
+            if type(op) is not Stop:  # intake ends no person's hold, and revokes nothing new
+                for file in files:
+                    old = before.get(Target.of(file), file)
+                    assert ("suspect" in old.reason) <= (file.state is not State.ALLOWED)
+            before = {Target.of(file): file for file in files}
+        offline.catalog.close()

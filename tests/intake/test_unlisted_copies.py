@@ -1,0 +1,40 @@
+"""Stops reach local copies of what the catalog never listed, or never admitted."""
+
+import pytest
+
+from tests.support.packages import npm_tarball, wheel
+from tests.support.upstream import advisory, as_json
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(refresh=3600)
+
+
+def test_a_held_project_or_range_is_found_in_versions_that_were_never_listed(site, tmp_path):
+    ranges = {"squat": [{"introduced": "0"}], "taken": [{"introduced": "2"}, {"fixed": "3"}]}
+    records = [advisory(f"MAL-{it}", "PyPI", it, events=events) for it, events in ranges.items()]
+    site.upstream.twists["/feed"] = lambda said: as_json(records)
+    site.keel("up", "--dir", site.cluster.folder, "--feed", f"{site.upstream.url}/feed")
+    site.becomes("pkg:pypi/taken@2.5", "held")
+    site.keel("hold", "pkg:npm/gone", "--reason", "deleted upstream", code=5)
+
+    expected = {"squat": 3, "squat==1.0": 3, "taken==2.5": 3, "taken==3": 0, "taken": 0}
+    for line, code in expected.items():
+        (tmp_path / "requirements.txt").write_text(line)
+        site.keel("check", tmp_path / "requirements.txt", code=code)
+    for installer in ("pip", "uv"):
+        assert not any(site.python(installer, wheel(tmp_path, "taken", "2.5"), code=3).iterdir())
+        assert any(site.python(installer, wheel(tmp_path, "taken", "3")).iterdir())
+    site.keel("check", npm_tarball(tmp_path, "gone"), code=3)
+
+
+def test_a_copy_of_a_release_that_was_revoked_before_admission_does_not_install(site, tmp_path):
+    site.upstream.add_npm("seen")
+    site.upstream.twists[r".*\.tgz"] = lambda said: said._replace(status=404)
+    assert site.cluster.revoke("pkg:npm/seen@1.0.0")["files"][0]["sha256"] == ""
+    copy, project = npm_tarball(tmp_path, "seen").rename(tmp_path / "copy.tgz"), site.folder()
+    site.keel("check", copy, code=3)
+    (project / "package.json").write_text("{}")
+    assert "revoked" in site.npm(project, "install", copy, code=None).output
+    assert not (project / "node_modules/seen").exists()

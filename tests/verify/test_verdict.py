@@ -1,0 +1,95 @@
+"""The one verdict, for each kind of question."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import (
+    Entry,
+    HeldBytes,
+    Hold,
+    Project,
+    Range,
+    Release,
+    Source,
+    State,
+    Tombstone,
+    decode_leaves,
+    encode_value,
+)
+
+LISTED, OTHER = b"l" * 32, b"o" * 32
+FILE = Entry("pypi", "a", "1.0", "a.whl", LISTED, 1)
+VERSION = Target("pypi", "a", "1")
+REVOKED_FILE = replace(FILE, state=State.REVOKED, reason="why")
+REVOKED_VERSION = Release("pypi", "a", "1.0.0", State.REVOKED, "why")
+
+
+def advised(ecosystem="pypi", **scope):
+    return Project(ecosystem, "a", holds=(Hold(Source.ADVISORY, "MAL-1", "why", **scope),))
+
+
+@pytest.mark.parametrize(
+    ("question", "leaves", "expected"),
+    [
+        (VERSION, [FILE], State.ALLOWED),
+        (VERSION, [], State.UNLISTED),
+        (VERSION, [FILE, replace(REVOKED_FILE, filename="b.whl")], State.REVOKED),
+        (VERSION, [FILE, replace(FILE, filename="b.whl", state=State.SEEN)], State.SEEN),
+        (VERSION, [replace(FILE, state=State.SEEN, reason="why")], State.HELD),
+        # What was never listed
+        (VERSION, [REVOKED_VERSION], State.REVOKED),
+        (VERSION, [advised()], State.HELD),
+        (VERSION, [advised(versions=("1.0.0",))], State.HELD),
+        (VERSION, [advised(versions=("1.1",))], State.UNLISTED),
+        (Target.of(FILE), [REVOKED_VERSION], State.REVOKED),
+        # A project
+        (VERSION.whole, [advised()], State.HELD),
+        (VERSION.whole, [advised(ranges=(Range("2"),))], State.UNLISTED),
+        (VERSION.whole, [FILE, replace(REVOKED_FILE, version="2")], State.ALLOWED),
+        # Bytes
+        (Target(digest=LISTED), [Tombstone(LISTED, "why"), FILE], State.REVOKED),
+        (Target(digest=LISTED), [HeldBytes(LISTED, (Hold(Source.PERSON),))], State.HELD),
+        (Target(digest=LISTED), [HeldBytes(LISTED), Tombstone(OTHER, "")], State.UNLISTED),
+        # Bytes that claim to be of a version
+        (VERSION.with_digest(LISTED), [FILE], State.ALLOWED),
+        (VERSION.with_digest(OTHER), [FILE], State.UNLISTED),
+        (VERSION.with_digest(OTHER), [FILE, Tombstone(OTHER, "why")], State.REVOKED),
+        (VERSION.with_digest(OTHER), [REVOKED_VERSION], State.REVOKED),
+        (VERSION.with_digest(OTHER), [replace(REVOKED_FILE, digest=b"")], State.REVOKED),
+        (VERSION.with_digest(OTHER), [REVOKED_VERSION, REVOKED_FILE], State.UNLISTED),
+        (VERSION.with_digest(OTHER), [advised(versions=("1",)), REVOKED_FILE], State.UNLISTED),
+        (VERSION.with_digest(OTHER), [advised(), REVOKED_FILE], State.HELD),
+        # Other names
+        (Target("pypi", "b", "1"), [FILE, REVOKED_VERSION, advised()], State.UNLISTED),
+        (Target("npm", "a", "1.0"), [FILE, REVOKED_VERSION, advised()], State.UNLISTED),
+        (Target("pypi", "a", "2"), [FILE, REVOKED_VERSION], State.UNLISTED),
+    ],
+)
+def test_each_question_has_one_answer(question, leaves, expected):
+    verdict = question.verdict(leaves)
+    assert verdict.state is expected
+    assert bool(verdict.files) == (expected is State.ALLOWED)
+
+
+@pytest.mark.parametrize(
+    ("ecosystem", "span", "inside", "outside"),
+    [
+        ("pypi", Range("2.0"), "2 10.0 2.0.post1 1!0.1", "1.9 2.0rc1"),
+        ("pypi", Range("", "1.10"), "0.0.dev0 1.9", "1.10.0 2"),
+        ("pypi", Range("1", "2", inclusive=True), "1.0 2.0.0 no-version", "0.9 2.0.1"),
+        ("npm", Range("1.2", "1.10.0"), "1.2.0 1.9.9 1.10.0-rc.1", "1.2.0-rc.1 1.10.0"),
+    ],
+)
+def test_a_range_goes_by_its_ecosystems_order(ecosystem, span, inside, outside):
+    leaves = [advised(ecosystem, ranges=(span,))]
+    versions = f"{inside} {outside}".split()
+    stopped = [it for it in versions if Target(ecosystem, "a", it).verdict(leaves).stopped]
+    assert stopped == inside.split()
+
+
+@pytest.mark.parametrize("leaf", [FILE, REVOKED_VERSION, advised()])
+def test_a_leaf_can_gain_fields_without_a_migration(leaf):
+    fields = [msgspec.msgpack.decode(encode_value(leaf))[0], *msgspec.structs.astuple(leaf)]
+    assert decode_leaves(encode_value([*fields, "a source", 1, [[b"derived", 2]]])) == [leaf]
