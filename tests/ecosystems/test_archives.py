@@ -163,7 +163,7 @@ def test_tarballs_nested_past_the_limit_are_rejected(tmp_path):
     path = npm_tarball(tmp_path)
     for _ in range(40):
         path = carrying(tmp_path, "demo", path.read_bytes())
-    with pytest.raises(Rejected, match="limit of 64"):
+    with pytest.raises(Rejected, match="limit of 32"):
         inspect(path)
 
 

@@ -7,10 +7,10 @@ from aiohttp import web
 
 from keelmirror.agent.answers import Problem
 from keelmirror.agent.attachments import attachments
+from keelmirror.agent.bundled import bundled_in
 from keelmirror.agent.requests import PROXIED, SERVICE
 from keelmirror.client.client import Client
-from keelmirror.ecosystems.manifest import decode_manifest
-from keelmirror.ecosystems.targets import Target, packages_inside
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
 from keelmirror.verify.leaves import Entry
 from keelmirror.wire.frames import INLINE_LIMIT
@@ -26,7 +26,7 @@ def _headers(request: web.Request) -> dict[str, str]:
 async def serve_file(request: web.Request, client: Client, target: Target) -> web.StreamResponse:
     delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
-    bundled = await check_bundled(client, entry) if entry.bundles else []
+    bundled = await check_bundled(client, entry)
     if request[PROXIED]:
         await request[SERVICE].caches[entry.ecosystem].note([entry], bundled)
     headers = _headers(request) | {"Accept-Ranges": "bytes", "ETag": f'"{entry.digest.hex()}"'}
@@ -61,11 +61,8 @@ async def serve_metadata(request: web.Request, client: Client, target: Target) -
 
 async def check_bundled(client: Client, entry: Entry) -> list[Target]:
     """The packages that a file carries inside it. Refused if one is revoked or held."""
-    if entry.manifest is None:
-        return []
-    blobs = await attachments(client, [entry])
-    bundled = packages_inside(decode_manifest(blobs[entry.manifest.digest]))
-    verdicts = await client.verdicts(bundled)
+    bundled = (await bundled_in(client, [entry])).get(entry, [])
+    verdicts = await client.verdicts(bundled) if bundled else []
     if refusals := [
         refusal._replace(
             reason=f"{refusal.reason}; it is bundled in {Target.of(entry).release}",

@@ -108,7 +108,10 @@ def _describe(path: Path, filename: str, only: str | None) -> tuple[Ecosystem, D
     missing = []
     for _, name in candidates:
         try:
-            return ECOSYSTEMS[name], ECOSYSTEMS[name].describe(path, filename)
+            found = ECOSYSTEMS[name].describe(path, filename)
+            if found.flaw:
+                raise found.flaw
+            return ECOSYSTEMS[name], found
         except NoMetadata as error:
             missing.append(str(error))
     raise KeelError(", and ".join(missing))

@@ -20,8 +20,11 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     integrity: str = ""  # npm: `sha512-` and the hash in base64
     shasum: str = ""  # npm: SHA-1 in hex
     chunks: tuple[bytes, ...] = ()  # the SHA-256 of each CHUNK, for files of more than one
-    bundled: tuple[tuple[str, str], ...] = ()  # name and version of npm packages inside
+    # The name and version of each npm package inside. The version is "" if it states none.
+    bundled: tuple[tuple[str, str], ...] = ()
     carried: tuple[bytes, ...] = ()  # the SHA-256 of the tarballs inside that it depends on
+    # npm: those two are complete. Without this, the tarball may have been admitted unread.
+    inspected: bool = False
 
 
 class Description(NamedTuple):
@@ -32,6 +35,7 @@ class Description(NamedTuple):
     filename: str
     manifest: Manifest
     metadata: bytes | None = None
+    flaw: KeelError | None = None  # why it cannot be published, although installers take it
 
 
 # Sorted keys, so that the same archive always gives the same blob.

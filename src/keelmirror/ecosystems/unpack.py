@@ -30,7 +30,7 @@ def zip_members(path: Path) -> Iterator[Member]:
     """The files of a zip archive. It is known to be sound once all are taken."""
     with _damage_reported(), zipfile.ZipFile(path) as archive:
         members = archive.infolist()
-        _check_limits(path.stat().st_size, len(members), sum(each.file_size for each in members))
+        check_limits(path.stat().st_size, len(members), sum(each.file_size for each in members))
         for member in members:
             # Only these two methods unpack a step at a time, and PyPI accepts no others.
             if member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
@@ -42,7 +42,7 @@ def zip_members(path: Path) -> Iterator[Member]:
                 yield _member(member.filename, member.file_size, archive.open, member)
 
 
-def tar_members(path: Path, limit: int = MAX_METADATA) -> Iterator[Member]:
+def tar_members(path: Path) -> Iterator[Member]:
     """The regular files of a gzipped tar archive. It is known to be sound once all are taken."""
     size = path.stat().st_size
     with _damage_reported(), gzip.open(path) as unpacked:
@@ -51,15 +51,15 @@ def tar_members(path: Path, limit: int = MAX_METADATA) -> Iterator[Member]:
             count = 0
             while member := archive.next():
                 count += 1
-                _check_limits(size, count, max(archive.offset, member.size))
+                check_limits(size, count, max(archive.offset, member.size))
                 archive.members.clear()  # type: ignore[attr-defined]  # or it keeps them all
                 if member.isfile():
-                    yield _member(member.name, member.size, archive.extractfile, member, limit)
+                    yield _member(member.name, member.size, archive.extractfile, member)
         # tarfile takes a bad header for the end of the archive.
         if any(stream.last):
             raise tarfile.ReadError("bad tar header")
         while unpacked.read(_STEP):  # the checksum comes last
-            _check_limits(size, count, unpacked.tell())
+            check_limits(size, count, unpacked.tell())
 
 
 class _Header(tarfile.TarInfo):
@@ -84,23 +84,17 @@ class _LastRead:
         return True
 
 
-def _member(
-    name: str,
-    size: int,
-    opener: Callable[..., IO[bytes] | None],
-    info: object,
-    limit: int = MAX_METADATA,
-) -> Member:
+def _member(name: str, size: int, opener: Callable[..., IO[bytes] | None], info: object) -> Member:
     def read() -> bytes:
-        if size > limit:
-            raise KeelError(f"{name!r} is over the limit of {limit >> 20} MiB")
+        if size > MAX_METADATA:
+            raise KeelError(f"{name!r} is over the limit of {MAX_METADATA >> 20} MiB")
         with _damage_reported(), cast(IO[bytes], opener(info)) as file:
             return file.read()
 
     return name.removeprefix("./"), read
 
 
-def _check_limits(size: int, members: int, unpacked: int) -> None:
+def check_limits(size: int, members: int, unpacked: int) -> None:
     if members > MAX_MEMBERS:
         raise KeelError(f"it holds more than the limit of {MAX_MEMBERS:,} files")
     if unpacked > (limit := UNPACKED_ALLOWANCE + MAX_RATIO * size):

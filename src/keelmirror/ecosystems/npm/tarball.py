@@ -1,0 +1,235 @@
+"""Finding every file that npm, pnpm or Yarn might unpack from a tarball.
+
+They disagree on where the next header is after a bad one, a folder with a size, or the end marker.
+But it is always at a multiple of 512 bytes, so every such block with a right checksum is taken.
+"""
+
+import gzip
+import re
+import tarfile
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import chain
+from tempfile import SpooledTemporaryFile
+from typing import IO, NamedTuple
+
+from keelmirror.ecosystems import unpack
+from keelmirror.ecosystems.manifest import CHUNK, MAX_METADATA
+from keelmirror.ecosystems.npm.document import inside
+from keelmirror.errors import KeelError
+
+BLOCK = 512
+MAX_LAYERS = 4  # of compression: Yarn 1 takes off this many
+MAX_PATH = 4096  # no file system takes a longer one
+_IN_MEMORY = 2 << 20
+_GZIP = b"\x1f\x8b"
+_ZLIB = (b"\x78\x01", b"\x78\x9c", b"\x78\xda")
+_UNSUPPORTED = {b"\x28\xb5\x2f\xfd": "Zstandard", b"1AY&SY": "bzip2"}
+_CHECKSUM = re.compile(rb"[\s\0]{0,7}\+?[0-7]")
+_NUMBER = re.compile(rb"[\s\0]*\+?([0-7]*)")
+_PAX = re.compile(rb"(?:^|\n)\d+ (path|linkpath|size)=([^\n\0]*)")
+_EXTENDED = b"LNKxXg"
+_LINKS = b"12"
+_NO_FILES = b"23456"
+
+
+class Budget:
+    """The limits of one tarball, which all those inside it count against."""
+
+    def __init__(self, size: int) -> None:
+        self._size, self._members, self._bytes = size, 0, 0
+
+    def spend(self, *, members: int = 0, unpacked: int = 0) -> None:
+        self._members += members
+        self._bytes += unpacked
+        unpack.check_limits(self._size, self._members, self._bytes)
+
+
+class Member(NamedTuple):
+    offset: int
+    size: int
+    regular: bool  # the header before it leads to it, as in any sound archive
+
+
+class Tarball:
+    """Paths are relative to the package. Of several members with one path, any may be unpacked."""
+
+    def __init__(self, tar: IO[bytes], budget: Budget, damage: str) -> None:
+        self._tar, self.budget = tar, budget
+        self.damage = damage  # what installers put up with, and `keel publish` does not
+        self.files: dict[str, list[Member]] = {}
+        self.links: dict[str, str] = {}
+        self.is_tar = False
+        self._scan()
+
+    def chunks(self, member: Member) -> Iterator[bytes]:
+        end = member.offset + member.size
+        for at in range(member.offset, end, CHUNK):
+            self._tar.seek(at)
+            if not (chunk := self._tar.read(min(CHUNK, end - at))):
+                return
+            self.budget.spend(unpacked=len(chunk))
+            yield chunk
+
+    def read(self, member: Member, what: str) -> bytes:
+        if member.size > MAX_METADATA:
+            raise KeelError(f"{what} is over the limit of {MAX_METADATA >> 20} MiB")
+        return b"".join(self.chunks(member))
+
+    def _headers(self, size: int) -> Iterator[tuple[int, bytes]]:
+        for start in range(0, size, CHUNK):
+            self._tar.seek(start)
+            data = self._tar.read(CHUNK)
+            for at in range(0, len(data) - BLOCK + 1, BLOCK):
+                if _CHECKSUM.match(data, at + 148) and _is_header(block := data[at : at + BLOCK]):
+                    yield start + at, block
+
+    def _scan(self) -> None:
+        length, expected, ended = self._tar.seek(0, 2), 0, False
+        pending: list[tuple[int, str, bytes]] = []  # an extended header's end, key and value
+        for at, header in self._headers(length):
+            self.budget.spend(members=1)
+            self.is_tar = True
+            if at > expected and not ended:
+                ended = self._check_end(expected)
+            kind, member = header[156], Member(at + BLOCK, _number(header[124:136]), at >= expected)
+            if kind in _EXTENDED:
+                sizes = [member.size]
+                if member.regular or member.size <= MAX_METADATA:
+                    end = member.offset + member.size
+                    text = self.read(member, "a tar header")
+                    pending += ((end, *each) for each in _extensions(kind, text))
+                    self.budget.spend(members=len(pending))
+            else:
+                stated = [(key, value) for end, key, value in pending if end <= at]
+                pending = [each for each in pending if each[0] > at]
+                self.budget.spend(members=len(pending))
+                sizes = self._add(header, member, stated)
+            if member.regular:
+                expected = member.offset + sizes[-1] + -sizes[-1] % BLOCK
+        if expected > length or not length:
+            self.damage = self.damage or "unexpected end of data"
+        elif not ended:
+            self._check_end(expected)
+
+    def _check_end(self, offset: int) -> bool:
+        self._tar.seek(offset)
+        if any(self._tar.read(BLOCK)):
+            self.damage = self.damage or "bad tar header"
+        return True
+
+    def _add(self, header: bytes, member: Member, stated: list[tuple[str, bytes]]) -> list[int]:
+        """Returns the sizes that the member may have, the usual one last."""
+        kind, name, prefix = header[156], _text(header[:100]), _text(header[345:500])
+        names = [_text(value) for key, value in stated if key == "path"]
+        if not names:
+            # Only some installers look whether the format has a prefix field.
+            names = [f"{prefix}/{name}"] if prefix else []
+            names += [name] if not prefix or header[257:265] != tarfile.POSIX_MAGIC else []
+        texts = (value.strip() for key, value in stated if key == "size")
+        sizes = [member.size, *(int(it) for it in texts if it.isdigit() and len(it) < 20)]
+        targets = [_text(header[157:257]), *(_text(it) for key, it in stated if key == "linkpath")]
+        if kind == tarfile.DIRTYPE[0] or names[-1].endswith("/"):
+            return [0]
+        for path in dict.fromkeys(chain.from_iterable(map(_paths, names))):
+            self.budget.spend(unpacked=len(path) + BLOCK * len(sizes))
+            if kind in _LINKS and len(target := targets[-1]) <= MAX_PATH:
+                from_top = kind == tarfile.LNKTYPE[0] or target.startswith("/")
+                self.links[path] = inside(
+                    target.partition("/")[2] if from_top else f"{path}/../{target}"
+                )
+            if kind not in _NO_FILES and (kind not in _LINKS or sizes[-1]):
+                self.files.setdefault(path, []).extend(member._replace(size=it) for it in sizes)
+        return sizes
+
+
+@contextmanager
+def open_tarball(chunks: Iterable[bytes], budget: Budget) -> Iterator[Tarball]:
+    """Raises KeelError if it is compressed and cannot be decompressed."""
+    stream, damage = _Stream(chunks), ""
+    layers: list[tuple[bool, _Stream]] = []
+    try:
+        while (start := stream.peek(10)).startswith((_GZIP, *_ZLIB)):
+            if len(layers) == MAX_LAYERS:
+                raise KeelError(f"it is compressed more than the limit of {MAX_LAYERS} times")
+            layers.append((start.startswith(_GZIP), stream))
+            stream = _Stream(_inflate(stream, budget))
+        for magic, method in _UNSUPPORTED.items():
+            if start.startswith(magic) or start[4:] == magic:
+                raise KeelError(f"it is compressed by {method}, which keel cannot read")
+        with SpooledTemporaryFile(_IN_MEMORY) as tar:
+            while chunk := stream.read():
+                tar.write(chunk)
+            if [is_gzip for is_gzip, _ in layers] != [True]:
+                damage = "it is not gzipped exactly once"
+            elif layers[0][1].peek(1):
+                damage = "other data follows the gzip stream"
+            yield Tarball(tar, budget, damage)
+    except (zlib.error, gzip.BadGzipFile) as error:
+        raise KeelError(f"the archive is damaged or cut short ({error})") from None
+
+
+class _Stream:
+    """Chunks of bytes, with a way to look ahead and to put some back."""
+
+    def __init__(self, chunks: Iterable[bytes]) -> None:
+        self._chunks, self.ahead = filter(None, chunks), b""
+
+    def peek(self, size: int) -> bytes:
+        while len(self.ahead) < size and (chunk := next(self._chunks, b"")):
+            self.ahead += chunk
+        return self.ahead[:size]
+
+    def read(self) -> bytes:
+        chunk, self.ahead = self.ahead or next(self._chunks, b""), b""
+        return chunk
+
+
+def _inflate(stream: _Stream, budget: Budget) -> Iterator[bytes]:
+    """All gzip members in a row. Unlike the gzip module, this leaves other data after them."""
+    while True:
+        budget.spend(members=1)
+        inflater = zlib.decompressobj(32 + zlib.MAX_WBITS)  # either kind of header
+        while not inflater.eof:
+            data = inflater.unconsumed_tail or stream.read()
+            chunk = inflater.decompress(data, CHUNK)
+            if not (data or chunk or inflater.eof):
+                raise gzip.BadGzipFile("unexpected end of data")
+            budget.spend(unpacked=len(chunk))
+            yield chunk
+        stream.ahead = inflater.unused_data
+        budget.spend(unpacked=len(stream.ahead) // 8)  # which was copied, for each of many members
+        while stream.peek(1) == b"\0":
+            stream.ahead = stream.ahead.lstrip(b"\0")
+        if stream.peek(2) != _GZIP:
+            return
+
+
+def _is_header(block: bytes) -> bool:
+    stated, unsigned = _number(block[148:156]), sum(block[:148]) + 256 + sum(block[156:])
+    return stated == unsigned
+
+
+def _number(field: bytes) -> int:
+    if field[0] == 0x80:
+        return int.from_bytes(field[1:])
+    digits = _NUMBER.match(field)
+    return int(digits[1] or b"0", 8) if digits else 0
+
+
+def _text(field: bytes) -> str:
+    return field.partition(b"\0")[0].decode("utf-8", "replace")
+
+
+def _extensions(kind: int, text: bytes) -> list[tuple[str, bytes]]:
+    if kind in b"LNK":
+        return [("linkpath" if kind == tarfile.GNUTYPE_LONGLINK[0] else "path", text)]
+    return [(key.decode(), value) for key, value in _PAX.findall(text) if value]
+
+
+def _paths(name: str) -> Iterator[str]:
+    """Installers strip the top folder whatever it is called, before or after they tidy a path."""
+    for spelling in {name, name.replace("\\", "/"), inside(name)}:
+        if 0 < len(path := inside(spelling.split("/", 1)[-1])) <= MAX_PATH:
+            yield path
