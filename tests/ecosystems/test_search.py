@@ -132,6 +132,7 @@ def test_what_an_ordinary_home_has_besides_packages_is_no_fault(tmp_path):
         "photos.zip": zip_bytes({"a.jpg": ""}),
         "half-a-backup.tgz": tar_bytes({"a": "b"})[:20],
         "docs/requirements/security.txt": "It must be safe.\n",
+        "requirements/npm.txt": "a@1.0.0\n",
         "template/pyproject.toml": "{% if x %}",
         "app/setup.py": "",
         "app/node_modules/a/yarn.lock": "",

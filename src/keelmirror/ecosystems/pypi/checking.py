@@ -80,7 +80,9 @@ def looks_like_requirements(path: Path, likely: bool = False) -> bool:
     telling = any(map(_TELLING.match, lines))
     if not (telling or likely):
         return False
-    valid = sum(bool(_TELLING.match(it) or _OPTION.match(it) or _is_valid(it)) for it in lines)
+    # npm's NAME@VERSION would pass for a project at an address.
+    plain = {it for it in lines if "@" not in it and _is_valid(it)}
+    valid = sum(bool(it in plain or _TELLING.match(it) or _OPTION.match(it)) for it in lines)
     if likely:
         return telling or 2 * valid >= len(lines) or "\0" in text or "\ufffd" in text
     return 2 * valid > len(lines)
