@@ -1,5 +1,6 @@
 """A search of a folder finds every package below it, and says what it could not read."""
 
+import gzip
 import json
 import os
 import sqlite3
@@ -9,6 +10,7 @@ from hashlib import sha256
 import pytest
 
 from keelmirror.ecosystems import contents
+from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.search import search
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_bytes
 
@@ -61,6 +63,8 @@ def names(items, folder):
             JS,
         ),
         (".yarn/cache/a.zip", zip_bytes({"node_modules/bad/package.json": PACKAGE}), JS),
+        ("node_modules/bad/package.json", PACKAGE[:-1] + ', "author": "\\ud83d"}', JS),
+        ("plain.tar", gzip.decompress(tar_bytes({"package/package.json": PACKAGE})), JS),
         ("lambda.zip", zip_bytes({"bad-1.0.dist-info/METADATA": METADATA}), PY),
         ("wheelhouse.tar.gz", tar_bytes({"wheels/bad-1.0-py3-none-any.whl": ""}), PY),
         ("bad-1.0.tar.gz", tar_bytes({"bad-1.0/setup.py": ""}), PY),
@@ -117,10 +121,18 @@ def test_the_archives_that_a_file_names_are_read(tmp_path, name, text, release):
     assert (set(found(survey)), survey.unread) == ({release}, [])
 
 
+def test_a_tarball_that_states_no_release_still_has_what_it_bundles(tmp_path):
+    files = {"package/package.json": "{}", "package/node_modules/bad/package.json": PACKAGE}
+    path = write(tmp_path, {"own.tgz": tar_bytes(files)}) / "own.tgz"
+    assert (found(search([path])), search([path]).unread) == ([JS], [])
+    assert [str(pin.release) for pin in holdings.tarball(path).pins if pin.release] == [JS]
+
+
 def test_a_damaged_package_is_unread_and_still_judged_by_its_digest(tmp_path):
     tarball = npm_tarball(tmp_path, "bad").rename(tmp_path / "copy.tgz")
     for path in (paths := [wheel(tmp_path, "bad"), sdist(tmp_path, "bad"), tarball]):
         path.write_bytes(path.read_bytes()[:-6])
+    paths.append(write(tmp_path, {"a.tgz": tar_bytes({"package/package.json": "{"})}) / "a.tgz")
     survey = search([tmp_path])
     assert {each.path for each in survey.unread} == set(paths)
     digests = {pin.digests[0] for each in survey.holdings for pin in each.pins}

@@ -1,6 +1,7 @@
 """Which packages a local archive is or holds, by its content, whatever it is called."""
 
 import re
+import tarfile
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.manifest import MAX_METADATA
 from keelmirror.ecosystems.npm import Npm
+from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.npm.installed import stated_release as npm_release
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
@@ -30,8 +32,7 @@ from keelmirror.errors import KeelError
 
 MAX_UNNAMED = 256 << 20  # of a tar archive that nothing says is a package; all of it must be read
 
-_OTHER_FORMS = (".tar", ".tar.bz2", ".tar.xz")  # pip installs these, and registries take none
-SUFFIXES = (".whl", ".zip", ".tgz", ".tar.gz", *_OTHER_FORMS)
+SUFFIXES = (".whl", ".zip", ".tgz", ".tar.gz", ".tar", ".tar.bz2", ".tar.xz")
 _VERSIONED = re.compile(r".+-\d+\.\d[^-]*(-[\w.]+)?\.(tgz|zip|tar\.gz)")
 _NPM_TOP = "package/"
 _INSTALLED = re.compile(r"(^|/)node_modules/(@[^/]+/)?[^/]+/package\.json$|\.dist-info/METADATA$")
@@ -49,34 +50,42 @@ def named_archive(path: Path) -> Reading:
 
 def _read(path: Path, expected: bool) -> Reading:
     with open_regular(path) as file:
-        start, size = file.read(len(_NPM_TOP)), file.seek(0, 2)
+        start, size = file.read(262), file.seek(0, 2)
     is_zip, name = start.startswith(b"PK"), path.name.lower()
+    is_plain = start[257:] == b"ustar"
+    members = _zip_members if is_zip else _plain_members if is_plain else tar_members
     named, contents = file_target(name), _Contents(name)
+    cause = ""
     try:
-        for member in _zip_members(path) if is_zip else tar_members(path):
+        for member in members(path):
             contents.add(*member)
             if size > MAX_UNNAMED and not (is_zip or expected or named or contents.has_npm_top):
                 yield Skipped(path, f"it is over {MAX_UNNAMED >> 20} MiB, and named as no package")
                 return
-        if contents.is_npm and not is_zip:
-            contents.add_bundled(path)
     except READ_ERRORS as error:
-        has_npm_top = contents.has_npm_top or start == _NPM_TOP.encode()
-        is_package = expected or has_npm_top or contents.own or _VERSIONED.fullmatch(name)
-        other_form = name.endswith(_OTHER_FORMS) and not start.startswith(b"\x1f\x8b")
-        cause = "it is neither a zip nor a gzipped tar archive" if other_form else cause_of(error)
+        other_form = start.startswith((b"BZh", b"\xfd7zXZ"))
+        cause = "keel does not unpack bzip2 or xz" if other_form else cause_of(error)
+    # Many sdists hold a package.json too. npm unpacks much that the library refuses.
+    may_be_npm = contents.has_package_json or (cause and (expected or size <= MAX_UNNAMED))
+    if not is_zip and (contents.has_npm_top or (may_be_npm and not contents.own)):
+        try:
+            if contents.add_npm(path):
+                cause = ""
+        except READ_ERRORS as error:
+            cause = cause or cause_of(error)
+    claims = contents.own + contents.npm
+    if cause:
+        is_package = expected or claims or contents.has_npm_top or _VERSIONED.fullmatch(name)
         yield (Unread if is_package else Skipped)(path, cause)
-    else:
-        if not (contents.own or contents.npm or contents.inside or (named and contents.builds)):
-            is_fault = expected and not contents.builds
-            yield (Unread if is_fault else Skipped)(path, "it holds no package's metadata")
-    claims = contents.own + ([contents.npm] if contents.npm and contents.is_npm else [])
+    elif not (claims or contents.inside or (named and contents.builds)):
+        is_fault = expected and not (contents.builds or contents.has_package_json)
+        yield (Unread if is_fault else Skipped)(path, "it holds no package's metadata")
     if named and (name.endswith(".whl") or (not claims and (expected or contents.builds))):
         claims.insert(0, named.release)  # which is what installers go by
     # A wheel that is none of its release's files counts as built from the sdist.
     pin = Pin(None, (digest_of(path),), installed=name.endswith(".whl"), local=True)
     pins = [pin._replace(release=it) for it in {it.prefix: it for it in claims}.values()] or [pin]
-    if contents.is_npm or not contents.own:  # what a Python package holds is its data
+    if contents.npm or not contents.own:  # what a Python package holds is its data
         pins += dict.fromkeys(contents.inside)
     yield Holding(path, tuple(pins), f"remove {path.name}, and use another version")
 
@@ -85,14 +94,9 @@ class _Contents:
     def __init__(self, filename: str) -> None:
         self._filename = filename
         self.own: list[Target] = []  # the Python packages that it says it is
-        self.npm: Target | None = None
+        self.npm: list[Target] = []
         self.inside: list[Pin] = []  # installed packages, and wheels by their names
-        self.builds = self.has_npm_top = False
-
-    @property
-    def is_npm(self) -> bool:
-        """Many sdists hold a package.json too."""
-        return bool(self.npm) and (self.has_npm_top or not self.own)
+        self.builds = self.has_npm_top = self.has_package_json = False
 
     def add(self, name: str, read: Callable[[], bytes]) -> None:
         below = name.partition("/")[2]
@@ -101,12 +105,10 @@ class _Contents:
         of_wheel = below == "METADATA" and name.endswith(".dist-info/METADATA")
         if of_wheel if self._filename.endswith(".whl") else below == "PKG-INFO":
             self.own.append(pypi_release(read()))
-        elif below == "package.json" and not self._filename.endswith(".whl"):
-            try:
-                self.npm = npm_release(read())
-            except KeelError:
-                if self.has_npm_top:
-                    raise
+        elif below == "package.json":
+            self.has_package_json = True
+            if self.has_npm_top:
+                parse_json(read())  # which raises if it is garbled
         elif _INSTALLED.search(name):
             with suppress(KeelError):  # test fixtures are often no real packages
                 if release := (npm_release if name.endswith(".json") else pypi_release)(read()):
@@ -114,10 +116,31 @@ class _Contents:
         elif name.endswith(".whl") and (file := file_target(name.rpartition("/")[2])):
             self.inside.append(Pin(file.release, filenames=(file.filename or "",)))
 
-    def add_bundled(self, path: Path) -> None:
-        """As the catalog would record them, with the tarballs that its dependencies name."""
-        inside = packages_inside(Npm().describe(path, path.name).manifest)
+    def add_npm(self, path: Path) -> bool:
+        """What it is and bundles, as the catalog would record them. True if it has no flaw."""
+        described = Npm().describe(path, path.name)
+        if described.project and described.version:
+            self.npm.append(Target("npm", described.project, described.version))
+        inside = packages_inside(described.manifest)
         self.inside += [Pin(None, (it.digest,)) if it.digest else Pin(it) for it in inside]
+        return described.flaw is None
+
+
+def _plain_members(path: Path) -> Iterator[Member]:
+    """Of a tar archive that is not compressed, which installers take too."""
+
+    def read(member: tarfile.TarInfo) -> bytes:
+        if member.size > MAX_METADATA:
+            raise KeelError(f"{member.name!r} is over the limit of {MAX_METADATA >> 20} MiB")
+        file.seek(member.offset_data)
+        return file.read(member.size)
+
+    try:
+        with open_regular(path) as file, tarfile.open(path, "r:") as archive:
+            files = (it for it in archive if it.isfile())
+            yield from ((it.name.removeprefix("./"), partial(read, it)) for it in files)
+    except tarfile.TarError as error:
+        raise KeelError(f"the archive is damaged or cut short ({error})") from None
 
 
 def _zip_members(path: Path) -> Iterator[Member]:

@@ -7,13 +7,10 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from pathlib import Path
-from typing import Any
-
-import msgspec
 
 from keelmirror.ecosystems.npm import holdings, semver
 from keelmirror.ecosystems.npm.completeness import defects
-from keelmirror.ecosystems.npm.document import text_map
+from keelmirror.ecosystems.npm.document import parse_json, text_map
 from keelmirror.ecosystems.npm.installed import read_package, stated_release, walk_node_modules
 from keelmirror.ecosystems.npm.lockfiles import NAME_AT, Collector
 from keelmirror.ecosystems.npm.specs import aliased, local_tarball, release_in_url
@@ -61,10 +58,7 @@ _LOCKFILES: dict[str, Reader] = {kind: partial(_lockfile, kind) for kind in hold
 
 def package_json(path: Path) -> Reading:
     """Its exact versions and tarballs. A range counts as its project."""
-    try:
-        document = msgspec.json.decode(as_node_decodes(read_bytes(path)), type=dict[str, Any])
-    except msgspec.DecodeError as error:
-        raise KeelError(str(error)) from None
+    document = parse_json(read_bytes(path))
     specs = [item for kind in _NEEDS for item in text_map(document.get(kind)).items()]
     pnpm = document.get("pnpm") if isinstance(document.get("pnpm"), dict) else None
     for overrides in (

@@ -51,7 +51,9 @@ def tarball(path: Path) -> Holding:
     """A local file is judged by its bytes, so a patched build of a revoked version is allowed."""
     described = _describe(path)
     inside = packages_inside(described.manifest) if described else []
-    release = Target("npm", described.project, described.version) if described else None
+    release = None
+    if described and described.project and described.version:
+        release = Target("npm", described.project, described.version)
     pins = (
         Pin(release, (digest_of(path),)),
         *(Pin(None, (each.digest,)) if each.digest else Pin(each) for each in inside),

@@ -5,13 +5,11 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
-from keelmirror.ecosystems.npm import semver
+from keelmirror.ecosystems.npm.bundles import identity
+from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.pins import (
     Pin,
     Unreadable,
-    as_node_decodes,
     by_identity,
     cause_of,
     read_bytes,
@@ -25,19 +23,13 @@ _CACHED = re.compile(r"(.+)-npm-(\d.*)-[0-9a-f]{10}-\w+\.zip")
 _VERSION_START = re.compile(r"-\d+\.\d+\.\d")
 
 
-class _Identity(msgspec.Struct):
-    name: object = None
-    version: object = None
-
-
 def stated_release(package_json: bytes) -> Target | None:
     """None if it states none, as a private package may. Raises KeelError if it is garbled."""
     try:
-        stated = msgspec.json.decode(as_node_decodes(package_json), type=_Identity)
-    except (msgspec.DecodeError, RecursionError) as error:
+        name, version = identity(parse_json(package_json))
+    except ValueError as error:
         raise KeelError(f"it is no valid package.json ({error})") from None
-    version = semver.clean(stated.version) if isinstance(stated.version, str) else None
-    return Target("npm", stated.name, version) if isinstance(stated.name, str) and version else None
+    return Target("npm", name, version) if name and version else None
 
 
 def read_package(folder: Path) -> tuple[Pin, ...]:
