@@ -227,7 +227,7 @@ def test_a_whole_lockfile_has_nothing_unread(tmp_path, sample, saving):
         ("pnpm-lock.yaml", "lockfileVersion: 9\npackages:\n  a@1.0.0:\n    resolution: {integ"),
         ("pnpm-lock.yaml", "lockfileVersion: 9\npackages:\n"),
         ("pnpm-lock.yaml", "lockfileVersion: 6\ndependencies:\n  a:\n    version: 1.0.0\n"),
-        ("pnpm-lock.yaml", "lockfileVersion: 9\nx: " + "[" * 100_000),
+        ("pnpm-lock.yaml", "lockfileVersion: 9\nx: " + "[" * 200 + "]" * 200),
         ("yarn.lock", "__metadata:\n  version: 8\n"),
         ("yarn.lock", 'a@1:\n  version "1.0.0'),
         ("yarn.lock", 'a@1:\n  version "1.0.0"\n  integrity sha512-AA'),

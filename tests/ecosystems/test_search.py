@@ -191,6 +191,14 @@ def test_links_lead_everywhere_once_but_not_up(tmp_path):
     assert names(survey.skipped, home) == ["kernel", "real/loop", "up"]
 
 
+def test_folders_that_link_to_each_other_are_each_read_once(tmp_path):
+    write(tmp_path, {"a/setup.py": "", "b/requirements.txt": "bad==1.0"})
+    (tmp_path / "a/b").symlink_to("../b")
+    (tmp_path / "b/a").symlink_to("../a")
+    survey = search([tmp_path])
+    assert (found(survey), names(survey.skipped, tmp_path)) == ([PY], ["a/setup.py"])
+
+
 def test_pipes_and_devices_are_never_opened(tmp_path):
     write(tmp_path, {"dev-requirements.txt": "-r zero\nbad==1.0", "a-1.dist-info/METADATA": ""})
     pipes = ["a.whl", "node_modules/a/package.json", "uv.lock"]

@@ -83,6 +83,19 @@ def test_a_finding_goes_before_what_is_unread_and_every_answer_has_both_lists(tr
     assert REASON in text.stderr
 
 
+def test_a_range_passes_while_its_project_has_an_allowed_version(trial):
+    versions = ("1.0.0", "2.0.0")
+    trial.publish(
+        *(make(trial.dist, trial.name, it) for make in (wheel, npm_tarball) for it in versions)
+    )
+    (trial.project / "requirements.txt").write_text(f"{trial.name}>=1")
+    (trial.project / "package.json").write_text(json.dumps({"dependencies": {trial.name: "*"}}))
+    for version, code in zip(versions, (0, 3), strict=True):
+        trial.cluster.revoke(*(f"pkg:{it}/{trial.name}@{version}" for it in ("pypi", "npm")))
+        answer = trial.keel("check", "--json", ".", code=code).json
+    assert len(answer["refusals"]) == 2
+
+
 def test_it_finds_a_revoked_archive_under_any_name(trial):
     archives = [wheel(trial.dist, trial.name, "1.0.0"), npm_tarball(trial.dist, trial.name)]
     trial.publish(*archives)
