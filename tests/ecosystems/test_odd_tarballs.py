@@ -117,7 +117,7 @@ def test_any_header_is_read_or_refused(tmp_path_factory, form, block, at, text):
     header[at : at + len(text)] = text
     header[148:156] = b"%06o\0 " % (sum(header[:148]) + 256 + sum(header[156:]))
     try:
-        assert describe(tmp_path_factory.getbasetemp(), data).manifest.inspected
+        assert describe(tmp_path_factory.getbasetemp(), data).manifest.integrity
     except KeelError as error:
         assert "limit" in str(error)
 

@@ -72,3 +72,14 @@ def test_a_tarball_that_was_admitted_unread_is_read_by_the_agent(site):
     site.upstream.add_npm("inner")
     site.cluster.revoke("pkg:npm/inner@1.0.0")
     eventually(lambda: download(site, "unread").status == 403, 20)
+
+
+def test_check_finds_what_local_odd_tarballs_bundle(make_site):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("inner")
+    site.cluster.revoke("pkg:npm/inner@1.0.0")
+    codes = {}
+    for form, data in odd_tarballs("local").items():
+        (local := site.folder() / "local.tgz").write_bytes(data)
+        codes[form] = site.keel("check", local, code=None).returncode
+    assert {form for form, code in codes.items() if code != 3} == set()

@@ -112,3 +112,20 @@ def test_records_that_the_archive_does_not_give_are_read_one_by_one(site, archiv
     site.warns("out of date")
     export(site, names[-1], LATE, "1.0.0")
     eventually(lambda: is_stopped(site, f"{names[-1]}@1.0.0"))
+
+
+def test_times_are_compared_with_their_fractions_and_zones(site):
+    times = {  # of the record, and of its row
+        "same-zone": ("2024-12-31T19:00:00-05:00", EARLY),
+        "same-fraction": ("2025-01-01T00:00:00.5Z", "2025-01-01T00:00:00.500000000Z"),
+        "newer": ("2025-01-01T00:00:00.1Z", EARLY),
+        "older-zone": ("2025-01-01T01:00:00+02:00", EARLY),
+        "older-fraction": (EARLY, "2025-01-01T00:00:00.1Z"),
+        "older-nanosecond": ("2025-01-01T00:00:00.000000001Z", "2025-01-01T00:00:00.000000002Z"),
+    }
+    for name, (modified, _) in times.items():
+        export(site, name, modified, "1.0.0")
+    index(site, **{name: row for name, (_, row) in times.items()})
+    site.upstream.after(INDEX, 2)
+    again = {name for name in times if site.upstream.hits[f"/osv/MAL-{name}.json"] > 1}
+    assert again == {name for name in times if name.startswith("older")}

@@ -1,6 +1,5 @@
 """Writing to a real catalog without a log."""
 
-
 import pytest
 
 from keelmirror.authority.overlay import Tally

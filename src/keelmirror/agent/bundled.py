@@ -5,12 +5,10 @@ from collections.abc import Iterable
 from io import BytesIO
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from keelmirror.agent.attachments import from_mirrors
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
-from keelmirror.ecosystems.npm.archive import read_bundles
+from keelmirror.ecosystems.npm.archive import may_be_unread, read_bundles
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.verify.leaves import Entry
@@ -20,21 +18,21 @@ _by_digest: dict[bytes, list[Target]] = {}
 
 
 def may_bundle(entry: Entry) -> bool:
-    """An entry that came from another registry may have been admitted unread."""
-    return entry.bundles or (entry.ecosystem == "npm" and bool(entry.origin))
+    return entry.bundles or may_be_unread(entry)
 
 
 async def bundled_in(client: Client, entries: Iterable[Entry]) -> dict[Entry, list[Target]]:
     """For each of these allowed files that bundles anything. Refused if one cannot be read."""
     known = {entry: _by_digest.get(entry.digest) for entry in filter(may_bundle, entries)}
     new = [entry for entry, targets in known.items() if targets is None]
-    blobs = await from_mirrors(client, list({it.manifest for it in new if it.manifest})) or {}
+    read = [entry for entry in new if not (may_be_unread(entry) or entry.manifest_stopped)]
+    blobs = await from_mirrors(client, list({it.manifest for it in read if it.manifest})) or {}
     manifests = {
         entry: decode_manifest(blobs[entry.manifest.digest])
-        for entry in new
+        for entry in read
         if entry.manifest and entry.manifest.digest in blobs
     }
-    if unread := [it for it in new if it not in manifests or not manifests[it].inspected]:
+    if unread := [it for it in new if it not in manifests]:
         delivery = await client.fetch([Target.of(entry) for entry in unread])
         for entry in unread:
             content = delivery.content(entry)
@@ -43,9 +41,7 @@ async def bundled_in(client: Client, entries: Iterable[Entry]) -> dict[Entry, li
     if len(_by_digest) > _REMEMBERED:
         _by_digest.clear()
     for entry, manifest in manifests.items():
-        # A package that states no version is judged as its project is.
-        targets = [replace(it, version=it.version or None) for it in packages_inside(manifest)]
-        known[entry] = _by_digest[entry.digest] = targets
+        known[entry] = _by_digest[entry.digest] = packages_inside(manifest)
     return {entry: targets for entry, targets in known.items() if targets}
 
 

@@ -3,13 +3,12 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from keelmirror.agent.attachments import attachments
+from keelmirror.agent.bundled import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.client.verdicts import refusal_of
-from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import wheel_tags
-from keelmirror.ecosystems.targets import Target, packages_inside
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import Entry, Leaf
 
@@ -74,20 +73,13 @@ class Judge:
         }
 
     async def _learn_bundled(self, allowed: list[Target]) -> None:
-        new = [it for it in allowed if it.ecosystem == "npm" and it not in self._bundled]
+        new = [
+            it for it in allowed if it.ecosystem == "npm" and it.version and it not in self._bundled
+        ]
         files = await self._client.allowed(new) if new else []
-        carriers = {
-            release: entry
-            for release, entries in zip(new, files, strict=True)
-            for entry in entries
-            if entry.bundles
-        }
-        blobs = await attachments(self._client, list(carriers.values()))
-        self._bundled |= dict.fromkeys(new, ())
-        for release, entry in carriers.items():
-            if entry.manifest:
-                manifest = decode_manifest(blobs[entry.manifest.digest])
-                self._bundled[release] = tuple(packages_inside(manifest))
+        inside = await bundled_in(self._client, (entry for each in files for entry in each))
+        for release, entries in zip(new, files, strict=True):
+            self._bundled[release] = tuple(it for entry in entries for it in inside.get(entry, ()))
 
     async def _refusals(self, targets: set[Target]) -> dict[Target, Refusal]:
         at = self._client.head.record if self._client.head else b""

@@ -9,23 +9,15 @@ import uvloop
 
 from keelmirror.agent.judging import Judge
 from keelmirror.cli.options import json_option, timeout_option
-from keelmirror.cli.report import Failure, count, finish, note, say
+from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
 from keelmirror.ecosystems.pins import Holding, Skipped, Unread
 from keelmirror.ecosystems.search import Survey, search
-from keelmirror.errors import Refusal, Refused
+from keelmirror.errors import Refusal
 
 SHOWN_CAUSES = 5  # for one path, in text
 SHOWN_SKIPPED = 20
-
-
-class _Stopped(Refused, Failure):
-    """Refusals, with further fields for the JSON object."""
-
-    def __init__(self, refusals: list[Refusal], version: int, fields: dict[str, object]) -> None:
-        super().__init__(refusals, version)
-        self.exit_code, self.fields = int(self.cause), fields
 
 
 @click.command()
@@ -64,7 +56,7 @@ def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
     if not as_json:
         _show(checked, survey)
     if refusals:
-        raise _Stopped(refusals, version, fields)
+        raise Partial(refusals, fields, version)
     if survey.unread:
         first, paths_unread = survey.unread[0], len({each.path for each in survey.unread})
         message = f"{count(paths_unread, 'path')} could not be read, so the check is incomplete"

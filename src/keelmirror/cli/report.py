@@ -30,8 +30,10 @@ class Failure(KeelError):
 class Partial(Refused):
     """Some targets were refused. The fields say what was done for the others."""
 
-    def __init__(self, refusals: list[Refusal], fields: dict[str, object]) -> None:
-        super().__init__(refusals)
+    def __init__(
+        self, refusals: list[Refusal], fields: dict[str, object], version: int | None = None
+    ) -> None:
+        super().__init__(refusals, version)
         self.fields = fields
 
 

@@ -23,8 +23,6 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     # The name and version of each npm package inside. The version is "" if it states none.
     bundled: tuple[tuple[str, str], ...] = ()
     carried: tuple[bytes, ...] = ()  # the SHA-256 of the tarballs inside that it depends on
-    # npm: those two are complete. Without this, the tarball may have been admitted unread.
-    inspected: bool = False
 
 
 class Description(NamedTuple):

@@ -112,7 +112,7 @@ class Target(Question, frozen=True):
 
 def packages_inside(manifest: Manifest) -> list[Target]:
     """The releases that an npm file holds, and the digests of the tarballs among them."""
-    releases = [Target("npm", *each) for each in manifest.bundled]
+    releases = [Target("npm", name, version or None) for name, version in manifest.bundled]
     return [*releases, *(Target(digest=digest) for digest in manifest.carried)]
 
 

@@ -60,6 +60,7 @@ def examine(remote: Remote, path: Path, gzipped: bool) -> Package:
         metadata=Blob.of(metadata[0]) if metadata else None,
         state=State.ALLOWED,
         bundles=bool(own.bundled or own.carried),
+        inspected=True,
     )
     return Package(entry, [manifest, *metadata])
 

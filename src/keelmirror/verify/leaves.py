@@ -97,6 +97,7 @@ class Entry(Packed, frozen=True, tag=0):
     dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
     holds: tuple[Hold, ...] = ()
     manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file
+    inspected: bool = False  # for `bundles`. Format 1 admitted some files that it could not read
 
     @property
     def standing(self) -> State:

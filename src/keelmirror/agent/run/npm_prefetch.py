@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
+from keelmirror.agent.bundled import may_bundle
 from keelmirror.agent.installers.base import Plan
 from keelmirror.agent.service import Service
 from keelmirror.ecosystems.listing import offered
@@ -91,7 +92,7 @@ async def _files(service: Service, plan: Plan, releases: Sequence[Target]) -> No
         if plan.fill is None:
             return
         # A file that bundles others is left to a request, which checks and notes those too.
-        plain = [entry for entry in entries if not entry.bundles]
+        plain = [entry for entry in entries if not may_bundle(entry)]
         for start in range(0, len(plain), FILLED_AT_ONCE):
             part = plain[start : start + FILLED_AT_ONCE]
             delivery = await client.fetch([Target.of(entry) for entry in part])
