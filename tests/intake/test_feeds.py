@@ -260,12 +260,20 @@ def test_nothing_is_admitted_until_a_feed_has_been_read_once(make_site):
     assert "has not been read yet" not in site.warnings()
 
 
-def test_an_index_whose_records_cannot_be_had_is_not_a_reading(make_site):
+@pytest.mark.parametrize(("had", "lacking", "code"), [(0, 1, 6), (1, 101, 6), (1, 1, 0)])
+def test_an_index_counts_as_read_only_if_few_of_its_records_are_lacking(
+    make_site, had, lacking, code
+):
     site = make_site(feed="/osv/modified_id.csv")
-    site.upstream.add_npm("bad")
-    site.upstream.files["/osv/modified_id.csv"] = b"2025-01-01T00:00:00Z,MAL-1"
-    site.upstream.after("/osv/MAL-1.json", 4)
-    site.fetch("pkg:npm/bad@1.0.0", code=6)
+    site.upstream.add_npm("new")
+    if had:
+        record = advisory("MAL-0", "npm", "other", ["1.0.0"])
+        site.upstream.files["/osv/MAL-0.json"] = json.dumps(record).encode()
+    rows = (f"2025-01-01T00:00:00Z,MAL-{number}" for number in range(had + lacking))
+    site.upstream.files["/osv/modified_id.csv"] = "\n".join(rows).encode()
+    site.upstream.after(f"/osv/MAL-{had}.json", 4)
+    site.fetch("pkg:npm/new@1.0.0", code=code)
+    site.warns(f"{lacking} records")
 
 
 def test_after_a_start_admissions_wait_for_the_feed_beyond_a_clients_timeout(site):

@@ -36,7 +36,7 @@ def test_every_form_of_a_feed_reads_the_same(tmp_path, content):
     (tmp_path / "feed").write_bytes(content)
     batch = osv.read_file(tmp_path / "feed")
     claimed = [claim for it in batch.advisories for claim in it.claims]
-    assert claimed == [("pypi", "bad-lib", ("1.0",), ())]
+    assert claimed == [osv.Claim("pypi", "bad-lib", ("1.0",), ())]
     assert not batch.unreadable
 
 
@@ -53,8 +53,12 @@ def test_only_malware_counts_and_only_until_it_is_withdrawn():
 
 def is_held(claim, version):
     hold = Hold(Source.ADVISORY, versions=claim.versions, ranges=claim.ranges)
-    leaves = [Project(*claim[:2], holds=(hold,))] if claim.versions or claim.ranges else []
-    return Target(*claim[:2], version).ruling(leaves).stopped
+    leaves = (
+        [Project(claim.ecosystem, claim.project, holds=(hold,))]
+        if claim.versions or claim.ranges
+        else []
+    )
+    return Target(claim.ecosystem, claim.project, version).ruling(leaves).stopped
 
 
 @settings(max_examples=500, derandomize=True, deadline=None, database=None)
@@ -142,4 +146,6 @@ def test_no_spelling_of_an_internal_address_is_public():
 
 def test_a_range_that_is_fixed_where_it_starts_is_empty():
     events = [{"introduced": "1.0"}, {"fixed": "1.0"}]
-    assert claims(advisory("MAL-1", "PyPI", "lib", events=events)) == [(("pypi", "lib", (), ()),)]
+    assert claims(advisory("MAL-1", "PyPI", "lib", events=events)) == [
+        (osv.Claim("pypi", "lib", (), ()),)
+    ]

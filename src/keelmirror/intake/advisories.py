@@ -43,7 +43,7 @@ class Adviser:
         self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         self._acting = asyncio.Lock()
-        self._rejected = 0
+        self._rejected = self._saved = 0  # ops, and the index of a beat
 
     async def apply(self, feed: str, advisories: Sequence[Advisory], *, whole: bool) -> None:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
@@ -109,6 +109,9 @@ class Adviser:
         """The ops that one id needs, each with its project and the hold that it replaces."""
         records = [by_id[name] for by_id in self._records.values() if name in by_id]
         wanted = _wanted(records)
+        unsure = any(it.partial for it in records) or any(
+            name not in self._records[feed] for feed in self._unheard
+        )
         for project in self._index.advised.get(name, ()):
             wanted.setdefault(project, Advise(project.ecosystem, project.project, name))
         for project, op in wanted.items():
@@ -122,7 +125,7 @@ class Adviser:
                 continue
             leaf = leaf or Project(project.ecosystem, project.project, upstream=True)
             old = hold_of(leaf, name)
-            if old and (self._unheard or any(it.partial for it in records)):
+            if old and unsure:
                 if advised(leaf, op) != leaf:
                     self._deferred.add(name)
                 if not (op.versions or op.ranges):
@@ -137,7 +140,8 @@ class Adviser:
 
     async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = 0
-        await each(_batches(ops), self._send, LANES)
+        await each(_batches(ops), self._send, 2 * LANES)
+        await self._reconciler.ledger.beat_at(self._saved)
 
     async def _send(self, ops: Sequence[Advise]) -> None:
         """A write that is rejected is halved, until the advisory at fault is alone."""
@@ -146,15 +150,16 @@ class Adviser:
         except Rejected as error:
             if len(ops) > 1:
                 await self._send(ops[: len(ops) // 2])
-                return await self._send(ops[len(ops) // 2 :])
+                await self._send(ops[len(ops) // 2 :])
+                return
             if (rejected := self._rejected + 1) > MAX_REJECTED:
                 raise
             self._rejected, (op,) = rejected, ops
             text = f"the advisory {op.id} holds nothing of {op.project}: {error}"
-            return self._memory.alert(f"rejected {op.id} {op.project}", text)
-        SENT.inc(len(ops))
-        await self._reconciler.ledger.beat_at(index)
-        return None
+            self._memory.alert(f"rejected {op.id} {op.project}", text)
+        else:
+            self._saved = max(self._saved, index)
+            SENT.inc(len(ops))
 
 
 def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
@@ -162,7 +167,14 @@ def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
     for record in records:
         for claim in record.claims:
             project = Target(claim.ecosystem, claim.project)
-            op = Advise(*claim[:2], record.id, record.reason, claim.versions, claim.ranges)
+            op = Advise(
+                claim.ecosystem,
+                claim.project,
+                record.id,
+                record.reason,
+                claim.versions,
+                claim.ranges,
+            )
             wanted[project] = _joined(op, wanted[project]) if project in wanted else op
     return wanted
 

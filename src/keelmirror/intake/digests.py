@@ -5,6 +5,7 @@ import logging
 import random
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -29,6 +30,12 @@ LOOK_SECONDS = 0.2
 MAX_RETRY_SECONDS = 3600
 
 
+class _Retry(NamedTuple):
+    version: int = 0  # a file that is stopped in a later one does not wait
+    when: float = 0
+    pause: float = 1
+
+
 class DigestLearner:
     """npm states no SHA-256, so each file is downloaded, hashed and thrown away."""
 
@@ -37,28 +44,28 @@ class DigestLearner:
     ) -> None:
         self._reconciler, self._registry, self._saver = reconciler, registry, saver
         self._waiting = index.undigested
-        self._retries: dict[Target, tuple[float, float]] = {}  # when, and after what pause
+        self._retries: dict[Target, _Retry] = {}
 
     async def run(self) -> None:
         while True:
-            name, now = self._registry.ecosystem, time.monotonic()
-            due = [
-                project
-                for project in self._waiting
-                if project.ecosystem == name and self._retries.get(project, (0,))[0] < now
-            ]
-            await each(due, self._attempt, AT_ONCE)
+            await each(list(filter(self._is_due, self._waiting)), self._attempt, AT_ONCE)
             await asyncio.sleep(LOOK_SECONDS)
 
+    def _is_due(self, project: Target) -> bool:
+        retry = self._retries.get(project, _Retry())
+        ready = retry.when < time.monotonic() or retry.version != self._waiting[project]
+        return ready and project.ecosystem == self._registry.ecosystem
+
     async def _attempt(self, project: Target) -> None:
-        version, (_, pause) = self._waiting[project], self._retries.pop(project, (0, 1))
+        version, pause = self._waiting[project], self._retries.pop(project, _Retry()).pause
         try:
             if await self._learn(project) and self._waiting[project] == version:
                 del self._waiting[project]
         except Exception as error:  # one strange file must not end the node
             strange = not isinstance(error, KeelError | OSError)
             log.warning("cannot learn the digests of %s: %s", project, error, exc_info=strange)
-            self._retries[project] = time.monotonic() + pause, min(2 * pause, MAX_RETRY_SECONDS)
+            longer = min(2 * pause, MAX_RETRY_SECONDS)
+            self._retries[project] = _Retry(version, time.monotonic() + pause, longer)
 
     async def _learn(self, project: Target) -> bool:
         """Returns whether that was all that upstream still has."""

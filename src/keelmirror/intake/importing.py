@@ -99,7 +99,8 @@ class Importer:
         await each(names or await _names(registry), one, PROJECTS_AT_ONCE)
 
     async def _project(self, registry: Registry, project: Target, page: Page) -> None:
-        (leaves,) = await self._client.lookup([project])
+        (found,) = await self._client.lookup([project])
+        leaves = list(filter(project.includes, found))
         there = {it.filename: it for it in leaves if type(it) is Entry and it.state != State.SEEN}
         own = next((leaf for leaf in leaves if type(leaf) is Project), None)
         if own and own.upstream:

@@ -39,8 +39,8 @@ class CatalogIndex:
                         it for _, value in decode_delta(delta) for it in decode_leaves(value)
                     )
                 else:
-                    self._version = goal
                     await self._scan(pace)
+                    self._version = goal
                 if pace.due():
                     await pace.rest()
 

@@ -5,7 +5,7 @@ import re
 import time
 import zipfile
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,7 +16,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
 from keelmirror.intake.pages import seconds_of
-from keelmirror.verify.leaves import Range
+from keelmirror.verify.leaves import Packed, Range
 
 MAX_RECORD_BYTES = 16 << 20
 MAX_DOCUMENT_BYTES = 1 << 30
@@ -28,7 +28,7 @@ _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
 _ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
 
-class Claim(NamedTuple):
+class Claim(Packed, frozen=True):
     """All that one advisory says of one project."""
 
     ecosystem: str
@@ -37,7 +37,7 @@ class Claim(NamedTuple):
     ranges: tuple[Range, ...]
 
 
-class Advisory(NamedTuple):
+class Advisory(Packed, frozen=True):
     id: str
     reason: str = ""
     claims: tuple[Claim, ...] = ()  # none if it is withdrawn, or is not about malware
@@ -50,6 +50,14 @@ class Batch(NamedTuple):
     advisories: list[Advisory]
     modified: dict[str, str]  # by id, of every record: to the second
     unreadable: int
+
+    def __reduce__(self) -> tuple[Callable[[bytes], "Batch"], tuple[bytes]]:
+        """It comes from a worker process, and pickle takes seconds over a public feed."""
+        return _unpacked, (msgspec.msgpack.encode(self),)
+
+
+def _unpacked(packed: bytes) -> Batch:
+    return msgspec.msgpack.decode(packed, type=Batch)
 
 
 class _Package(msgspec.Struct, gc=False):

@@ -23,9 +23,17 @@ log = logging.getLogger(__name__)
 
 FEED_SECONDS = 30
 RETRY_SECONDS = 2  # while admissions wait
+MAX_LACKING = 100  # records, in a reading that counts as whole
 DOWNLOAD_SECONDS = 60  # that admissions wait for a feed's records to arrive
 
 FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
+
+
+class PolledFeed(Feed):
+    @property
+    def lacking(self) -> int:
+        """How many records its index names that the last reading could not get."""
+        return len(self._next.waiting)
 
 
 class FeedPoller:
@@ -35,7 +43,7 @@ class FeedPoller:
 
     def __init__(
         self,
-        feeds: Sequence[Feed],
+        feeds: Sequence[PolledFeed],
         adviser: Adviser,
         reconciler: Reconciler,
         saver: Saver,
@@ -44,7 +52,7 @@ class FeedPoller:
         self._feeds, self._adviser, self._saver = feeds, adviser, saver
         self._ledger, self._memory = reconciler.ledger, reconciler.memory
         self._pause = min(FEED_SECONDS, period / 3)
-        self._awaited = dict.fromkeys(feeds, "")  # each with why its last reading failed
+        self._awaited: dict[Feed, str] = dict.fromkeys(feeds, "")  # with why a reading failed
         self._changed = asyncio.Event()
 
     @property
@@ -76,50 +84,50 @@ class FeedPoller:
     async def run(self) -> None:
         await asyncio.gather(*map(self._follow, self._feeds))
 
-    async def _follow(self, feed: Feed) -> None:
-        given, before = False, ""
+    async def _follow(self, feed: PolledFeed) -> None:
+        given, lacking = False, 0
         while True:
             try:
                 advisories = await self._news(feed)
-                # Records that are lacking are given up on once another try brings no more of them.
+                # A few bad records must not stop admissions, once a second try has failed too.
                 given |= bool(advisories)
-                whole = not feed.trouble or (given and feed.trouble == before)
-                before = feed.trouble
-                self._wait_for(feed, "" if given or whole else feed.trouble)
+                whole = not feed.lacking or (given and feed.lacking == lacking <= MAX_LACKING)
+                stuck, lacking = not whole and feed.lacking == lacking, feed.lacking
+                self._note(feed, feed.trouble if stuck else "", outage=stuck)
                 await self._adviser.apply(feed.url, advisories, whole=whole)
                 feed.done()
                 if whole:
                     await self._record([feed])
-                    self._stop_waiting(feed)
+                    self._awaited.pop(feed, None)
+                    self._wake()
                 FEED_READ.labels(shown(feed.url)).set_to_current_time()
                 self._memory.trouble(feed.url, feed.trouble)
             except Exception as error:
                 if not isinstance(error, KeelError | OSError):
                     log.exception("cannot follow %s", shown(feed.url))
                 self._memory.trouble(feed.url, f"an advisory feed is not followed: {error}")
-                self._wait_for(feed, str(error) or repr(error))
+                self._note(feed, str(error) or repr(error), outage=False)
             waiting = feed in self._awaited
             await asyncio.sleep(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
 
     async def _news(self, feed: Feed) -> list[Advisory]:
-        """A feed that is silent or slow goes on being read, but counts as failing meanwhile."""
+        """A feed that is silent or slow goes on being read, but counts as down meanwhile."""
         late = f"it has taken more than {DOWNLOAD_SECONDS} s so far"
-        timer = asyncio.get_running_loop().call_later(DOWNLOAD_SECONDS, self._wait_for, feed, late)
+        timer = asyncio.get_running_loop().call_later(DOWNLOAD_SECONDS, self._note, feed, late)
         try:
             return await feed.news()
+        except Exception as error:
+            self._note(feed, str(error) or repr(error))
+            raise
         finally:
             timer.cancel()
 
-    def _wait_for(self, feed: Feed, failure: str) -> None:
-        if feed not in self._awaited:
-            return
-        self._awaited[feed] = failure
-        if failure and self._was_read(feed):
-            del self._awaited[feed]
-        self._wake()
-
-    def _stop_waiting(self, feed: Feed) -> None:
-        self._awaited.pop(feed, None)
+    def _note(self, feed: Feed, failure: str, *, outage: bool = True) -> None:
+        """Only the feed's own outage ends the wait: records that have arrived must be saved."""
+        if outage and self._was_read(feed):
+            self._awaited.pop(feed, None)
+        elif feed in self._awaited:
+            self._awaited[feed] = failure
         self._wake()
 
     def _wake(self) -> None:

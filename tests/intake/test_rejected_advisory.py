@@ -1,0 +1,36 @@
+"""Intake checks all that today's authority does, so a stricter one is played here."""
+
+import asyncio
+from types import SimpleNamespace
+
+from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.memory import Memory
+from keelmirror.intake.saving import Saver
+from keelmirror.wire.writes import Outcome, Problem
+
+
+def test_an_advisory_that_the_authority_rejects_costs_no_other(tmp_path):
+    saved, memory = [], Memory(tmp_path / "memory")
+    names = [f"lib-{number}" for number in range(50)]
+
+    async def store(ops, contents):
+        bad = [Problem(at, "rejected", "no") for at, op in enumerate(ops) if op.project == "lib-7"]
+        saved.extend(op.project for op in ops if not bad)
+        return Outcome(problems=bad)
+
+    async def adopt():
+        reconciler = SimpleNamespace(
+            memory=memory,
+            config=SimpleNamespace(feeds=()),
+            project=lambda target: None,
+            ledger=SimpleNamespace(beat_at=asyncio.sleep),
+        )
+        saver = Saver(SimpleNamespace(store=store))
+        lanes = asyncio.create_task(saver.run())
+        spans = {f"pkg:npm/{name}": {"MAL-1": [("0", "2.0.0", False)]} for name in names}
+        await Adviser(reconciler, None, saver).adopt(spans)
+        lanes.cancel()
+
+    asyncio.run(adopt())
+    assert saved == [name for name in names if name != "lib-7"]
+    assert memory.alerts == ["the advisory MAL-1 holds nothing of lib-7: no"]
