@@ -1,5 +1,6 @@
 """Where a client can ask, and in which order."""
 
+import heapq
 import re
 import time
 from collections import defaultdict
@@ -12,6 +13,8 @@ from keelmirror.config import Peer
 SUSPECT_SECONDS = 20.0
 NEIGHBOURS = 3  # mirrors of the usual region to try before the other regions get turns
 MIRRORS_BEFORE_SOURCES = 8
+PROVEN = 3  # mirrors that have delivered, and come next after the usual one
+PROVEN_SECONDS = 60.0  # before the latest delivery
 
 
 @dataclass(eq=False)
@@ -46,9 +49,9 @@ def in_order(mirrors: Iterable[Place], sources: Sequence[Place] = ()) -> list[Pl
     now = time.monotonic()
     places = sorted(mirrors, key=lambda place: place.suspect_until > now)
     # The usual mirror keeps its turn, but a long search for a live one is not repeated.
-    proven = max(places, key=lambda place: place.delivered, default=None)
-    if proven and proven is not places[0] and proven.suspect_until <= now:
-        places.remove(proven)
-        places.insert(1, proven)
+    # A frozen mirror still delivers bytes, so the last to deliver may not be the one with beats.
+    latest = heapq.nlargest(PROVEN, places, key=lambda place: place.delivered)
+    proven = [p for p in latest if p.delivered > max(0, latest[0].delivered - PROVEN_SECONDS)]
+    places = list(dict.fromkeys([*places[:1], *proven, *places]))
     places[MIRRORS_BEFORE_SOURCES:MIRRORS_BEFORE_SOURCES] = sources
     return places

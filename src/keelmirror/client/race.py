@@ -1,6 +1,7 @@
 """Getting a job done by whichever place will do it: fallback, hedging and deadlines."""
 
 import asyncio
+import math
 import random
 import time
 from abc import ABC, abstractmethod
@@ -17,9 +18,12 @@ TICK = 0.25  # seconds of silence before another place is asked
 LOOK = 0.05  # how often it looks for silence
 PATIENCE = 5.0  # an attempt gets this long without progress, or half the timeout if that is more
 FIRST_PLACES = 4  # may be asked at once, and after them one more each second
-LATE_SHARE = 0.4  # of the timeout, after which all places are tried if they seem to be frozen
-ENOUGH_ANSWERS = 12  # from every region, without a usable beat
+# An answer this soon shows that its mirror is not overloaded. One that is behind waits a second.
+PROMPT = 1.5
+LATE_SHARE = 0.4  # of the timeout without progress, after which all places are tried
+TRICKLE = 2 << 10  # bytes a second, below which a stream is no reason to pass over others
 FAST_ENOUGH = 2 << 20  # bytes a second, above which no other place is tried
+SILENCE = (TimeoutError, ConnectionError)
 
 
 @dataclass(eq=False)
@@ -58,6 +62,9 @@ class Race:
     A client cannot tell one frozen mirror from a fleet that is overloaded. If it met overload by
     giving attempts up and trying ever more mirrors, the fleet would spend all its time on
     handshakes that nobody waits for. So attempts are patient, and new places are rationed.
+
+    P5 needs every place to be asked before a refusal. Prompt answers widen the ration, so a fleet
+    that is merely stale is soon searched. Silence does so only once the timeout draws near.
     """
 
     # When this process's own loop last ran late. Silence is then its own fault, and asking more
@@ -71,6 +78,10 @@ class Race:
         self._again: dict[Place, float] = {}  # from when each may be asked again
         self._tries: Counter[Place] = Counter()
         self._results: dict[Place, BaseException | None] = {}
+        self._prompt: set[Place] = set()  # whose last answer came at once, and was not "busy"
+        self._repeats = 0
+        self._stalled = 0.0  # seconds in long silences that some progress has ended
+        self._pace = 0.0  # of the fastest attempt, over the last tick
         self._search: asyncio.Task[Place | None] | None = None
         self._wanted = False  # another attempt, as soon as one may start
         self._started = self._progressed = self._heard = self._launched = time.monotonic()
@@ -83,7 +94,7 @@ class Race:
     ) -> bool:
         """Until the job is done, or has made no progress for the timeout. Returns whether done.
 
-        It ends earlier once every place has been asked `rounds` times, or, once enough of them
+        It ends earlier once every place has been asked `rounds` times, or, once all of them
         have had their say, after `hopeless_after` seconds. The caller has already waited
         `wasted` seconds in vain, which count until there is progress.
         """
@@ -93,6 +104,8 @@ class Race:
             while not job.done():
                 now = time.monotonic()
                 if job.progress != progress:
+                    if now - self._progressed >= PATIENCE and self._pace < TRICKLE:
+                        self._stalled += now - self._progressed
                     progress, self._progressed = job.progress, now
                 left = self._progressed + self._timeout - now
                 spent = not (self._untried or self._again or self._running)
@@ -126,27 +139,54 @@ class Race:
 
     def _launch(self, now: float) -> None:
         while self._untried and len(self._tries) < self._last_resort(now):
-            self._start(self._untried.pop(0), now)
+            self._start_untried(now)
+        # One at a time at first, since each place that does deliver sends everything.
+        if len(self._prompt) >= FIRST_PLACES and not self._receiving(now):
+            while self._may_widen(now):
+                self._start_untried(now)
         if self._running and not self._wanted:
             return
-        # A connection that was refused has cost the other end nothing.
-        refused = sum(isinstance(error, ConnectionError) for error in self._results.values())
-        if self._untried and len(self._tries) - refused < FIRST_PLACES + now - self._started:
-            self._start(self._untried.pop(0), now)
-        elif self._again and self._again[place := next(iter(self._again))] <= now:
-            del self._again[place]
+        if self._may_widen(now):
+            self._start_untried(now)
+        elif self._may_repeat(now):
+            del self._again[place := next(iter(self._again))]
+            self._repeats += 1
             self._start(place, now)
 
+    def _may_repeat(self, now: float) -> bool:
+        due = next(iter(self._again.values()), math.inf) <= now
+        return due and self._repeats < FIRST_PLACES + (now - self._started) / TICK
+
+    def _may_widen(self, now: float) -> bool:
+        """Each prompt answer earns two more places. The ration at most doubles in a second, so that
+        a brief search stays small, and a fleet that slows under many searches is noticed.
+        """
+        steady = FIRST_PLACES + now - self._started
+        doubling = FIRST_PLACES * 2 ** min(now - self._progressed, 16)
+        # A connection that was refused has cost the other end nothing.
+        refused = sum(isinstance(error, ConnectionError) for error in self._results.values())
+        ration = refused + max(steady, min(steady + 2 * len(self._prompt), doubling))
+        return bool(self._untried) and len(self._tries) < ration
+
     def _last_resort(self, now: float) -> float:
-        """How many places to have asked by now, when hardly any has answered for a long time."""
-        share = (now - self._progressed) / self._timeout
-        if share < LATE_SHARE or self._answers() >= FIRST_PLACES or self._receiving(now):
+        """How many places to have asked by now, when nothing has come for a long time."""
+        waited = now - self._progressed
+        if waited > PROMPT:  # a mirror that is cut off gives the little it has after a long wait
+            waited += self._stalled
+        if (share := waited / self._timeout) < LATE_SHARE or self._pace >= TRICKLE:
+            return 0
+        if waited < PATIENCE and self._answers() >= FIRST_PLACES:  # only a brief search gets here
             return 0
         return 16 * 2 ** ((share - LATE_SHARE) * 10)  # 128 by 0.7 of the timeout
 
     def _answers(self) -> int:
-        silent = (TimeoutError, ConnectionError)
-        return sum(not isinstance(error, silent) for error in self._results.values())
+        return sum(not isinstance(error, SILENCE) for error in self._results.values())
+
+    def _start_untried(self, now: float) -> None:
+        # Another of this client's races may have found a good one meanwhile.
+        proven = (place for place in self._untried if place.delivered > self._started)
+        self._untried.remove(place := next(proven, self._untried[0]))
+        self._start(place, now)
 
     def _start(self, place: Place, now: float) -> None:
         self._tries[place] += 1
@@ -185,22 +225,29 @@ class Race:
 
     def _watch_pace(self, now: float, seconds: float) -> None:
         paces = {task: attempt.received() / seconds for task, attempt in self._running.items()}
-        if not any(paces.values()):
+        self._pace = max(paces.values(), default=0)
+        if not self._pace:
             return
         # On a slow link every place is slow, so challengers come ever more rarely, and losers go.
         best = max(paces, key=paces.__getitem__)
-        if len(paces) > 1 and now - self._launched >= 4 * TICK:
+        if len(paces) > 1 and now - self._launched >= 4 * TICK and self._pace >= TRICKLE:
             for task in paces.keys() - {best}:
                 task.cancel()
         elif paces[best] < FAST_ENOUGH and now >= max(self._challenge, Race._starved + 1):
             self._challenge, self._wanted = now + 2 * (now - self._started), True
 
     def _collect(self, task: asyncio.Task[None], rounds: int | None) -> None:
-        place, now = self._running.pop(task).place, time.monotonic()
+        attempt, now = self._running.pop(task), time.monotonic()
+        place = attempt.place
         error = TimeoutError() if task.cancelled() else task.exception()
         if error and not isinstance(error, FAILURES):
             raise error
         self._results[place] = error
+        retry_after = error.retry_after if isinstance(error, HttpError) else 0
+        if isinstance(error, SILENCE) or retry_after or now - attempt.started > PROMPT:
+            self._prompt.discard(place)
+        else:
+            self._prompt.add(place)
         if error:
             place.suspect()
         elif self._job.done():
@@ -209,34 +256,37 @@ class Race:
         if second and isinstance(error, ConnectionError) and len(self._untried) > 2:
             self._search = self._scouts.send(self._untried)  # perhaps the whole region is down
         self._wanted |= not task.cancelled() and not self._receiving(now)
-        pause = 0.025 * 2 ** min(self._tries[place], 5)
-        if isinstance(error, HttpError):
-            pause = max(pause, min(error.retry_after, 2))
+        pause = max(0.025 * 2 ** min(self._tries[place], 5), min(retry_after, 2))
         if self._tries[place] != rounds:
             self._again[place] = now + pause * random.uniform(0.5, 1)
 
     def _hopeless(self, now: float, after: float | None) -> bool:
-        errors, everyone = self._results.values(), min(len(self._places), ENOUGH_ANSWERS)
-        if (
-            sum(isinstance(error, HttpError) and error.status == 401 for error in errors)
-            >= everyone
-        ):
+        if self._token_rejected() and self._all_heard(now, PATIENCE):
             return True
         if after is None or now - self._started < after:
             return False
-        if self._answers() >= ENOUGH_ANSWERS:
-            return True
-        silent = [a for a in self._running.values() if a.place not in self._results]
-        if self._untried or any(now - attempt.started < after + PATIENCE for attempt in silent):
+        answered = not all(isinstance(error, TimeoutError) for error in self._results.values())
+        return answered and self._all_heard(now, after + PATIENCE)
+
+    def _all_heard(self, now: float, seconds: float) -> bool:
+        """Whether every place has answered, or has had this long to."""
+        silent = (a for a in self._running.values() if a.place not in self._results)
+        return not self._untried and all(now - each.started >= seconds for each in silent)
+
+    def _token_rejected(self) -> bool:
+        """By most mirrors, and by all that answer."""
+        if self._untried:
             return False
-        return not all(isinstance(error, TimeoutError) for error in errors)
+        mirrors = [place for place in self._places if not place.ecosystem]
+        results = (self._results[place] for place in mirrors if place in self._results)
+        statuses = [getattr(each, "status", 0) for each in results if not isinstance(each, SILENCE)]
+        return set(statuses) == {401} and 2 * len(statuses) > len(mirrors)
 
     def trouble(self) -> str:
         """What went wrong, for a refusal. Raises instead where the token is at fault."""
-        errors = {place: error for place, error in self._results.items() if error}
-        statuses = {getattr(error, "status", 0) for error in errors.values()}
-        if len(errors) >= min(len(self._places), ENOUGH_ANSWERS) and statuses == {401}:
+        if self._token_rejected():
             raise KeelError("no mirror accepts the configured token: it is wrong, or was withdrawn")
+        errors = {place: error for place, error in self._results.items() if error}
         errors |= {a.place: TimeoutError() for a in self._running.values() if a.place not in errors}
         lines = [f"{place}: {describe(error)[:200]}" for place, error in errors.items()]
         text = "; ".join(lines[:3]) + (f"; and {len(lines) - 3} more" if len(lines) > 3 else "")
