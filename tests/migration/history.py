@@ -3,6 +3,7 @@
 import random
 import zipfile
 
+from keelmirror.ecosystems.targets import parse_target
 from tests.migration.upgrading import answer, assert_states, digest_of
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
@@ -28,6 +29,7 @@ PEOPLES = {
     "pkg:pypi/bulk7@1.0": "allowed",
     "pkg:npm/@my/lib@1.0.0": "allowed",
     "pkg:npm/@my/lib@1.1.0": "revoked",
+    "pkg:npm/@my/lib@2.0.0": "allowed",
     "pkg:npm/@my/lib@3.0.0": "allowed",
     "pkg:pypi/byversion@1.0": "revoked",
     "pkg:pypi/byversion@2.0": "allowed",
@@ -53,6 +55,7 @@ INTAKES = {
     "pkg:npm/doubted@2.0.0": "allowed",
     "pkg:npm/twice@1.0.0": "held",
     "pkg:npm/pardoned@1.0.0": "allowed",
+    "pkg:npm/excused@1.0.0": "allowed",
     "pkg:npm/open@1.0.0": "held",
     "pkg:npm/open@2.0.0": "allowed",
     "pkg:npm/overruled@1.0.0": "allowed",
@@ -82,7 +85,7 @@ _RANGES = [
 _IN_REVIEW = [
     *(
         advisory(f"MAL-{it}", "npm", it, ["1.0.0"])
-        for it in ("doubted", "twice", "pardoned", "runbook", "first", "cited")
+        for it in ("doubted", "twice", "pardoned", "excused", "runbook", "first", "cited")
     ),
     advisory("MAL-again", "npm", "twice", ["1.0.0"]),
     advisory("MAL-mass", "npm", "mass", [f"1.0.{n}" for n in range(501)]),  # trips the brake
@@ -126,6 +129,7 @@ def make_peoples_history(site):
     (base / "METADATA").write_bytes(metadata_of(wheel(dist, "described")))
     digests = wheel(dist, "bydigest"), wheel(base / "never", "never"), base / "METADATA"
     old.revoke(*map(digest_of, digests), reason="bad bytes", **operator)
+    old.revoke(_manifest_of(site, "pkg:npm/@my/lib@2.0.0"), reason="bad bytes", **operator)
     versions = "pkg:pypi/byversion@1.0", "pkg:pypi/heldproject@2.0", "pkg:npm/@my/lib@1.1.0"
     old.revoke(*versions, file_of("byfile"), reason="bad code", **operator)
     projects = (f"pkg:pypi/{name}" for name in ("heldproject", "partly", "cleared"))
@@ -137,6 +141,13 @@ def make_peoples_history(site):
     token(old, "withdraw", "leaver")
     admin(old, "rotate-key", "authority-0")
     old.publish(*(wheel(base / "bulk", f"bulk{number}") for number in range(BULK)))
+
+
+def _manifest_of(site, target):
+    """The digest of what listings show of a file."""
+    with site.catalog("authority-0") as catalog:
+        ((_, entry),) = catalog.view().leaves(parse_target(target).prefix)
+    return f"sha256:{entry.manifest.digest.hex()}"
 
 
 def _deprecate(cluster, spec, text):
@@ -165,12 +176,13 @@ def make_intakes_history(site):
     eventually(lambda: answer(old, "pkg:pypi/pulled@3.0").state == "held")
 
     hold(old, "pkg:npm/both@1.0.0", "pkg:npm/runbook", reason="ours on top")
-    cited = digest_of(npm_tarball(site.dist / "upstream", "cited"))
+    cited = digest_of(npm_tarball(old.base / "copies", "cited"))
     hold(old, cited, reason="MAL-cited: we have confirmed it")
     old.keel(
         "release",
         *("pkg:npm/pardoned@1.0.0", "pkg:npm/open@2.0.0", "pkg:npm/overruled"),
         *("pkg:pypi/ranged@1.6", "pkg:pypi/pulled@3.0"),
+        "pkg:npm/excused@1.0.0?file_name=excused-1.0.0.tgz",
     )
     site.settle()
     assert_states(old, INTAKES)

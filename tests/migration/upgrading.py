@@ -100,12 +100,10 @@ def answers(cluster, targets, **options):
         return dict(zip(targets, found, strict=True))
 
 
-def states(cluster, targets, **options):
-    return {target: it.state for target, it in answers(cluster, targets, **options).items()}
-
-
 def assert_states(cluster, expected, **options):
-    assert states(cluster, list(expected), **options) == expected
+    found = answers(cluster, list(expected), **options)
+    wrong = [f"{it}: {found[it][:2]}" for it in expected if found[it].state != expected[it]]
+    assert not wrong, "\n".join(wrong)
 
 
 def digest_of(path):

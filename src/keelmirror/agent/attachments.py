@@ -45,7 +45,8 @@ async def attachments(
         return await client.blobs(set(wanted.values()), client.timeout - _patience(client))
     if not wanted:
         return found or {}
-    delivery = await client.fetch([Target.of(entry) for entry in wanted], wasted=_patience(client))
+    wasted = _patience(client) if found is None else 0
+    delivery = await client.fetch([Target.of(entry) for entry in wanted], wasted=wasted)
     found = found or {}
     for entry, blob in wanted.items():
         content = delivery.content(entry)

@@ -19,6 +19,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     FORMAT,
     PROJECT_BYTES,
+    RELEASE_BYTES,
     AuditEvent,
     Entry,
     Hold,
@@ -30,6 +31,7 @@ from keelmirror.verify.leaves import (
     State,
     Status,
     Tombstone,
+    own_key,
 )
 from keelmirror.wire.writes import ENTRY_FILES
 
@@ -91,15 +93,21 @@ def _spread(plan: Overlay, rows: Rows) -> None:
 
 
 def _give_owners(plan: Overlay, rows: Rows) -> None:
-    """Format 1 let no two names share a prefix, so these are one project's leaves."""
+    """Format 1 let no two projects share a prefix, so these are one project's leaves."""
     if not any(_is_marked(leaf) for _, leaf in rows):
         return
+    reasons: dict[bytes, set[str]] = {}  # for which a project or a version held its files
     for key, leaf in rows:
         if type(leaf) is Project or type(leaf) is Release:
             _convert(plan, key, leaf, rows)
+            reasons[key] = set(filter(None, leaf.flags.values()))
+            if leaf.state is State.HELD:
+                reasons[key] |= {leaf.reason, leaf.reason or "held"}
     for key, leaf in rows:
         if type(leaf) is Entry and not leaf.dropped and leaf.state is not State.REVOKED:
-            _keep_state(plan, key, plan.find(key, leaf) or leaf)
+            owners = (own_key(key[:length]) for length in (PROJECT_BYTES, RELEASE_BYTES))
+            inherited = any(leaf.reason in reasons.get(owner, ()) for owner in owners)
+            _keep_state(plan, key, plan.find(key, leaf) or leaf, inherited)
 
 
 def _is_marked(leaf: Leaf) -> bool:
@@ -134,7 +142,7 @@ def _convert(plan: Overlay, key: bytes, old: Project | Release, rows: Rows) -> N
 
 def _files(rows: Rows, key: bytes, filename: str) -> Iterator[tuple[bytes, Entry]]:
     for at, leaf in rows:
-        if type(leaf) is Entry and leaf.filename == filename and at[:-6] == key[:-6]:
+        if type(leaf) is Entry and leaf.filename == filename and at.startswith(key[:RELEASE_BYTES]):
             yield at, leaf
 
 
@@ -151,17 +159,12 @@ def _advise(plan: Overlay, key: bytes, release: Release, advisory: str, reason: 
         plan.put(project_key, with_hold(project, hold))
 
 
-def _keep_state(plan: Overlay, key: bytes, entry: Entry) -> None:
+def _keep_state(plan: Overlay, key: bytes, entry: Entry, inherited: bool) -> None:
     """Whatever the wider holds do not explain, a person did to this file."""
     holds = Target.of(entry).holds([entry, *plan.owners(key)])
     if entry.standing is not State.HELD:
         for hold in holds:
             entry = with_hold(entry, Hold(*hold.owner, status=Status.EXEMPT))
-    elif not any(_explains(hold, entry.reason) for hold in holds):
+    elif not (holds and inherited):
         entry = with_hold(entry, Hold(Source.PERSON, "", entry.reason))
     plan.put(key, entry)
-
-
-def _explains(hold: Hold, reason: str) -> bool:
-    reason = reason.removeprefix(_IN_REVIEW)
-    return reason == (hold.reason or "held") or (bool(hold.id) and reason.startswith(f"{hold.id}:"))

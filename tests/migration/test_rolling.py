@@ -1,0 +1,67 @@
+"""Upgrading while installs go on: machines, then mirrors, then replicas, then intake."""
+
+import pytest
+
+from tests.migration import history
+from tests.migration.history import INTAKES, PEOPLES
+from tests.migration.upgrading import assert_states, events
+from tests.support.authority import healthy, leader
+from tests.support.operating import installing, write_and_install
+
+
+def upgrade(cluster, *names):
+    cluster.stop(*names)
+    cluster.start(*names)
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_no_install_fails(make_old, replicas):
+    site = make_old(intake=True, authorities=replicas)
+    new, expected = site.new, PEOPLES | INTAKES
+    history.make_intakes_history(site)
+    history.make_peoples_history(site)
+    # While no replica runs, a fresh machine cannot ask the time.
+    with installing(new, fresh_machines=replicas > 1):
+        log = events(new)
+        assert_states(new, expected)
+        for name in new.names("mirror"):
+            upgrade(new, name)
+        assert_states(new, expected)
+        assert site.stage("mirror-0") is None
+
+        last = leader(new)
+        for name in sorted(new.names("authority"), key=lambda name: name == last):
+            upgrade(new, name)
+            healthy(new, name)
+        upgrade(new, "intake-0")
+        site.wait_migrated()
+    assert_states(new, expected)
+    assert events(new)[-len(log) :] == log
+    write_and_install(new)
+
+
+def test_a_new_leader_among_old_replicas_loses_nothing(make_old):
+    """The order went wrong: the old replicas meet entries that they cannot read."""
+    site = make_old(authorities=3)
+    new, names = site.new, site.new.names("authority")
+    history.make_peoples_history(site)
+    log, first = events(new), leader(new)
+    early = next(name for name in names if name != first)
+    for name in (*new.names("mirror"), early):
+        upgrade(new, name)
+    healthy(new, early)
+    # With one old follower behind, only the new one can take over.
+    (behind,) = set(names) - {first, early}
+    new.pause(behind)
+    site.old.revoke("pkg:pypi/plain@1.0")
+    new.kill(first)
+    new.resume(behind)
+    leader(new, [early])
+
+    new.stop(behind)
+    new.start(first, behind)
+    site.wait_migrated()
+
+    assert_states(new, PEOPLES | {"pkg:pypi/plain@1.0": "revoked"})
+    assert events(new)[1:] == log
+    write_and_install(new)

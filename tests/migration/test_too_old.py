@@ -1,0 +1,130 @@
+"""A keel that is too old for a cluster, or for some data, says so and misreads nothing."""
+
+import copy
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from keelmirror.verify.leaves import FORMAT
+from keelmirror.wire import messages
+from keelmirror.wire.messages import Ask, decode, encode
+from tests.migration.history import hold
+from tests.migration.upgrading import answer, assert_states, events, on_replica
+from tests.support.liar import lying_mirror
+from tests.support.packages import wheel
+from tests.support.released import next_keel
+from tests.support.tools import VENV
+
+MAX_AGE = 10
+NAMES = "fine", "revoked", "held"
+UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
+
+
+async def hides_the_refusal(liar, request, body):
+    """Asks as a client of any later release, and passes the answer on."""
+    if request.path != messages.FETCH:
+        return None
+    ask = decode(body, Ask)
+    return await liar.honest(request, encode(replace(ask, known=replace(ask.known, reads=99))))
+
+
+def attempts(cluster, home, name, **options):
+    """What `fetch`, `check` and `run` say. None of them may succeed, or leave a file."""
+    (folder := cluster.base / f"{home}-{name}-{time.monotonic_ns()}").mkdir()
+    (folder / "requirements.txt").write_text(f"{name}==1.0\n")
+    said = []
+    for words in (
+        ("fetch", f"pkg:pypi/{name}@1.0", "--to", folder / "out", "--timeout", "2"),
+        ("check", folder / "requirements.txt", "--timeout", "2"),
+        ("run", "--", *UV, "--target", folder / "site", name),
+    ):
+        said.append(cluster.keel(*words, home=home, code=4, **options).output)
+    assert not list(folder.glob(f"*/{name}*"))
+    return said
+
+
+@pytest.fixture(params=["released", "this"])
+def outgrown(request, make_old, make_cluster, releases, tmp_path):
+    """A keel whose homes have installed all NAMES, and a cluster that has since moved on."""
+    if request.param == "released":
+        site = make_old(max_age=MAX_AGE)
+        earlier, later = site.old, site.new
+    else:
+        later = copy.copy(earlier := make_cluster(max_age=MAX_AGE))
+        later.program = next_keel(releases)
+    earlier.publish(*(wheel(tmp_path, name) for name in NAMES))
+    for home in ("warm", "relayed-warm"):
+        earlier.keel("run", "--", *UV, "--target", tmp_path / home, *NAMES, home=home)
+    earlier.down()
+    later.up()
+    later.revoke("pkg:pypi/revoked@1.0")
+    hold(later, "pkg:pypi/held", reason="in a way that only the later format has")
+    time.sleep(MAX_AGE)  # until then, a beat from before the stops may be used
+    return earlier
+
+
+def test_an_older_client_says_so_and_installs_nothing(outgrown):
+    with lying_mirror(outgrown) as relay, ThreadPoolExecutor(12) as pool:
+        relay.lie, env = hides_the_refusal, {"KEEL_MIRRORS": relay.url}
+        direct, relayed = (
+            [
+                pool.submit(attempts, outgrown, start + home, name, **options)
+                for home in ("fresh", "warm")
+                for name in NAMES
+            ]
+            for start, options in (("", {}), ("relayed-", {"env": env}))
+        )
+        direct, relayed = (
+            [it for each in some for it in each.result()] for some in (direct, relayed)
+        )
+    assert [said for said in direct if "too old for the cluster" not in said] == []
+    # The released keel cannot tell a beat of a later format from a forged one.
+    cause = "lacks the signatures" if "released" in outgrown.program[0] else f"format {FORMAT + 1}"
+    assert [said for said in relayed if cause not in said] == []
+
+
+def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old):
+    site = make_old(intake=True, authorities=3)
+    old, new = site.old, site.new
+    old.publish(*(wheel(site.dist, name) for name in NAMES))
+    site.upgrade()
+    new.revoke("pkg:pypi/revoked@1.0")
+    hold(new, "pkg:pypi/held", reason="for a test")
+    site.settle()
+    log = events(new)
+    new.down()
+
+    def roots():
+        for name in new.names():
+            with site.catalog(name) as catalog:
+                yield catalog.view().record
+
+    before = list(roots())
+    for role in ("authority", "mirror", "intake"):
+        said = old.keel(role, "--config", new.deployment.node_file(f"{role}-0"), code=1, timeout=60)
+        assert "has format 2, and this release reads 1" in said.stderr
+    assert "has format 2" in on_replica(old, "repair", code=1).stderr
+
+    assert list(roots()) == before
+    new.up()
+    assert events(new) == log
+    states = "allowed", "revoked", "held"
+    assert_states(new, {f"pkg:pypi/{n}@1.0": it for n, it in zip(NAMES, states, strict=True)})
+
+
+def test_a_mirror_that_was_left_behind_misleads_nobody_and_catches_up_once_upgraded(make_old):
+    site = make_old(max_age=MAX_AGE)
+    old, new, target = site.old, site.new, "pkg:pypi/held@1.0"
+    old.publish(wheel(site.dist, "held"))
+    new.restart("mirror-0", "authority-0")
+    hold(new, "pkg:pypi/held", reason="for a test")
+    time.sleep(MAX_AGE)
+
+    behind = {"KEEL_MIRRORS": new.url("mirror-1")}
+    for keel in (old, new):
+        assert answer(keel, target, "--timeout", "2", env=behind).state == "stale"
+    assert "too old for the cluster" in new.log("mirror-1")
+    new.restart("mirror-1")
+    assert answer(new, target, env=behind).state == "held"
