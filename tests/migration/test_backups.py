@@ -4,13 +4,19 @@ import pytest
 
 from tests.migration import history
 from tests.migration.history import PEOPLES, file_of
-from tests.migration.upgrading import answer, answers, assert_states, digest_of, events, on_replica
+from tests.migration.upgrading import (
+    WITHOUT_MIRRORS,
+    answer,
+    answers,
+    assert_states,
+    digest_of,
+    events,
+    on_replica,
+)
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
 from tests.support.operating import token, write_and_install
 from tests.support.packages import wheel
-
-ALONE = "--without=mirror-0", "--without=mirror-1"
 
 
 @pytest.fixture
@@ -28,7 +34,7 @@ def site(make_old, backup):
 
 def restore_alone(cluster, backup):
     cluster.wipe(*cluster.names())
-    on_replica(cluster, "restore", backup, *ALONE)
+    on_replica(cluster, "restore", backup, *WITHOUT_MIRRORS)
     cluster.up()
 
 
@@ -101,9 +107,19 @@ def test_an_old_backup_is_brought_up_to_date(site, backup):
 
     assert not on_disk(backup / "blobs", (new.base / "METADATA").read_bytes())
     new.wipe(*new.names())
-    assert "not a backup" in on_replica(site.old, "restore", backup, *ALONE, code=1).stderr
-    on_replica(new, "restore", backup, *ALONE)
+    assert (
+        "not a backup" in on_replica(site.old, "restore", backup, *WITHOUT_MIRRORS, code=1).stderr
+    )
+    on_replica(new, "restore", backup, *WITHOUT_MIRRORS)
     new.up()
     changes = {"pkg:pypi/later@1.0": "allowed", "pkg:pypi/plain@1.0": "revoked"}
     assert_states(new, PEOPLES | changes)
+    assert_log_after_restore(new, log)
+
+
+def test_this_release_backs_up_a_cluster_that_is_not_upgraded_yet(site, tmp_path):
+    new, log = site.new, events(site.old)
+    on_replica(new, "backup", tmp_path / "another")
+    restore_alone(new, tmp_path / "another")
+    assert_states(new, PEOPLES)
     assert_log_after_restore(new, log)

@@ -10,6 +10,7 @@ import pytest
 
 from keelmirror.authority.migration import OWNING, SPREADING
 from keelmirror.verify.leaves import OpenAuditEvent
+from keelmirror.wire.writes import ENTRY_FILES
 from tests.migration.history import hold
 from tests.migration.upgrading import events, stage_of
 from tests.support.authority import leader
@@ -17,6 +18,7 @@ from tests.support.packages import npm_tarball
 from tests.support.upstream import advisory
 
 ADVISED, HELD = 12_000, 1500  # each pass takes several versions
+HUGE = ENTRY_FILES + 100  # and so does one project
 
 
 def kill_leader_in(site, stage):
@@ -40,34 +42,46 @@ def refusals(cluster, targets):
 
 
 @pytest.mark.parametrize("replicas", [1, 3])
-def test_the_next_leader_finishes_it_and_a_revocation_meanwhile_is_saved(make_old, replicas):
+def test_the_next_leader_finishes_it_and_writes_meanwhile_take_effect(make_old, replicas):
     site = make_old(intake=True, authorities=replicas)
     old, new = site.old, site.new
     ours = [f"pkg:npm/ours-{number}@1.0.0" for number in range(HELD)]
     theirs = [f"pkg:npm/theirs-{number}@1.0.0" for number in range(ADVISED)]
     for number in range(HELD):
         npm_tarball(site.dist, f"ours-{number}")
+    huge = [f"pkg:npm/huge@1.0.{number}" for number in range(HUGE)]
+    for number in range(HUGE):
+        npm_tarball(site.dist, "huge", f"1.0.{number}")
     old.publish(site.dist)
     hold(old, *ours, reason="ours")
+    hold(old, "pkg:npm/huge", reason="whole")
+    old.keel("release", huge[7])
     site.tell(advisory(f"MAL-{n}", "npm", f"theirs-{n}", ["1.0.0"]) for n in range(ADVISED))
     log = events(old)
     site.upstream.twists["/feed.json"] = lambda said: said._replace(status=503)
     old.down()
 
-    new.start(*new.names("mirror"), *new.names("authority"), wait=False)
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(2) as pool:
+        meanwhile = "--reason", "meanwhile", "--timeout", "120"
+        writes = [
+            pool.submit(new.keel, "revoke", "--yes", ours[0], *meanwhile),
+            pool.submit(new.keel, "release", *ours[1:50], *meanwhile),
+        ]
+        new.start(*new.names("mirror"), *new.names("authority"), wait=False)
         kill_leader_in(site, OWNING)
-        revoking = pool.submit(new.revoke, ours[0], "--timeout", "120", reason="meanwhile")
         kill_leader_in(site, SPREADING)
-        revoking.result()
+        for write in writes:
+            write.result()
     new.up()
     site.wait_migrated()
 
-    revocation, *earlier = events(new)
-    assert revocation["detail"] == "meanwhile" and earlier == log
+    now = events(new)
+    assert [it["detail"] for it in now[:2]] == ["meanwhile"] * 2 and now[2:] == log
+    targets = ours + theirs + huge
     stopped = {("revoked", "meanwhile"): 1, ("held", "MAL"): ADVISED}
-    assert refusals(new, ours + theirs) == stopped | {("held", "ours"): HELD - 1}
-    new.keel("release", *(it.partition("@")[0] for it in ours + theirs), code=None)
-    assert refusals(new, ours + theirs) == stopped
+    peoples = {("held", "ours"): HELD - 50, ("held", "whole"): HUGE - 1}
+    assert refusals(new, targets) == stopped | peoples
+    new.keel("release", *{it.partition("@")[0] for it in targets}, code=None)
+    assert refusals(new, targets) == stopped
     with site.catalog("mirror-0") as catalog:
         assert OpenAuditEvent not in {type(leaf) for _, leaf in catalog.view().leaves()}

@@ -4,18 +4,37 @@ import pytest
 
 from tests.migration import history
 from tests.migration.history import ADVISORIES, INTAKES, file_of
-from tests.migration.upgrading import answer, assert_states
+from tests.migration.upgrading import WITHOUT_MIRRORS, answer, assert_states, on_replica
+from tests.support import packages
 from tests.support.cluster import eventually
 
 
 @pytest.fixture
-def site(make_old):
-    """Upgraded, with a feed that has been unreachable since."""
+def site(request, make_old, tmp_path):
+    """Upgraded, or restored from an old backup, with a feed that has been unreachable since."""
+    way = getattr(request, "param", "in place")
     site = make_old(intake=True)
     history.make_intakes_history(site)
     site.upstream.twists["/feed.json"] = lambda said: said._replace(status=503)
-    site.upgrade()
+    on_replica(site.old, "backup", tmp_path / "backup")
+    if way == "backup alone":
+        site.old.down()
+        site.new.wipe("authority-0", "mirror-0", "mirror-1")
+        on_replica(site.new, "restore", tmp_path / "backup", *WITHOUT_MIRRORS)
+        site.new.up()
+    else:
+        site.upgrade()
+    if way == "backup and upgraded mirrors":
+        site.new.wipe("authority-0")
+        on_replica(site.new, "restore", tmp_path / "backup")
+        site.new.up()
+    site.settle()
     return site
+
+
+every_way = pytest.mark.parametrize(
+    "site", ["in place", "backup alone", "backup and upgraded mirrors"], indirect=True
+)
 
 
 def withdraw(site, *names):
@@ -33,6 +52,7 @@ def allowed(*names):
     return {f"pkg:{name}": "allowed" for name in names}
 
 
+@every_way
 def test_releasing_a_project_ends_peoples_holds_and_none_of_intakes(site):
     projects = {target.partition("@")[0] for target in INTAKES}
     site.new.keel("release", *projects, code=None)
@@ -44,6 +64,7 @@ def test_releasing_a_project_ends_peoples_holds_and_none_of_intakes(site):
     assert_states(site.new, theirs | allowed("npm/both@2.0.0"))
 
 
+@every_way
 def test_a_withdrawn_advisory_ends_its_own_holds_and_no_others(site):
     withdraw(site)
     assert_states(site.new, INTAKES)  # reading the same feed again overrules nobody
@@ -57,6 +78,7 @@ def test_a_withdrawn_advisory_ends_its_own_holds_and_no_others(site):
     assert answer(site.new, "pkg:npm/both@1.0.0").reason == "ours on top"
 
 
+@every_way
 def test_ranges_hold_later_versions_without_the_feed_or_intakes_folder(site):
     def assert_ranges_hold(number):
         for name in ("ranged", "unasked"):
@@ -80,5 +102,5 @@ def test_what_upstream_had_removed_is_freed_when_it_returns(site):
     eventually(lambda: answer(site.new, "pkg:pypi/pulled@2.0").state == "allowed")
     sdist = file_of("pulled", "4.0", ".tar.gz")
     assert_states(site.new, {sdist: "held", "pkg:pypi/pulled@3.0": "allowed"})
-    site.upstream.add_python("pulled", "4.0", build=history.sdist)
+    site.upstream.add_python("pulled", "4.0", build=packages.sdist)
     eventually(lambda: answer(site.new, sdist).state == "allowed")

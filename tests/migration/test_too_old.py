@@ -128,3 +128,12 @@ def test_a_mirror_that_was_left_behind_misleads_nobody_and_catches_up_once_upgra
     assert "too old for the cluster" in new.log("mirror-1")
     new.restart("mirror-1")
     assert answer(new, target, env=behind).state == "held"
+
+
+def test_a_cluster_that_was_still_empty_has_the_new_format_from_its_first_write(make_old):
+    site = make_old()
+    site.old.down()
+    site.new.up()
+    site.new.publish(wheel(site.dist, "first"))
+    assert answer(site.new, "pkg:pypi/first@1.0").state == "allowed"
+    assert "too old" in answer(site.old, "pkg:pypi/first@1.0", "--timeout", "2").reason

@@ -15,6 +15,7 @@ from keelmirror.verify.leaves import FORMAT
 from tests.support.cluster import eventually, running_cluster
 from tests.support.upstream import running_upstream
 
+WITHOUT_MIRRORS = "--without=mirror-0", "--without=mirror-1"
 _serial = count()
 
 
