@@ -6,7 +6,7 @@ import json
 import tarfile
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from keelmirror.ecosystems import unpack
@@ -111,6 +111,7 @@ def test_tarballs_inside_share_the_limits_of_the_outer_one(tmp_path, monkeypatch
     at=st.sampled_from([0, 20, 124, 130, 156, 157, 257, 345]),
     text=st.binary(min_size=1, max_size=12) | st.sampled_from([b"x", b"g", b"L", b"7777777"]),
 )
+@example(form="pax-path", block=0, at=0, text=b"x\x01")
 def test_any_header_is_read_or_refused(tmp_path_factory, form, block, at, text):
     data = bytearray(gzip.decompress(FORMS[form]))
     header = memoryview(data)[block * 512 :][:512]
@@ -119,7 +120,8 @@ def test_any_header_is_read_or_refused(tmp_path_factory, form, block, at, text):
     try:
         assert describe(tmp_path_factory.getbasetemp(), data).manifest.integrity
     except KeelError as error:
-        assert "limit" in str(error)
+        # With its first header spoilt, it is no tar archive at all.
+        assert "limit" in str(error) or (block == 0 and "no tar header" in str(error))
 
 
 def test_json_that_only_javascript_takes_keeps_its_other_values():

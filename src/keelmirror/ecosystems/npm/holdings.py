@@ -48,11 +48,11 @@ def installed(folder: Path) -> Holding:
 
 
 def tarball(path: Path) -> Holding:
-    """A local file is judged by its bytes, so a patched build of a revoked version is allowed."""
+    """A local file: its bytes, the release that it claims to be, and what it bundles."""
     described = _describe(path)
-    inside = packages_inside(described.manifest) if described else []
+    inside = packages_inside(described.manifest)
     release = None
-    if described and described.project and described.version:
+    if described.project and described.version:
         release = Target("npm", described.project, described.version)
     pins = (
         Pin(release, (digest_of(path),)),
@@ -78,18 +78,18 @@ def local_files(paths: Sequence[Path], locks: Iterable[tuple[Holding, Lock]] = (
 
 
 def _needed(path: Path) -> list[Path]:
-    document = described.manifest.document if (described := _describe(path)) else {}
+    document = _describe(path).manifest.document
     kinds = ("dependencies", "optionalDependencies", "peerDependencies")
     specs = (spec for kind in kinds for spec in text_map(document.get(kind)).values())
     return [path.parent / it for spec in specs if "\0" not in spec and (it := local_tarball(spec))]
 
 
 @by_identity
-def _describe(path: Path) -> Description | None:
+def _describe(path: Path) -> Description:
     try:
         return Npm().describe(path, path.name)
-    except KeelError:
-        return None  # its digest can still be judged
+    except KeelError as error:
+        raise KeelError(f"cannot read {path} for what it bundles: {error}") from None
 
 
 def _locked_file(folder: Path, local: Local) -> tuple[Pin, ...]:
