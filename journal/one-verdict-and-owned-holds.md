@@ -19,9 +19,10 @@ project of 100,001 files was rejected, because all entries had to change in one 
 | B. As A, with new keys in which a flag bit after the project splits off its holds | The file's own branch would prove that there are none, at no cost | Every key and the root change, so no node or client can be upgraded alone. Digests still need C. |
 | C. The authority stores the outcome in each entry, with the same function | An install proves what it did before | A stop costs a write for each file, and the stored state must never drift |
 
-PROOF_FIGURES
+With 500,000 files in 50,000 projects and 150,000 tombstones, the proof of 1,000 random files took 457
+bytes a file under C, and 1,328 under A with today's branches.
 
-We chose C. B was only thought through, not built. What decided was that a stop must reach the same bytes
+We chose C. Of A only the proofs were built, and B was only thought through. What decided was that a stop must reach the same bytes
 under other names, and no proof leads from a digest to its names. So entries have to be rewritten anyway,
 and A would have added a second mechanism to the first.
 

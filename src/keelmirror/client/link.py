@@ -254,10 +254,9 @@ class Link:
         """Look everywhere for a usable beat, renewing the bound on the time too. Says why not."""
 
         async def ask(attempt: Attempt) -> None:
-            asks = self.ask_head(attempt, self.trusted.current_index), self.ask_time(attempt)
-            for error in await asyncio.gather(*asks, return_exceptions=True):
-                if error:
-                    raise error
+            await self.ask_head(attempt, self.trusted.current_index)
+            if self.trusted.staleness(self.trusted.head):
+                await self.ask_time(attempt)
 
         race = self.race(_Until(lambda: not self.trusted.staleness(self.trusted.head), ask))
         self._latest = race
