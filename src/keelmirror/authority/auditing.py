@@ -43,7 +43,7 @@ class AuditLog:
         amended, self._plan.amended = self._plan.amended, []
         described = _describe(step.cause if isinstance(step, Sweep) else step)
         if type(step) is Add:
-            own = [row for row in amended if same_name(row[1], step.entry)]
+            own = [row for row in amended if row[0] == step.key and type(row[1]) is Entry][-1:]
             if tombstone := next((it for _, it in amended if type(it) is Tombstone), None):
                 described = "revoke", tombstone.reason  # an upstream's file of a revoked version
             elif own or not step.tag:

@@ -21,57 +21,75 @@ from keelmirror.verify.leaves import (
     Tombstone,
     tombstone_key,
 )
+from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.writes import ENTRY_FILES
 
 SWEEPS = "sweeps"  # the settings that say, by target, at which key an unfinished one goes on
 
 
+def add(plan: Overlay, key: bytes, entry: Entry) -> None:
+    """As `mark`, for a file whose attachments may be new."""
+    mark(plan, key, _without_stopped(plan, entry))
+
+
 def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     """Store a file in the state that its stops give it, and pass those on to its bytes."""
-    named = [entry, *plan.owners(key)]
-    stop = _stop_of_bytes(plan, entry, named) if entry.digest else None
-    spread = stop is not None and plan.amend(tombstone_key(entry.digest), stop)
-    _restate(plan, key, entry, named)
+    leaves = [entry, *plan.owners(key)]
+    old = plan.stop_of(entry.digest) if entry.digest else None
+    by_name = Target.of(entry).ruling(leaves)
+    if entry.state is State.REVOKED:
+        by_name = Verdict(State.REVOKED, entry.reason)
+    if not (entry.digest and (old or by_name.stopped)):
+        plan.amend(key, _in_state(entry, by_name))
+        return
+    stop = _stop_of_bytes(entry, by_name, leaves, old)
+    spread = stop and plan.amend(tombstone_key(entry.digest), stop)
+    new = isinstance(stop, Tombstone) and stop is not old
+    plan.amend(key, entry := _in_state(entry, by_name) if new else _restated(plan, key, entry))
     if spread:
-        sweep(plan, Target(digest=entry.digest))
+        others = [row for row in plan.naming(entry.digest) if row[1] is not entry]
+        sweep(plan, Target(digest=entry.digest), others)
 
 
-def _stop_of_bytes(plan: Overlay, entry: Entry, named: list[Leaf]) -> Tombstone | HeldBytes | None:
+def _stop_of_bytes(
+    entry: Entry, by_name: Verdict, leaves: list[Leaf], old: Tombstone | HeldBytes | None
+) -> Tombstone | HeldBytes | None:
     """Revocations and advisories stop the bytes under every name. Other holds stop one name."""
-    old, target = plan.stop_of(entry.digest), Target.of(entry)
     if isinstance(old, Tombstone):
         return old
-    if entry.state is State.REVOKED:
-        return Tombstone(entry.digest, entry.reason)
-    ruling = target.ruling(named)
-    if ruling.state is State.REVOKED:
-        return Tombstone(entry.digest, ruling.reason)
-    if not (old or ruling.stopped):
-        return None
-    via = str(target)
+    if by_name.state is State.REVOKED:
+        return Tombstone(entry.digest, by_name.reason)
+    via = str(target := Target.of(entry))
     holds = [hold for hold in old.holds if hold.via != via] if old else []
-    advisories = (hold for hold in target.holds(named) if hold.source is Source.ADVISORY)
+    advisories = (hold for hold in target.holds(leaves) if hold.source is Source.ADVISORY)
     holds += [Hold(*hold.owner, hold.reason, via=via) for hold in advisories]
     if old and set(holds) == set(old.holds):
         return old
     return HeldBytes(entry.digest, tuple(holds)) if old or holds else None
 
 
-def _restate(plan: Overlay, key: bytes, entry: Entry, named: list[Leaf]) -> None:
-    if entry.state is not State.REVOKED:
-        stop = plan.stop_of(entry.digest) if entry.digest else None
-        target = Target.of(entry).with_digest(entry.digest)
-        state, reason, _ = target.ruling([*named, stop] if stop else named)
-        if state is not State.REVOKED and entry.state is State.SEEN:
-            state = State.SEEN  # only admission gives it bytes
-        entry = replace(entry, state=State.ALLOWED if state is State.UNLISTED else state)
-        entry = replace(entry, reason=reason)
-    # P4 has no exception for bytes that describe another file, so that file does without them.
+def _restated(plan: Overlay, key: bytes, entry: Entry) -> Entry:
+    stop = plan.stop_of(entry.digest)
+    leaves = (
+        [stop] if isinstance(stop, Tombstone) else [entry, *plan.owners(key), *filter(None, [stop])]
+    )
+    return _in_state(entry, Target.of(entry).with_digest(entry.digest).ruling(leaves))
+
+
+def _in_state(entry: Entry, ruling: Verdict) -> Entry:
+    if entry.state is State.REVOKED:
+        return entry
+    state = ruling.state if ruling.stopped else State.ALLOWED
+    if entry.state is State.SEEN and state is not State.REVOKED:
+        state = State.SEEN  # only admission gives it bytes
+    return replace(entry, state=state, reason=ruling.reason)
+
+
+def _without_stopped(plan: Overlay, entry: Entry) -> Entry:
+    """P4 has no exception for bytes that describe another file, so that file does without them."""
     if _is_stopped(plan, entry.metadata):
         entry = replace(entry, metadata=None)
-    if _is_stopped(plan, entry.manifest):
-        entry = replace(entry, manifest_stopped=True)
-    plan.amend(key, entry)
+    return replace(entry, manifest_stopped=True) if _is_stopped(plan, entry.manifest) else entry
 
 
 def _is_stopped(plan: Overlay, blob: Blob | None) -> bool:
@@ -96,8 +114,10 @@ def sweep(
         plan.files += count > 0
         if target.project:
             mark(plan, key, entry)
+        elif entry.digest == target.digest:
+            plan.amend(key, _restated(plan, key, entry))
         else:
-            _restate(plan, key, entry, [entry, *plan.owners(key)])
+            plan.amend(key, _without_stopped(plan, entry))
 
 
 def resume(plan: Overlay, target: Target) -> None:

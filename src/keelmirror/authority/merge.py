@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import active, mark, sweep
+from keelmirror.authority.marking import active, add, mark, sweep
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.steps import Step, Sweep
 from keelmirror.authority.stopping import with_hold
@@ -93,7 +93,7 @@ def merge(ours: Editor, other: View, merged: Merged) -> None:
                 if type(old) is Entry and not is_stopped(old):
                     _note_held(merged, theirs)
             if type(leaf) is Entry and leaf != old:
-                mark(ours.plan, key, leaf)
+                add(ours.plan, key, leaf)
             elif ours.plan.put(key, leaf):
                 if isinstance(leaf, Tombstone | HeldBytes):
                     stops[Target(digest=leaf.digest)] = None

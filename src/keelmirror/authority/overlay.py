@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from heapq import merge
 from itertools import groupby
+from operator import itemgetter
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     PROJECT_BYTES,
     RELEASE_BYTES,
+    AuditEvent,
     Collision,
     Entry,
     HeldBytes,
@@ -71,8 +73,8 @@ class Overlay:
         self._indexed: dict[bytes, list[bytes]] = {}
 
     def at(self, key: bytes) -> list[Leaf]:
-        if (changed := self.changes.get(key)) is not None:
-            return leaves_in(changed)
+        if key in self.changes:
+            return leaves_in(self.changes[key])
         if (saved := self._saved.get(key)) is None:
             saved = self._saved[key] = self.view.surely_at(key)
         return saved
@@ -90,21 +92,28 @@ class Overlay:
 
     def put(self, key: bytes, leaf: Leaf) -> bool:
         """Add a leaf, or replace the one of its names. False if that changes nothing."""
-        if leaf in (leaves := self.at(key)):
-            return False
-        place = next((at for at, it in enumerate(leaves) if same_name(it, leaf)), len(leaves))
-        leaves = [*leaves[:place], leaf, *leaves[place + 1 :]]
-        self.changes[key] = leaf if len(leaves) == 1 else Collision(leaves)
-        self._by_project[key[:PROJECT_BYTES]].add(key)
+        return self._replace(key, leaf) != leaf
+
+    def _replace(self, key: bytes, leaf: Leaf) -> Leaf | None:
+        """Returns the leaf that had these names."""
+        leaves, old = self.at(key), None
+        if not leaves:
+            self.changes[key] = leaf
+        elif (old := self.find(key, leaf)) == leaf:
+            return old
+        else:
+            leaves = [leaf if it is old else it for it in leaves] if old else [*leaves, leaf]
+            self.changes[key] = leaf if len(leaves) == 1 else Collision(leaves)
+        if not old:
+            self._by_project[key[:PROJECT_BYTES]].add(key)
         if type(leaf) is Entry:
             for digest in _digests(leaf):
                 self._by_digest[digest].add(key)
-        return True
+        return old
 
     def amend(self, key: bytes, leaf: Leaf) -> bool:
         """As `put`, on the account of the write."""
-        old = self.find(key, leaf)
-        if not self.put(key, leaf):
+        if (old := self._replace(key, leaf)) == leaf:
             self.tally.settled.add(key)
             return False
         self.tally.leaves += 1
@@ -132,8 +141,10 @@ class Overlay:
 
     def owners(self, prefix: bytes) -> list[Leaf]:
         """The leaves at the keys of a prefix's version and project."""
-        keys = dict.fromkeys(own_key(prefix[:length]) for length in (RELEASE_BYTES, PROJECT_BYTES))
-        return [leaf for key in keys for leaf in self.at(key) if type(leaf) is not Entry]
+        key = own_key(prefix[:PROJECT_BYTES])
+        release_key = own_key(prefix[:RELEASE_BYTES])
+        leaves = self.at(key) if key == release_key else self.at(release_key) + self.at(key)
+        return [leaf for leaf in leaves if type(leaf) is not Entry]
 
     def stop_of(self, digest: bytes) -> Tombstone | HeldBytes | None:
         return self.find(tombstone_key(digest), HeldBytes(digest))
@@ -141,14 +152,19 @@ class Overlay:
     def within(self, target: Target) -> list[tuple[bytes, Leaf]]:
         """A target's own leaf, and those of its versions and files, in key order."""
         prefix = target.prefix
-        found: defaultdict[bytes, list[Leaf]] = defaultdict(list)
-        for key, leaf in self.view.proved(prefix):
-            found[key].append(leaf)
-        for key in self._by_project.get(prefix[:PROJECT_BYTES], ()):
-            if key.startswith(prefix):
-                found[key] = self.at(key)
+        found = self.view.proved(prefix)
+        if self.changes:
+            new = self._by_project.get(prefix[:PROJECT_BYTES], ())
+            keys = {
+                *(key for key, _ in found if key in self.changes),
+                *(key for key in new if key.startswith(prefix)),
+            }
+            if keys:
+                found = [row for row in found if row[0] not in keys]
+                found += [(key, leaf) for key in keys for leaf in self.at(key)]
+                found.sort(key=itemgetter(0))
         self.files += len(found) // 8  # reading is cheap, but a project can be large
-        return [(key, it) for key in sorted(found) for it in found[key] if target.includes(it)]
+        return [row for row in found if target.includes(row[1])]
 
     def naming(self, digest: bytes) -> Files:
         """The entries that have these bytes as their file or an attachment, in key order."""
@@ -175,27 +191,31 @@ class Overlay:
 
 
 def _digests(entry: Entry) -> list[bytes]:
-    return [entry.digest, *(blob.digest for blob in entry.attachments)]
+    return [entry.digest] + [blob.digest for blob in entry.attachments]
 
 
 def same_name(one: Leaf, other: Leaf) -> bool:
     """Whether two leaves at one key are about the same thing, or only collide."""
-    if isinstance(one, Tombstone | HeldBytes) and isinstance(other, Tombstone | HeldBytes):
-        return one.digest == other.digest
-    if isinstance(one, Setting) and isinstance(other, Setting):
-        return (one.group, one.name) == (other.group, other.name)
-    if not (isinstance(one, _NAMED) and isinstance(other, _NAMED)):
-        return not isinstance(one, _KEYED) and not isinstance(other, _KEYED)  # keyed by content
-    if type(one) is not type(other):
-        return False
-    ours, theirs = Target.of(one), Target.of(other)
-    if ours == theirs:
+    if one is other:
         return True
-    identity = ecosystem(one.ecosystem).release_id
-    return (ours.whole, ours.filename) == (theirs.whole, theirs.filename) and (
-        identity(ours.version or "") == identity(theirs.version or "")
-    )
+    if isinstance(one, _NAMED):
+        if type(one) is not type(other):
+            return False
+        assert isinstance(other, _NAMED)
+        if one.project != other.project or one.ecosystem != other.ecosystem:
+            return False
+        if getattr(one, "filename", None) != getattr(other, "filename", None):
+            return False
+        ours, theirs = getattr(one, "version", ""), getattr(other, "version", "")
+        return (
+            ours == theirs or len({*map(ecosystem(one.ecosystem).release_id, (ours, theirs))}) == 1
+        )
+    if isinstance(one, _OF_BYTES):
+        return isinstance(other, _OF_BYTES) and one.digest == other.digest
+    if isinstance(one, Setting):
+        return isinstance(other, Setting) and (one.group, one.name) == (other.group, other.name)
+    return isinstance(other, AuditEvent)  # keyed by content
 
 
-_NAMED = Entry | Release | Project
-_KEYED = _NAMED | Tombstone | HeldBytes | Setting
+_NAMED = Entry, Release, Project
+_OF_BYTES = Tombstone, HeldBytes

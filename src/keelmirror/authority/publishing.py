@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import mark
+from keelmirror.authority.marking import add
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Add, Notice, Objection, Tag
 from keelmirror.ecosystems.npm.packument import dist_tags
@@ -35,7 +35,7 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
     if old:
         plan.amend(key, old)
     else:
-        mark(plan, key, replace(entry, published=now, state=State.ALLOWED))
+        add(plan, key, replace(entry, published=now, state=State.ALLOWED))
 
 
 def _take_over(plan: Overlay, entry: Entry, project: Project) -> Project:

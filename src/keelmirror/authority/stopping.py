@@ -56,7 +56,8 @@ def each_version(step: Stop, files: Files) -> list[Stop]:
 
 def stop(plan: Overlay, step: Stop) -> None:
     op, target, prefix = step
-    files = plan.files_of(target)
+    within = plan.naming(target.digest) if target.digest else plan.files_of(target)
+    files = [row for row in within if row[1].digest == target.digest] if target.digest else within
     if presence(plan, step, files) == "unlisted":
         return
     if target.project and not files and not (found := plan.project(target, prefix))[1]:
@@ -69,10 +70,10 @@ def stop(plan: Overlay, step: Stop) -> None:
     else:
         plan.tally.hit(files)
         (_revoke if op.action == "revoke" else _hold)(plan, step, files)
-    sweep(plan, target, files if target.project else None)
+    sweep(plan, target, within)
     if op.action == "revoke" and target.project:
         for digest in {entry.digest for _, entry in files if entry.digest}:
-            plan.tally.hit(plan.files_of(Target(digest=digest)))
+            plan.tally.hit([row for row in plan.naming(digest) if row[1].digest == digest])
 
 
 def _revoke(plan: Overlay, step: Stop, files: Files) -> None:

@@ -4,7 +4,7 @@ hold that is not its own.
 
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import mark, sweep
+from keelmirror.authority.marking import add, mark, sweep
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.publishing import MAX_TAGS, dropped
 from keelmirror.authority.steps import Add, Advise, Describe, IntakeStep, Objection, Removal
@@ -55,7 +55,7 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
         return None
     published = entry.published or (old and old.published) or now
     state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
-    return mark(plan, key, replace(entry, published=published, state=state, holds=holds))
+    return add(plan, key, replace(entry, published=published, state=state, holds=holds))
 
 
 def _describe(plan: Overlay, step: Describe, key: bytes, project: Project) -> None:

@@ -23,6 +23,8 @@ from keelmirror.verify.leaves import (
     Tombstone,
 )
 
+_WHOLES = Release, Project
+_NAMED = Entry, Release, Project
 _GRAVEST_FIRST = State.REVOKED, State.HELD, State.SEEN
 
 
@@ -92,13 +94,16 @@ def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None
     """What the stops themselves say, listed or not. The authority stores it in each file's entry
     before it calls a stop saved, and `verdict` reads it from there.
     """
-    about = [leaf for leaf in leaves if concerns(question, leaf, versions)]
-    wholes = [leaf for leaf in about if isinstance(leaf, Release | Project)]
-    for leaf in about:
-        if type(leaf) is Tombstone or (type(leaf) is Release and leaf.state is State.REVOKED):
+    reasons = []
+    for leaf in leaves:
+        if type(leaf) is Tombstone and leaf.digest == question.digest:
             return Verdict(State.REVOKED, leaf.reason)
-    reasons = [hold.reason for hold in holds_on(question, about, versions)]
-    reasons += [leaf.reason for leaf in wholes if leaf.state is State.HELD]
+        if isinstance(leaf, _WHOLES) and leaf.state and concerns(question, leaf, versions):
+            if leaf.state is State.REVOKED:
+                return Verdict(State.REVOKED, leaf.reason)
+            reasons.append(leaf.reason)  # format 1's hold
+    if any(getattr(leaf, "holds", None) for leaf in leaves):
+        reasons += [hold.reason for hold in holds_on(question, leaves, versions)]
     if reasons:
         return Verdict(State.HELD, "; ".join(dict.fromkeys(it or "held" for it in reasons))[:1000])
     return Verdict(State.UNLISTED)
@@ -126,7 +131,7 @@ def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | No
 
 def concerns(question: Question, leaf: Leaf, versions: Versions | None) -> bool:
     """Whether a leaf is of the question's digest, project, version or files."""
-    if not isinstance(leaf, Entry | Release | Project):
+    if not isinstance(leaf, _NAMED):
         return isinstance(leaf, Tombstone | HeldBytes) and leaf.digest == question.digest
     if not question.project:
         return type(leaf) is Entry and leaf.digest == question.digest
