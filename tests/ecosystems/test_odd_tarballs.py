@@ -120,8 +120,8 @@ def test_any_header_is_read_or_refused(tmp_path_factory, form, block, at, text):
     try:
         assert describe(tmp_path_factory.getbasetemp(), data).manifest.integrity
     except KeelError as error:
-        # With its first header spoilt, it is no tar archive at all.
-        assert "limit" in str(error) or (block == 0 and "no tar header" in str(error))
+        # Its first bytes can become those of a compressed stream, which it then is not.
+        assert "limit" in str(error) or (block == at == 0 and "decompressing" in str(error))
 
 
 def test_json_that_only_javascript_takes_keeps_its_other_values():
