@@ -13,7 +13,7 @@ from keelmirror.verify.records import Record
 from tests.support.signing import statement
 
 FILES = [Entry("npm", "a", str(n), "a.tgz", sha256(bytes([n])).digest(), 1) for n in range(4)]
-KEYS = [bytes([n]) * 24 for n in range(4)]
+KEYS = [bytes([n + 1]) * 24 for n in range(4)]
 
 
 def says(record):

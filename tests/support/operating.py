@@ -36,7 +36,7 @@ def installing(cluster, fresh_machines=True):
     finally:
         ended.set()
         thread.join()
-    assert set(results) == {file.read_bytes()}
+    assert set(results) == {file.read_bytes()}, [it for it in results if isinstance(it, str)]
 
 
 def admin(cluster, *words, **options):

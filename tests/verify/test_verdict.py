@@ -48,6 +48,8 @@ def advised(ecosystem="pypi", **scope):
         (VERSION.whole, [advised()], State.HELD),
         (VERSION.whole, [advised(ranges=(Range("2"),))], State.UNLISTED),
         (VERSION.whole, [FILE, replace(REVOKED_FILE, version="2")], State.ALLOWED),
+        (VERSION.whole, [Project("pypi", "a"), REVOKED_FILE], State.REVOKED),
+        (VERSION.whole, [Project("pypi", "a", upstream=True), REVOKED_FILE], State.UNLISTED),
         # Bytes
         (Target(digest=LISTED), [Tombstone(LISTED, "why"), FILE], State.REVOKED),
         (Target(digest=LISTED), [HeldBytes(LISTED, (Hold(Source.PERSON),))], State.HELD),

@@ -208,20 +208,26 @@ class Link:
         """
         deadline = max(deadline, time.monotonic() + BRIEFLY)
         self.reload()
-        if self.trusted.now() is None:
-            self.start_timing()
-            if self._timing:
-                await _ends_by(self._timing, deadline)
+        root = self.trusted.root
+        await self._await_time(deadline)
         if not (self.trusted.staleness(self.trusted.head) or self._settled(since)):
             async with self._looking:
                 if not self._settled(since):
                     await self._look_around(since, record_bytes)
+        if self.trusted.root is not root:  # one that retires a key takes the time with it
+            await self._await_time(deadline)
         while self.trusted.staleness(self.trusted.head):
             if trouble := await self._search_until(deadline):
                 step = "check `keel status`: installs resume once a mirror has a new beat"
                 raise Refused([Refusal("all packages", Cause.STALE, "stale", trouble, step)])
         assert self.trusted.head
         return self.trusted.head
+
+    async def _await_time(self, deadline: float) -> None:
+        if self.trusted.now() is None:
+            self.start_timing()
+            if self._timing:
+                await _ends_by(self._timing, deadline)
 
     async def _search_until(self, deadline: float) -> str:
         """Join the search that all calls share. Says why there is no usable beat, if so."""

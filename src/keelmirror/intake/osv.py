@@ -48,7 +48,7 @@ class Advisory(Packed, frozen=True):
 
 class Batch(NamedTuple):
     advisories: list[Advisory]
-    modified: dict[str, str]  # by id, of every record: to the second
+    modified: dict[str, str]  # by id, of every record
     unreadable: int
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Batch"], tuple[bytes]]:
@@ -175,9 +175,9 @@ def _batch(documents: Iterable[bytes | msgspec.Raw]) -> Batch:
     for document in documents:
         if not ((record := _record(document)) and record.id):
             unreadable += 1
-        elif record.modified[:19] >= modified.get(record.id, ""):
+        elif record.modified[:19] >= modified.get(record.id, "")[:19]:
             advisories[record.id] = _advisory(record)
-            modified[record.id] = record.modified[:19]
+            modified[record.id] = record.modified
     return Batch(list(advisories.values()), modified, unreadable)
 
 

@@ -78,6 +78,12 @@ def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | Non
     # A version needs all its files. Any of a project's will do, and so will any name of some bytes.
     if question.version is None and (allowed := allowed_files(files)):
         return Verdict(State.ALLOWED, "", allowed)
+    if (
+        question.version is None
+        and any(map(_is_partly_listed, about))
+        and all(map(is_stopped, files))
+    ):
+        return ruling(question, about, versions)
     for state in _GRAVEST_FIRST if question.version else reversed(_GRAVEST_FIRST):
         for file in files:
             if file.standing is state:
@@ -151,6 +157,10 @@ def concerns(question: Question, leaf: Leaf, versions: Versions | None) -> bool:
 
 def is_stopped(file: Entry) -> bool:
     return file.standing in (State.REVOKED, State.HELD)
+
+
+def _is_partly_listed(leaf: Leaf) -> bool:
+    return type(leaf) is Project and leaf.upstream and not leaf.listed
 
 
 def _of_another_build(question: Question, about: list[Leaf], versions: Versions | None) -> Verdict:
