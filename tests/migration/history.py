@@ -61,6 +61,8 @@ INTAKES = {
     "pkg:npm/overruled@1.0.0": "allowed",
     "pkg:npm/both@1.0.0": "held",
     "pkg:npm/both@2.0.0": "held",
+    "pkg:npm/shadowed@1.0.0": "held",
+    "pkg:npm/seconded@1.0.0": "held",
     "pkg:npm/runbook@1.0.0": "held",
     "pkg:npm/runbook@2.0.0": "held",
     "pkg:npm/first@1.0.0": "held",
@@ -79,13 +81,25 @@ INTAKES = {
 
 _REVOKING = [advisory("MAL-named", "npm", "named", ["1.0.0"])]
 _RANGES = [
-    *(advisory(f"MAL-{it}", "npm", it, events=OPEN) for it in ("open", "overruled", "both")),
+    *(
+        advisory(f"MAL-{it}", "npm", it, events=OPEN)
+        for it in ("open", "overruled", "both", "shadowed")
+    ),
     *(advisory(f"MAL-{it}", "PyPI", it, events=CLOSED) for it in ("ranged", "unasked")),
 ]
 _IN_REVIEW = [
     *(
         advisory(f"MAL-{it}", "npm", it, ["1.0.0"])
-        for it in ("doubted", "twice", "pardoned", "excused", "runbook", "first", "cited")
+        for it in (
+            "doubted",
+            "twice",
+            "pardoned",
+            "excused",
+            "seconded",
+            "runbook",
+            "first",
+            "cited",
+        )
     ),
     advisory("MAL-again", "npm", "twice", ["1.0.0"]),
     advisory("MAL-mass", "npm", "mass", [f"1.0.{n}" for n in range(501)]),  # trips the brake
@@ -175,7 +189,8 @@ def make_intakes_history(site):
     upstream.pypi["pulled"] = {k: v for k, v in upstream.pypi["pulled"].items() if k not in gone}
     eventually(lambda: answer(old, "pkg:pypi/pulled@3.0").state == "held")
 
-    hold(old, "pkg:npm/both@1.0.0", "pkg:npm/runbook", reason="ours on top")
+    hold(old, "pkg:npm/both@1.0.0", "pkg:npm/seconded@1.0.0", reason="ours on top")
+    hold(old, "pkg:npm/runbook", "pkg:npm/shadowed", reason="ours on top")
     cited = digest_of(npm_tarball(old.base / "copies", "cited"))
     hold(old, cited, reason="MAL-cited: we have confirmed it")
     old.keel(

@@ -75,6 +75,7 @@ def test_a_restore_keeps_what_the_mirrors_have_learned_since(site, backup, mirro
     writer = new if mirrors == "upgraded" else site.old
     writer.revoke("pkg:pypi/large@1.0", digest_of(wheel(dist, "bulk7")), "pkg:pypi/partly@1.0")
     history.hold(writer, "pkg:pypi/byversion", file_of("plain"), reason="later")
+    writer.keel("release", "pkg:pypi/heldproject", code=None)
     token(writer, "withdraw", "publisher")
     site.settle()
     log = events(writer)
@@ -93,6 +94,11 @@ def test_a_restore_keeps_what_the_mirrors_have_learned_since(site, backup, mirro
     large = next(dist.glob("large-*")).read_bytes()
     eventually(lambda: not on_disk(new.data("authority-0") / "blobs", large))
     write_and_install(new)
+    # The stricter state wins, so the backup's hold is back, as a person's on the whole project.
+    new.publish(wheel(dist, "heldproject", "3.0"))
+    assert_states(new, {"pkg:pypi/heldproject@3.0": "held"})
+    new.keel("release", "pkg:pypi/heldproject", code=None)
+    assert_states(new, {f"pkg:pypi/heldproject@{it}": "allowed" for it in ("1.0", "3.0")})
 
 
 def test_an_old_backup_is_brought_up_to_date(site, backup):

@@ -8,6 +8,8 @@ from tests.migration.upgrading import WITHOUT_MIRRORS, answer, assert_states, on
 from tests.support import packages
 from tests.support.cluster import eventually
 
+SHARED = "both", "shadowed", "seconded", "runbook", "first", "cited"  # a person holds them too
+
 
 @pytest.fixture
 def site(request, make_old, tmp_path):
@@ -59,8 +61,8 @@ def test_releasing_a_project_ends_peoples_holds_and_none_of_intakes(site):
     peoples = allowed("npm/runbook@2.0.0", "npm/first@2.0.0")
     assert_states(site.new, INTAKES | peoples)
 
-    withdraw(site, "both", "runbook", "first", "cited")
-    theirs = allowed(*(f"npm/{it}@1.0.0" for it in ("both", "runbook", "first", "cited")))
+    withdraw(site, *SHARED)
+    theirs = allowed(*(f"npm/{it}@1.0.0" for it in SHARED))
     assert_states(site.new, theirs | allowed("npm/both@2.0.0"))
 
 
@@ -69,13 +71,13 @@ def test_a_withdrawn_advisory_ends_its_own_holds_and_no_others(site):
     withdraw(site)
     assert_states(site.new, INTAKES)  # reading the same feed again overrules nobody
 
-    withdraw(
-        site, "named", "doubted", "twice", "open", "ranged", "both", "runbook", "first", "cited"
-    )
+    withdraw(site, "named", "doubted", "twice", "open", "ranged", *SHARED)
     freed = allowed("npm/doubted@1.0.0", "npm/open@1.0.0", "pypi/ranged@1.5", "npm/both@2.0.0")
     assert_states(site.new, INTAKES | freed)
     assert answer(site.new, "pkg:npm/twice@1.0.0").reason.startswith("MAL-again")
     assert answer(site.new, "pkg:npm/both@1.0.0").reason == "ours on top"
+    site.upstream.add_npm("shadowed", "2.0.0")
+    assert answer(site.new, "pkg:npm/shadowed@2.0.0").reason == "ours on top"
 
 
 @every_way

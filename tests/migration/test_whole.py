@@ -23,7 +23,7 @@ from tests.support.authority import as_mirror
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token, write_and_install
-from tests.support.packages import sdist, wheel
+from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.tools import VENV
 
 EVERYTHING = PEOPLES | INTAKES
@@ -31,10 +31,11 @@ LISTINGS = "/npm/@my/lib", "/pypi/simple/plain/", "/pypi/simple/partly/", "/pypi
 SEARCHES = (), ("pkg:pypi/partly",), ("pkg:npm/both@1.0.0",), ("--by", WHO), ("--action", "hold")
 
 
-def observe(cluster):
-    agent = RunningAgent(cluster, "lister")
-    listings = {path: agent.get(path, Accept="application/json").body for path in LISTINGS}
-    cluster.keel("agent", "--stop", home="lister")
+def observe(cluster, home):
+    agent = RunningAgent(cluster, home)
+    headers = {"Accept": "application/json", "Host": "localhost"}  # whose port a packument repeats
+    listings = {path: agent.get(path, **headers).body for path in LISTINGS}
+    cluster.keel("agent", "--stop", home=home)
     return SimpleNamespace(
         answers=answers(cluster, list(EVERYTHING)),
         listings=listings,
@@ -52,11 +53,11 @@ def site(request, tmp_path_factory, released):
     with old_cluster(tmp_path_factory, released, intake=True, authorities=request.param) as site:
         history.make_intakes_history(site)
         history.make_peoples_history(site)
-        site.before = observe(site.old)
+        site.before = observe(site.old, "before")
         site.shown_before = shown_in_proofs(site)
         site.upstream.twists["/feed.json"] = lambda said: said._replace(status=503)
         site.upgrade()
-        site.after = observe(site.new)
+        site.after = observe(site.new, "after")
         yield site
 
 
@@ -126,8 +127,8 @@ def test_revoked_metadata_is_no_longer_served_and_its_wheel_still_installs(site,
 
 
 def test_a_feeds_hold_now_stops_the_bytes_under_any_name(site, tmp_path):
-    for version, code in (("1.5", 3), ("1.6", 0)):
-        digest = digest_of(wheel(tmp_path, "ranged", version))
+    for name, code in (("doubted", 3), ("pardoned", 0)):
+        digest = digest_of(npm_tarball(tmp_path, name))
         (tmp_path / "requirements.txt").write_text(f"renamed==1.0 --hash={digest}\n")
         site.new.keel("check", tmp_path / "requirements.txt", code=code)
 
