@@ -86,3 +86,15 @@ def test_the_old_agent_is_replaced_and_the_installers_caches_stay_vetted(site, t
     site.settle()
     assert install(new, "revoked", code=None) == []
     assert set(caches()).isdisjoint(kept)
+
+
+def test_what_it_had_proved_needs_no_new_proof_once_the_machine_is_upgraded(site):
+    target = "pkg:pypi/known@1.0"
+    site.old.publish(wheel(site.dist, "known"))
+    assert answer(site.old, target, home="used").state == "allowed"
+    with lying_mirror(site.new) as relay:
+        env = {"KEEL_MIRRORS": relay.url}
+        assert answer(site.new, target, home="used", env=env).state == "allowed"
+        assert not [ask for ask in relay.asks if ask.files or ask.prove]
+        assert answer(site.new, target, env=env).state == "allowed"
+        assert [ask for ask in relay.asks if ask.files]
