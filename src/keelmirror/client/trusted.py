@@ -60,10 +60,13 @@ class Trusted(TrustedState):
     async def sync(self) -> None:
         """Make the state as it is now durable."""
         state = self.saved()
-        if state.head is None or self.may_have_gone_back(state.head):
+        if state.head is None and (self.forgot or self.root is self._configured):
+            return
+        if state.head and self.may_have_gone_back(state.head):
             return
         async with self._saving:
-            if (durable := self._durable) and (durable == state or _rank(durable) > _rank(state)):
+            durable, passed = self._durable, state.head is not self.head
+            if durable and (durable == state or (passed and _rank(durable) > _rank(state))):
                 return
             try:
                 await asyncio.to_thread(self._write, state)

@@ -175,6 +175,8 @@ class TrustedState:
             return "this machine's clock is not known to be right, and no mirror could ask the time"
         if self.may_have_gone_back(says):
             return "this client's state was damaged, and no mirror could show that it is up to date"
+        if says.keys != self.root.version:  # a later beat may have been forgotten with its keys
+            return f"no mirror has sent a beat under root {self.root.version}"
         if now >= self.root.expires_ms:
             return f"root {self.root.version} has expired"
         limit = min(says.lifetime, beats.lifetime_ms(self._max_age))
