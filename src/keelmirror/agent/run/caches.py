@@ -18,7 +18,7 @@ import msgspec
 from keelmirror.client.client import Client
 from keelmirror.disk import replace_file, sync_folder
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause
+from keelmirror.errors import Cause, Refused
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES
 
@@ -43,6 +43,7 @@ class Cache:
         self._unwritten: dict[Target, bytes] = {}
         self._unchecked: set[Target] = set()
         self._checked_at = b""  # the record of the beat that allowed all the others
+        self._keys = 0  # that beat's root: keys that a later one retires may have forged anything
         self._writing, self._checking = asyncio.Lock(), asyncio.Lock()
         try:
             record = self._record.read_bytes()
@@ -104,8 +105,8 @@ class Cache:
     async def vetted(self, client: Client) -> Path:
         """The folder, once the client's newest beat allows all that was served into it."""
         async with self._checking:
-            at = client.head.record if client.head else b""
-            doubts = client.doubts_since(self._checked_at) if self._checked_at else None
+            at, keys = (client.head.record, client.head.keys) if client.head else (b"", 0)
+            doubts = client.doubts_since(self._checked_at) if at and keys == self._keys else None
             suspects = set(self._served if doubts is None else self._unchecked)
             if doubts is not None and at != self._checked_at:
                 # What has no digest here may never have been listed, and then no record doubts it.
@@ -113,10 +114,21 @@ class Cache:
             targets = list(suspects)
             refusals = await client.verdicts(targets) if targets else []
             self._unchecked -= suspects
-            if any(it.cause is Cause.REVOKED or targets[it.position].filename for it in refusals):
+            gone = (it.cause is Cause.REVOKED or targets[it.position].filename for it in refusals)
+            if any(gone) or (doubts is None and await self._has_other_bytes(client)):
                 await self.retire()
-            self._checked_at = at
+            self._checked_at, self._keys = at, keys
             return self.folder
+
+    async def _has_other_bytes(self, client: Client) -> bool:
+        served = {key: start for key, start in self._served.items() if start}
+        try:
+            files = await client.allowed(list(served)) if served else []
+        except Refused as error:
+            if error.cause in (Cause.REVOKED, Cause.UNLISTED):
+                return True
+            raise
+        return [it.digest[:DOUBT_BYTES] for each in files for it in each] != [*served.values()]
 
     def _start_next(self) -> None:
         self._record.unlink(missing_ok=True)
