@@ -108,9 +108,10 @@ async def serve_version(
     request: web.Request, package: Target, asked: str, base: str
 ) -> web.Response:
     service = request[SERVICE]
-    page = packument(await service.listings.listing(package), base)
-    if document := page["versions"].get(page["dist-tags"].get(asked, asked)):
-        return json_answer(document)
     target = Target("npm", package.project, asked)
-    await service.client.allowed([target])  # says why, if it is revoked or held
+    for _ in range(2):  # the first listing may be from before its publish
+        page = packument(await service.listings.listing(package), base)
+        if document := page["versions"].get(page["dist-tags"].get(asked, asked)):
+            return json_answer(document)
+        await service.client.allowed([target])  # says why, if it is revoked or held
     raise unlisted(target)
