@@ -1,6 +1,7 @@
 """Fixtures for all the tests."""
 
 import os
+import random
 from contextlib import ExitStack, nullcontext, suppress
 from pathlib import Path
 
@@ -8,6 +9,8 @@ import pytest
 
 from tests.options.marker import marked, requiring
 from tests.support.cluster import running_cluster
+from tests.support.liar import lying_mirror
+from tests.support.packages import npm_tarball
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -62,3 +65,23 @@ def shared_cluster(tmp_path_factory):
     """The same for a whole module, whose tests use names of their own and cause no faults."""
     with running_cluster(tmp_path_factory.mktemp("keel")) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def published(shared_cluster, tmp_path_factory):
+    """The files of `fetching.TARGETS`, by name."""
+    folder = tmp_path_factory.mktemp("packages")
+    noise = random.Random(1).randbytes(2_500_000)
+    paths = [
+        npm_tarball(folder, "small", "1.0.0"),
+        npm_tarball(folder, "small", "1.1.0"),
+        npm_tarball(folder, "large", "1.0.0", files={"noise": noise}),
+    ]
+    shared_cluster.publish(folder)
+    return {path.name: path.read_bytes() for path in paths}
+
+
+@pytest.fixture
+def liar(shared_cluster):
+    with lying_mirror(shared_cluster) as liar:
+        yield liar

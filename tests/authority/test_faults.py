@@ -6,7 +6,6 @@ import shutil
 import subprocess
 from collections import Counter
 from contextlib import closing, suppress
-from itertools import count
 
 import pytest
 from msgspec.structs import replace
@@ -20,90 +19,20 @@ from keelmirror.verify.leaves import KEY_BYTES, Entry, State
 from keelmirror.wire.writes import ENTRY_FILES, Set, Stop
 from tests.support.authority import (
     blob,
-    copy_disk,
     has_bytes,
     healthy,
     leader,
     newest_beat,
+    others,
     publish,
     revoke,
-    stamp,
     status,
+    under_load,
     upload,
     warnings,
     write,
 )
 from tests.support.cluster import KEEL, eventually
-
-
-def under_load(cluster, fault):
-    """Publish and revoke from several writers before, during and after a fault."""
-    kept, revoked, versions = [], [], []
-
-    async def work(writer, lane):
-        last = 0
-        for n in count():
-            item = upload(f"lane{lane}", str(n), size=2 << 20 if n % 16 == 5 else 500)
-            outcome = await writer.publish([item])
-            assert outcome.version > last
-            if n % 3 == 0:
-                outcome = await writer.write([revoke(f"pkg:pypi/lane{lane}@{n}")])
-            (kept if n % 3 else revoked).append(item)
-            versions.append(last := outcome.version)
-            await asyncio.sleep(0.02)
-
-    async def some_more(lanes):
-        enough = len(versions) + 30
-        while len(versions) < enough:
-            for lane in (await asyncio.wait(lanes, timeout=0.05))[0]:
-                lane.result()
-
-    async def run():
-        async with Writer(cluster.admin_config, 120) as writer:
-            lanes = [asyncio.create_task(work(writer, lane)) for lane in range(4)]
-            await some_more(lanes)
-            await asyncio.to_thread(fault)
-            await some_more(lanes)
-            for lane in lanes:
-                lane.cancel()
-            await asyncio.wait(lanes)
-
-    asyncio.run(run())
-
-    def check(name):
-        healthy(cluster, name, max(versions))
-        assert all(blob(cluster, name, item) == (200, item.content) for item in kept)
-        assert {blob(cluster, name, item)[0] for item in revoked} == {410}
-
-    return check
-
-
-def others(cluster, *names):
-    return [name for name in cluster.names("authority") if name not in names]
-
-
-@pytest.mark.parametrize("number", [1, 3])
-def test_killing_every_replica_loses_nothing_that_was_confirmed(replicas, number):
-    cluster = replicas(number)
-    names = cluster.names("authority")
-    check = under_load(cluster, lambda: cluster.restart(*names))
-    for name in names:
-        check(name)
-
-
-def test_writes_go_on_when_leaders_die_with_their_disks(replicas):
-    cluster = replicas(5)
-    dead = []
-
-    def fault():
-        for _ in range(2):
-            dead.append(leader(cluster, others(cluster, *dead)))
-            cluster.wipe(dead[-1])
-
-    check = under_load(cluster, fault)
-    cluster.start(*dead)
-    for name in cluster.names("authority"):
-        check(name)
 
 
 def test_writers_leave_a_paused_leader(replicas):
@@ -112,35 +41,6 @@ def test_writers_leave_a_paused_leader(replicas):
     check = under_load(cluster, lambda: cluster.pause(paused))
     cluster.resume(paused)
     check(paused)
-
-
-@pytest.mark.parametrize("disk", ["old", "empty"])
-def test_a_replica_with_a_bad_disk_catches_up_before_it_answers(replicas, disk):
-    cluster = replicas(3)
-    first, second, third = cluster.names("authority")
-    bad, good = upload("bad"), upload("good", size=2 << 20)
-    publish(cluster, [bad])
-    healthy(cluster, first, 2)
-    put_back = copy_disk(cluster, first)
-    cluster.start(first)
-    cluster.kill(third)
-    publish(cluster, [good])
-    version = write(cluster, revoke("pkg:pypi/bad@1.0")).version
-
-    cluster.pause(second)  # the only one that still knows
-    put_back() if disk == "old" else cluster.wipe(first)
-    cluster.start(first, third, wait=False)
-    eventually(lambda: status(cluster, first) and status(cluster, third))
-    with pytest.raises(UnknownFate):
-        write(cluster, revoke("sha256:" + "0" * 64), timeout=4)
-    assert stamp(cluster, first) is None
-    assert blob(cluster, first, bad)[0] == 503
-
-    cluster.resume(second)
-    for name in (first, third):
-        healthy(cluster, name, version)
-        assert blob(cluster, name, bad)[0] == 410
-        assert has_bytes(cluster, name, good)
 
 
 def test_a_leader_without_a_majority_gives_no_answer_at_all(replicas):
@@ -161,29 +61,6 @@ def test_a_leader_without_a_majority_gives_no_answer_at_all(replicas):
             )
 
     assert [type(answer) for answer in asyncio.run(ask())] == [UnknownFate] * 3
-
-
-def test_a_publish_waits_until_its_bytes_are_on_a_majority(replicas):
-    cluster = replicas(3)
-    item, first = upload("a", size=2 << 20), leader(cluster)
-    blocked = [cluster.data(name) / "blobs" / "spool" for name in others(cluster, first)]
-    for path in blocked:  # a file where a folder must be: the log works, and uploads fail
-        path.parent.mkdir(exist_ok=True)
-        path.touch()
-    with pytest.raises(UnknownFate):
-        publish(cluster, [item], timeout=4)
-    assert write(cluster).version == 1
-    blocked[0].unlink()
-    publish(cluster, [item])
-    lacking = others(cluster, first)[1]
-    assert has_bytes(cluster, others(cluster, first)[0], item)
-
-    eventually(lambda: "bad disk: 1 blobs" in warnings(cluster, lacking))
-    assert not status(cluster, lacking).get("whole")
-    assert blob(cluster, lacking, item) == (200, item.content)
-    blocked[1].unlink()
-    healthy(cluster, lacking)
-    assert has_bytes(cluster, lacking, item)
 
 
 def flip(folder, pattern, marker):

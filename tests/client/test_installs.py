@@ -8,22 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
-from keelmirror.client.trusted import Trusted
 from keelmirror.config import Peer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refused
-from keelmirror.trust.clock import SYSTEM
 from keelmirror.wire import messages
 from tests.support.cluster import KEEL
+from tests.support.fetching import publish
 from tests.support.liar import lying_mirror
-from tests.support.packages import npm_tarball, sdist, wheel
+from tests.support.packages import sdist, wheel
 
 NOISE = {"noise": random.Random(1).randbytes(3_500_000)}
-
-
-def publish(cluster, folder, *names, **options):
-    cluster.publish(*(npm_tarball(folder, name, "1.0.0", **options) for name in names))
-    return [parse_target(f"pkg:npm/{name}@1.0.0") for name in names]
 
 
 async def hear(client, version):
@@ -90,30 +84,6 @@ async def test_a_revocation_stops_a_large_file_in_flight(shared_cluster, tmp_pat
     assert not list((tmp_path / "home").rglob(entry.digest.hex()))
 
 
-async def test_a_revocation_while_files_are_copied_out_leaves_none(shared_cluster, tmp_path):
-    targets = publish(shared_cluster, tmp_path, "slow-disk-a", "slow-disk-b")
-    async with Client(shared_cluster.client_config, tmp_path / "home") as client:
-        delivery = await client.fetch(targets)
-        shared_cluster.revoke(str(targets[1]))
-        await asyncio.sleep(1.1)
-        with pytest.raises(Refused):
-            await delivery.save(tmp_path / "out")
-    assert list((tmp_path / "out").iterdir()) == []
-
-
-async def test_the_beat_is_on_disk_before_anything_is_released(shared_cluster, tmp_path):
-    targets, config = publish(shared_cluster, tmp_path, "synced"), shared_cluster.client_config
-    async with Client(config, tmp_path / "home") as client:
-        delivery = await client.fetch(targets)
-        saved = Trusted(config, tmp_path / "home", SYSTEM)
-        assert saved.head.index >= delivery.head.index
-    blocked = tmp_path / "blocked" / saved.folder.name / "lock"
-    blocked.mkdir(parents=True)
-    async with Client(config, tmp_path / "blocked") as client:
-        with pytest.raises(KeelError, match="cannot save"):
-            await client.fetch(targets)
-
-
 async def test_fifty_first_requests_share_one_download(shared_cluster, counted, tmp_path):
     proxy, config = counted
     targets = publish(shared_cluster, tmp_path, "popular", files=NOISE)
@@ -169,17 +139,3 @@ async def test_files_of_one_name_from_two_scopes_are_both_saved(shared_cluster, 
         delivery.files[0][0] = replace(delivery.files[0][0], filename="../escaped")
         with pytest.raises(KeelError, match="not a plain file name"):
             await delivery.save(tmp_path / "out")
-
-
-async def test_a_cached_file_is_hashed_again_before_it_is_released(shared_cluster, tmp_path):
-    targets = publish(shared_cluster, tmp_path, "rehashed")
-    content = (tmp_path / "rehashed-1.0.0.tgz").read_bytes()
-    async with Client(shared_cluster.client_config, tmp_path / "home") as client:
-        await client.fetch(targets)
-        files = (path for path in (tmp_path / "home").rglob("*") if path.is_file())
-        (pack,) = (path for path in files if content in path.read_bytes())
-        with pack.open("r+b") as file:
-            file.seek(pack.read_bytes().index(content))
-            file.write(b"?")
-        delivery = await client.fetch(targets)
-        assert delivery.content(delivery.files[0][0]) == content

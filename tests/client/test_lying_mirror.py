@@ -22,78 +22,13 @@ from keelmirror.trust.clock import Clock
 from keelmirror.verify.state import TrustedState
 from keelmirror.wire import messages
 from tests.support import liar as lies
+from tests.support.fetching import TARGETS, fetch, files_in
 from tests.support.liar import lying_mirror
 from tests.support.packages import npm_tarball, wheel
-
-LIES = [
-    lies.alters_bytes,
-    lies.withholds_bytes,
-    lies.says_not_found,
-    lies.proves_other_projects,
-    lies.hides_a_leaf,
-    lies.stalls,
-    lies.trickles,
-    lies.never_stops,
-]
-
-
-@pytest.fixture(scope="module")
-def published(shared_cluster, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("packages")
-    noise = random.Random(1).randbytes(2_500_000)
-    paths = [
-        npm_tarball(folder, "small", "1.0.0"),
-        npm_tarball(folder, "small", "1.1.0"),
-        npm_tarball(folder, "large", "1.0.0", files={"noise": noise}),
-    ]
-    shared_cluster.publish(folder)
-    return {path.name: path.read_bytes() for path in paths}
-
-
-TARGETS = ["pkg:npm/small@1.0.0", "pkg:npm/small@1.1.0", "pkg:npm/large@1.0.0"]
-
-
-@pytest.fixture
-def liar(shared_cluster):
-    with lying_mirror(shared_cluster) as liar:
-        yield liar
-
-
-def fetch(cluster, mirrors, targets, folder, *, code=0, timeout=30, home="home"):
-    return cluster.keel(
-        *("fetch", "--json", "--timeout", timeout, "--to", folder / "out", *targets),
-        home=folder / home,
-        env={"KEEL_MIRRORS": ",".join(mirrors)},
-        code=code,
-    )
-
-
-def files_in(folder):
-    return {path.name: path.read_bytes() for path in folder.glob("out/*")}
 
 
 def client_of(cluster, home, *urls, **options):
     return Client(replace(cluster.admin_config, mirrors=tuple(map(Peer, urls))), home, **options)
-
-
-@pytest.mark.parametrize("lie", LIES)
-def test_a_lie_costs_only_a_retry(shared_cluster, published, liar, tmp_path, lie):
-    liar.lie = lie
-    fetch(shared_cluster, [liar.url, shared_cluster.url("mirror-1")], TARGETS, tmp_path)
-    assert files_in(tmp_path) == published
-    assert liar.lies
-
-
-@pytest.mark.parametrize("lie", LIES)
-@pytest.mark.parametrize("target", [TARGETS[0], TARGETS[2]])
-def test_a_liar_alone_delivers_nothing_and_proves_nothing(
-    shared_cluster, published, liar, tmp_path, lie, target
-):
-    liar.lie = lie
-    result = fetch(shared_cluster, [liar.url], [target, TARGETS[1]], tmp_path, code=None, timeout=2)
-    assert result.returncode in (Cause.STALE, Cause.UNAVAILABLE)
-    assert files_in(tmp_path) == {}
-    assert "\\u001b" not in result.output
 
 
 async def test_a_mirror_cannot_hide_the_newest_release(shared_cluster, published, liar, tmp_path):
@@ -104,56 +39,6 @@ async def test_a_mirror_cannot_hide_the_newest_release(shared_cluster, published
         (leaves,) = await client.lookup([parse_target("pkg:npm/small")])
     assert {leaf.version for leaf in leaves if hasattr(leaf, "digest")} == {"1.0.0", "1.1.0"}
     assert liar.lies
-
-
-def test_a_frozen_mirror_cannot_call_a_new_release_unlisted(shared_cluster, liar, tmp_path):
-    target, liar.lie = ["pkg:npm/brand-new@1.0.0"], lies.Replays()
-    mirrors = [liar.url, shared_cluster.url("mirror-1")]
-    fetch(shared_cluster, mirrors, target, tmp_path, code=5, home="earlier")
-    liar.lie.frozen = True
-    shared_cluster.publish(npm_tarball(tmp_path, "brand-new", "1.0.0"))
-    fetch(shared_cluster, mirrors, target, tmp_path)
-
-
-def test_an_old_proof_under_a_new_beat_does_not_bring_a_file_back(shared_cluster, liar, tmp_path):
-    shared_cluster.publish(npm_tarball(tmp_path, "mixed", "1.0.0"))
-    target, liar.lie = ["pkg:npm/mixed@1.0.0"], lies.MixesVersions()
-    fetch(shared_cluster, [liar.url], target, tmp_path / "before")
-    liar.lie.frozen = True
-    shared_cluster.revoke(*target)
-    fetch(shared_cluster, [liar.url], target, tmp_path, code=6, timeout=2)
-    fetch(shared_cluster, [liar.url, shared_cluster.url("mirror-1")], target, tmp_path, code=3)
-    assert files_in(tmp_path) == {}
-
-
-def test_a_client_that_saw_a_revocation_cannot_be_rolled_back(shared_cluster, liar, tmp_path):
-    shared_cluster.publish(*(npm_tarball(tmp_path, name, "1.0.0") for name in ("bad", "good")))
-    bad, good, liar.lie = ["pkg:npm/bad@1.0.0"], ["pkg:npm/good@1.0.0"], lies.Replays()
-    for target in (bad, good):
-        fetch(shared_cluster, [liar.url], target, tmp_path / "before")
-    liar.lie.frozen = True
-    version = shared_cluster.revoke(*bad)["version"]
-    fetch(shared_cluster, [shared_cluster.url("mirror-1")], bad, tmp_path, code=3)
-    fetch(shared_cluster, [liar.url], bad, tmp_path, code=6, timeout=2)
-    assert files_in(tmp_path) == {}
-    # The same lagging mirror still serves what the revocation did not touch.
-    assert fetch(shared_cluster, [liar.url], good, tmp_path).json["version"] == version
-
-
-@pytest.mark.parametrize("time_too", [True, False])
-def test_replayed_beats_work_only_until_they_expire(make_cluster, tmp_path, time_too):
-    cluster, replays = make_cluster(max_age=10), lies.Replays(time_too=time_too)
-    cluster.publish(npm_tarball(tmp_path, "frozen", "1.0.0"))
-    target = ["pkg:npm/frozen@1.0.0"]
-    with lying_mirror(cluster) as liar:
-        liar.lie = replays
-        fetch(cluster, [liar.url], target, tmp_path / "warm")
-        replays.frozen = True
-        cluster.revoke(*target)
-        time.sleep(10)
-        for machine in (tmp_path / "warm", tmp_path / "cold"):
-            fetch(cluster, [liar.url], target, machine, code=4, timeout=5)
-            fetch(cluster, [liar.url, cluster.url("mirror-1")], target, machine, code=3)
 
 
 async def test_an_expired_proof_that_a_digest_is_not_revoked_is_not_used(make_cluster, tmp_path):

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import resource
-import shutil
 import signal
 from pathlib import Path
 
@@ -11,8 +10,6 @@ import aiohttp
 import lmdb
 import msgspec
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from keelmirror.client.writer import Writer
 from keelmirror.cluster import processes
@@ -21,22 +18,16 @@ from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, Peer
 from keelmirror.mirror.ranks import Ranks
 from keelmirror.node.ledger import AUDIT_FIRST_BYTES
 from keelmirror.verify import stamps
-from keelmirror.wire import frames, messages
-from keelmirror.wire.frames import frame
+from keelmirror.wire import messages
 from keelmirror.wire.http import HttpError
-from keelmirror.wire.messages import Holdings, Time, TimeAsk, decode, encode
+from keelmirror.wire.messages import Time, TimeAsk, decode
 from keelmirror.wire.writes import Set
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
-from tests.support.mirrors import LARGE, PATIENCE, File, contents, files
+from tests.support.mirrors import LARGE, File, contents, files
+from tests.support.peers import BadPeer, reconfigure
 
 A, M0, M1 = "authority-0", "mirror-0", "mirror-1"
-
-
-def reconfigure(cluster, name, **fields):
-    cluster.stop(name)
-    cluster.configure(name, **fields)
-    cluster.start(name)
 
 
 def via(cluster, name, first, size):
@@ -114,36 +105,6 @@ async def test_with_the_authority_down_a_mirror_relays_its_beat_and_its_peers_by
     assert cluster.get(M0, nowhere.path)[0] == 502
 
 
-async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(start, tmp_path):
-    cluster, probe = await start(workers=2)
-    bad = File("restored")
-    await probe.publish([bad], [M0, M1])
-    await probe.fetch(M0, [bad])
-    cluster.stop(M0)
-    shutil.copytree(cluster.data(M0), tmp_path / "backup", symlinks=True)
-    cluster.pause(M1)  # so it has an old, unexpired beat to offer
-    await probe.stop("revoke", [bad])
-    cluster.kill(A)
-    cluster.resume(M1)
-    cluster.start(M0, wait=False)
-    eventually(lambda: cluster.log(M0).count("cannot follow") and answers(cluster, M0))
-    for _ in range(20):
-        assert cluster.get(M0, bad.path)[0] == cluster.get(M0, "/healthz")[0] == 503
-        await asyncio.sleep(0.1)
-    cluster.start(A)
-    while (code := cluster.get(M0, bad.path)[0]) == 503:
-        await asyncio.sleep(0.01)
-    assert code == 410
-    eventually(lambda: not on_disk(cluster.data(M0), bad.data))
-
-
-def answers(cluster, name):
-    try:
-        return cluster.get(name, "/healthz")
-    except OSError:
-        return None
-
-
 async def test_an_empty_mirror_copies_a_long_history_in_bulk(start):
     cluster, probe = await start()
     cluster.wipe(M0)
@@ -183,93 +144,6 @@ async def test_a_mirror_paused_through_500_revocations_spreads_nothing_and_erase
     assert (await probe.fetch(M0, some)).blobs == {}
     assert not probe.held(M0, some)
     assert not any(on_disk(cluster.data(name), some[7].data) for name in (M0, M1))
-
-
-class BadPeer:
-    """Takes mirror-1's place. It offers some digests, and answers every pull with `bytes_for`."""
-
-    def __init__(self, offered, bytes_for):
-        self.offered, self.bytes_for = offered, bytes_for
-        self.listings, self.asked = 0, set()
-        app = web.Application()
-        app.router.add_post(messages.HOLDINGS, self.holdings)
-        app.router.add_post(messages.BLOB_BATCH, self.batch)
-        app.router.add_get(messages.BLOB + "{digest}", self.get)
-        app.router.add_get("/healthz", self.health)
-        self.server = TestServer(app)
-
-    async def __aenter__(self):
-        await self.server.start_server()
-        self.url = f"http://127.0.0.1:{self.server.port}"
-        return self
-
-    async def __aexit__(self, *_):
-        await self.server.close()
-
-    async def join(self, cluster):
-        me = cluster.node_config(M0).mirrors[0]
-        peers = me, Peer(self.url, M1, me.region)
-        await asyncio.to_thread(reconfigure, cluster, M0, mirrors=peers)
-
-    async def until(self, condition):
-        async with asyncio.timeout(PATIENCE):
-            while not condition():
-                await asyncio.sleep(0.02)
-
-    async def health(self, request):
-        return web.Response()
-
-    async def holdings(self, request):
-        self.listings += 1
-        return web.Response(body=encode(Holdings(sorted(self.offered))))
-
-    async def batch(self, request):
-        digests = decode(await request.read(), messages.Pull).digests
-        self.asked.update(digests)
-        parts = [frame(frames.BLOB, await self.bytes_for(digest)) for digest in digests]
-        return web.Response(body=b"".join(parts) + frame(frames.END))
-
-    async def get(self, request):
-        self.asked.add(digest := bytes.fromhex(request.match_info["digest"]))
-        return web.Response(body=await self.bytes_for(digest))
-
-
-async def test_repair_takes_no_revoked_or_uncatalogued_bytes_from_a_stale_peer(start):
-    cluster, probe = await start(mirrors=1, max_age=10)
-    good, revoked, unknown = File("good"), files("revoked", 50), File("unknown")
-    await probe.publish([good, *revoked])
-    await probe.stop("revoke", revoked, [M0])
-    held = contents([good, *revoked, unknown])
-
-    async def bytes_for(digest):
-        return held[digest]
-
-    async with BadPeer(held, bytes_for) as peer:
-        await peer.join(cluster)
-        await peer.until(lambda: peer.listings >= 3)
-    assert peer.asked == {good.digest}
-    assert probe.held(M0, [good, *revoked, unknown]) == [good]
-
-
-@pytest.mark.parametrize("size", [1000, LARGE])
-async def test_bytes_revoked_while_they_are_being_copied_are_not_kept(start, size):
-    cluster, probe = await start(mirrors=1, max_age=10)
-    file, marker, revoked = File("racing", size), File("marker"), asyncio.Event()
-    await probe.publish([file, marker], [M0])
-
-    async def bytes_for(digest):
-        await revoked.wait()
-        return contents([file, marker])[digest]
-
-    async with BadPeer([file.digest], bytes_for) as peer:
-        await peer.join(cluster)
-        await peer.until(lambda: peer.asked)
-        await probe.stop("revoke", [file], [M0])
-        await asyncio.sleep(0.3)  # so that the erase does not come last and hide a wrong copy
-        peer.offered = [marker.digest]
-        revoked.set()
-        await peer.until(lambda: probe.held(M0, [marker]))
-    assert not on_disk(cluster.data(M0), file.data)
 
 
 async def test_an_owner_that_sends_wrong_bytes_costs_only_a_retry(start):

@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from contextlib import closing, contextmanager, suppress
 from hashlib import shake_128
+from itertools import count
 from pathlib import Path
 
 from keelmirror.blobs.store import BlobStore
@@ -159,3 +160,49 @@ def copy_disk(cluster, name):
         shutil.copytree(copy, cluster.data(name), symlinks=True)
 
     return put_back
+
+
+def under_load(cluster, fault):
+    """Publish and revoke from several writers before, during and after a fault."""
+    kept, revoked, versions = [], [], []
+
+    async def work(writer, lane):
+        last = 0
+        for n in count():
+            item = upload(f"lane{lane}", str(n), size=2 << 20 if n % 16 == 5 else 500)
+            outcome = await writer.publish([item])
+            assert outcome.version > last
+            if n % 3 == 0:
+                outcome = await writer.write([revoke(f"pkg:pypi/lane{lane}@{n}")])
+            (kept if n % 3 else revoked).append(item)
+            versions.append(last := outcome.version)
+            await asyncio.sleep(0.02)
+
+    async def some_more(lanes):
+        enough = len(versions) + 30
+        while len(versions) < enough:
+            for lane in (await asyncio.wait(lanes, timeout=0.05))[0]:
+                lane.result()
+
+    async def run():
+        async with Writer(cluster.admin_config, 120) as writer:
+            lanes = [asyncio.create_task(work(writer, lane)) for lane in range(4)]
+            await some_more(lanes)
+            await asyncio.to_thread(fault)
+            await some_more(lanes)
+            for lane in lanes:
+                lane.cancel()
+            await asyncio.wait(lanes)
+
+    asyncio.run(run())
+
+    def check(name):
+        healthy(cluster, name, max(versions))
+        assert all(blob(cluster, name, item) == (200, item.content) for item in kept)
+        assert {blob(cluster, name, item)[0] for item in revoked} == {410}
+
+    return check
+
+
+def others(cluster, *names):
+    return [name for name in cluster.names("authority") if name not in names]

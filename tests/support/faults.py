@@ -7,6 +7,7 @@ import random
 import subprocess
 import threading
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 
 from yarl import URL
@@ -139,3 +140,7 @@ class Valve:
 
 def valve_to(url):
     return entered_in_background(Valve(url)._serving())
+
+
+def dated(answer):
+    return parsedate_to_datetime(answer.headers["Date"]).timestamp()

@@ -1,16 +1,22 @@
 """A mirror that lies: a proxy in front of a real one, which rewrites what that answers."""
 
 import asyncio
+import time
 from collections import Counter
 from contextlib import asynccontextmanager
+from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
+from keelmirror.cluster.keyfiles import read_keys
+from keelmirror.trust.signing import sign_beat, sign_stamp
+from keelmirror.verify.beats import Beat
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import frame
-from keelmirror.wire.messages import Ask, decode, encode
+from keelmirror.wire.messages import Ask, Head, Known, Time, TimeAsk, decode, encode
 from tests.support.background import entered_in_background
 
 
@@ -201,3 +207,43 @@ class MixesVersions(Replays):
 
     async def edit(self, liar, request, body, parts):
         return [(await liar.ask(request, body))[0], *parts[1:]]
+
+
+LIES = [
+    alters_bytes,
+    withholds_bytes,
+    says_not_found,
+    proves_other_projects,
+    hides_a_leaf,
+    stalls,
+    trickles,
+    never_stops,
+]
+
+
+class Forges:
+    """Signs the beats of the mirror behind it again, with stolen keys, and tells the time too.
+
+    They come far ahead in the log, and with the fields of `says`.
+    """
+
+    def __init__(self, cluster, robbed):
+        folders = (Path(cluster.node_config(name).keys) for name in robbed)
+        self.keys = [key for folder in folders for key in read_keys(folder).values()]
+        self.says, self.index_ahead, self.seconds_ahead = {}, 1 << 44, 0
+
+    async def __call__(self, liar, request, body):
+        ahead = 1000 * self.seconds_ahead
+        if request.path == messages.TIME:
+            nonce, now = decode(body, TimeAsk).nonce, int(1000 * time.time()) + ahead
+            stamps = [sign_stamp(nonce, now, self.index_ahead, key) for key in self.keys]
+            return web.Response(body=encode(Time([], stamps, [])))
+        if request.path != messages.FETCH:
+            return None
+        (_, content), *rest = await liar.ask(request, body, known=Known.of(1, 0), index=0)
+        says = decode(content, Head).beat.says
+        says = replace(
+            says, index=self.index_ahead + says.index, dated=says.dated + ahead, **self.says
+        )
+        beat = Beat(says, [sign_beat(says, key) for key in self.keys])
+        return web.Response(body=join([(frames.HEAD, encode(Head(beat, [], []))), *rest]))
