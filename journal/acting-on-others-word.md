@@ -3,6 +3,8 @@
 Intake stops installs across a fleet because a stranger's server said something. Both kinds of error
 are costly: malware that stays allowed, and an outage or a bad record that takes packages away.
 
+The sections up to "The first reading" describe the first design. Those after it say what replaced it.
+
 ## Remembering
 
 If a person releases a hold, the next refresh must not put it back, even after intake's disk is lost.
@@ -68,3 +70,70 @@ included. What has admitted files is stopped first.
 The first attempt had done a quarter of that in 140 s, with nodes at 3 GB. Intake's steps did not
 clear the list of changed leaves that the audit log reads, so each act of a batch named all the
 leaves before it. No test with a few advisories had shown that.
+
+## A feed holds, and a person revokes
+
+The brake was the wrong fix. It limited how much a feed could destroy, and the two costs noted above
+remained: a withdrawn report lost a version for good, and an open range held the clean versions before
+it. It also needed a count and the closed ranges in intake's folder, so erasing that folder while the
+feed was down freed a version in a malicious range.
+
+Once a hold could stop bytes as a revocation does, nothing was left for a feed's revocation to add. One
+op now replaces all that an advisory holds of a project, ranges included, and the authority applies it
+to later files too. Intake runs the authority's own function on its copy of the leaf to see whether an
+op would change anything, so the two cannot disagree and a restart sends nothing.
+
+For one id in two feeds we weighed three rules:
+
+| Rule | Trouble |
+|---|---|
+| The last reading wins | The hold flips at each restart. |
+| The later `modified` wins | Any feed can end another's hold, and a private feed may reuse an id by accident. |
+| The union | The catalog does not say which feed named what. |
+
+We took the union. After a start, a hold only widens until every feed that might name it has been read,
+so one dead feed delays the others' withdrawals. Naming the feeds in each hold would avoid that, but a
+changed URL would then rewrite 220,000 leaves.
+
+One record could also cost a whole document: a lone surrogate or deep nesting makes the JSON decoder
+give up. Such a document is now repaired and decoded again, record by record.
+
+## Admitting only after the feeds
+
+Intake used to admit from its first second, while the first reading took a minute and a half.
+
+| Rule | Fails when |
+|---|---|
+| Wait for a reading after every start | An outage of the feed plus a restart stops all admissions. |
+| Wait only if the catalog has no advisory's hold | A second feed is added, a first reading is cut short, or a feed is empty. |
+| Wait only if the catalog has no mark for that feed | Intake was down for a day, and admits that day's malware as it starts. |
+| Always wait for one try; if it fails, go on only with the mark | The feed is down and has news, which no rule can know. |
+
+We use the last. Our first test for "read" was that two tries in a row gave the same warning. An index
+whose records all fail after the first thousand passes that, so at most 100 may now be lacking.
+
+`python -m bench.feed`, with 220,000 records and all nodes on a shared 32-core machine at a load of 7:
+30.9, 33.5 and 29.5 s until the first admission, and 11.0, 11.2 and 10.3 s after a restart. At a load
+near 20, with eight other clusters running, a first reading took 104 s.
+
+About 8 s is reading the archive, 3 s comparing with the catalog, and the rest is the authority, which
+used 18 s of CPU. In a sampled profile, updating the tree was 28% of that, committing 20%, the audit
+log's leaves 15%, and the holds' own rules 9%. Intake sorts its ops by key, but each advisory has its
+own reason and so its own audit leaf, at a random key. With one reason for all, as an experiment, the
+first reading took 23.1 s. We kept the reasons, which `keel log` shows. Replacing pickle between the
+worker and the node, and keeping four writes in flight, changed nothing that we could measure
+(31.6 s before, 32.5 s after).
+
+## Witnesses instead of a count
+
+"At most 20 missing" was meant to catch outages. A takedown of 50 projects tripped it, and since those
+stayed missing, no later removal was held either. The count is gone. A project is held if it is denied,
+another answers, and it is denied again; the last look covers an outage that ends just as the witness is
+asked. Where no known project is left, one small public project is the witness. A proxy that serves some
+projects from its cache and denies the rest now causes holds, which end when it recovers.
+
+## When to ask for a look
+
+A public feed adds records all day, so a warning for every batch would never be off. Status warns of all
+holds until the first dismissal, and then only of those on projects with files here and of batches of
+over 100. That number is a guess.

@@ -48,6 +48,19 @@ def test_an_advisory_holds_a_listed_tarballs_bytes_until_it_is_withdrawn(site):
     site.fetch(TARGET)
 
 
+def test_a_learned_digest_outlasts_its_hold_and_later_listings(site):
+    assert site.agent.get("/npm/early").status == 200
+    site.upstream.advisories = [record := advisory("MAL-1", "npm", "early", ["1.0.0"])]
+    site.becomes(COPY, "held")
+    site.upstream.twists[PATH] = lambda said: Said(404)
+    site.upstream.advisories = [record | {"withdrawn": "2025-02-01T00:00:00Z"}]
+    site.becomes(COPY, "allowed")
+    site.upstream.add_npm("early", "3.0.0")
+    site.upstream.after("/npm/early", 2)
+    site.cluster.revoke(TARGET)
+    assert site.state(COPY) == "revoked"
+
+
 def test_bytes_that_are_held_under_another_name_are_not_admitted(site):
     assert len(site.listing("copy")) == 2
     site.upstream.advisories = [advisory("MAL-1", "PyPI", "copy", ["1.0"])]
