@@ -1,11 +1,13 @@
 """Upgrading while installs go on: machines, then mirrors, then replicas, then intake."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.migration import history
 from tests.migration.history import INTAKES, PEOPLES
 from tests.migration.upgrading import assert_states, events
 from tests.support.authority import healthy, leader
+from tests.support.faults import valve_to
 from tests.support.operating import installing, write_and_install
 
 
@@ -52,13 +54,20 @@ def test_a_new_leader_among_old_replicas_loses_nothing(make_old):
     healthy(new, early)
     # With one old follower behind, only the new one can take over.
     (behind,) = set(names) - {first, early}
-    new.pause(behind)
-    site.old.revoke("pkg:pypi/plain@1.0")
-    new.kill(first)
-    new.resume(behind)
-    leader(new, [early])
+    peers = new.node_config(behind).authorities
+    with valve_to(new.url(first)) as valve:
+        new.stop(behind)
+        detoured = tuple(replace(it, url=valve.url) if it.name == first else it for it in peers)
+        new.configure(behind, authorities=detoured)
+        site.old.up()
+        healthy(new, behind)
+        valve.holds = "all"
+        site.old.revoke("pkg:pypi/plain@1.0")
+        new.kill(first)
+        leader(new, [early])
+        new.stop(behind)
 
-    new.stop(behind)
+    new.configure(behind, authorities=peers)
     new.start(first, behind)
     site.wait_migrated()
 
