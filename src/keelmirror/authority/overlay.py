@@ -147,7 +147,8 @@ class Overlay:
         return [leaf for leaf in leaves if type(leaf) is not Entry]
 
     def stop_of(self, digest: bytes) -> Tombstone | HeldBytes | None:
-        return self.find(tombstone_key(digest), HeldBytes(digest))
+        key = tombstone_key(digest)
+        return self.find(key, HeldBytes(digest)) if self.at(key) else None
 
     def within(self, target: Target) -> list[tuple[bytes, Leaf]]:
         """A target's own leaf, and those of its versions and files, in key order."""

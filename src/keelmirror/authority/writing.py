@@ -72,13 +72,12 @@ class Writing:
     async def run(self, write: Write, grant: Grant) -> Outcome:
         if migration.blocks_writes(self._sequencer.plan()):
             await self._sequencer.submit(Job(advanced=self._advanced))
-        steps, plan = await self._check(write, grant)
+        steps, tally = await self._check(write, grant)
         adds = {at: step for at, step in enumerate(steps) if type(step) is Add}
         if self._problems:
             return await self._unchanged(Tally())
         if write.preview:
-            await self._report_releases(plan, plan.tally)
-            return await self._unchanged(plan.tally, await self._lacking(adds))
+            return await self._unchanged(tally, await self._lacking(adds))
         if len(steps) == len(self._places) > writes.ENTRY_FILES:
             # Neighbours share tree nodes and pages, and the order of revocations does not matter.
             steps = [steps[at] for at in sorted(range(len(steps)), key=self._places.__getitem__)]
@@ -93,7 +92,8 @@ class Writing:
         await self._report_releases(self._sequencer.plan(), job.tally)
         return self._outcome(job, job.tally, [])
 
-    async def _check(self, write: Write, grant: Grant) -> tuple[list[Step], Plan]:
+    async def _check(self, write: Write, grant: Grant) -> tuple[list[Step], Tally]:
+        """Its plan ends with it, since a plan keeps a version of the catalog from being reused."""
         plan, steps, pace = self._sequencer.plan(), list[Step](), self._pace
         trial = write.preview or _needs_trial(write)
         for position, op in enumerate(write.ops):
@@ -114,7 +114,9 @@ class Writing:
                 plan.forget()
             if pace.due():
                 await pace.rest()
-        return steps, plan
+        if write.preview:
+            await self._report_releases(plan, plan.tally)
+        return steps, plan.tally
 
     def _survey(self, plan: Plan, position: int, step: Stop, write: Write) -> list[Step]:
         """Note what the catalog has of a stop's target. Returns the steps that stop it."""
