@@ -42,7 +42,7 @@ The first idea was that it ends people's holds and nothing else. But the manual 
 overrules a feed for one version. The second was "people's if there are any, else intake's". That is not
 safe to send twice: a retry after a failover would free the malware that the first try had left held.
 
-So an ended hold stays in its leaf. A version that a person has ever held by name never has intake's
+So an ended hold stays in its leaf. A version that a person has ever held, or whose project they have, never has intake's
 holds ended by `keel release`; that takes `keel review --release`, which asks. The same record keeps an
 advisory from holding again what a person has overruled.
 
@@ -53,8 +53,9 @@ replaces all that an advisory says of a project, and withdrawing it needs no mem
 
 One pulled version used to void a whole list. Recording every unlisted target would turn each typo into a
 permanent revocation that reports success. Recording none would leave a pulled version's copies passing
-`keel check`. We record a target only where an upstream may have had it, since the catalog has every
-version of an internal name, and the exit code stays 5 either way.
+`keel check`. We record a target where its ecosystem has an upstream and it is an exact version, and the
+exit code stays 5 either way, also the second time. At first we left out internal names, of which the
+catalog has every version. But their public namesakes are what a dependency confusion installs.
 
 ## The index of digests
 
@@ -71,6 +72,11 @@ too. So a plan checks a name's leaves against the root, and asks the tree before
 
 ## Wrong guesses
 
+- That only an active hold on the project should keep a release from overruling a feed. Then
+  `keel release PROJECT VERSION` freed the malware, and the same targets in the other order did not.
+- That bytes which match none of a version's files are a patched build. They may be the wheel that
+  upstream pulled. Only a file with a listed name is taken for one now.
+- That a project whose files are all stopped is stopped. Upstream may list others, and was never asked.
 - That a fact about a release could answer for any key under it. It answered for the release's own leaf
   with the release's files, and a fetch through a lagging mirror returned each file twice. Three fault
   tests caught it.

@@ -50,6 +50,25 @@ def test_ending_a_persons_hold_never_ends_an_advisorys_however_often_it_is_sent(
         assert offline.verdict(f"{PROJECT}@1")[:2] == (State.HELD, "MAL-1: malware")
 
 
+def test_releasing_a_project_and_then_its_version_leaves_an_advisorys_hold(offline):
+    offline.write(take("1"), advise("1"), hold(PROJECT))
+    offline.write(release(PROJECT), release(f"{PROJECT}@1"))
+    assert held(offline, "1") == ["1"]
+
+
+def test_a_second_persons_hold_keeps_the_first_ones_reason(offline):
+    offline.write(add("a"), hold(PROJECT), Stop("hold", PROJECT, "licence"), hold(PROJECT))
+    assert offline.verdict(f"{PROJECT}@1.0").reason == "licence; suspect"
+
+
+def test_publishing_a_name_leaves_its_public_namesakes_versions_stopped(offline):
+    seen = Take(replace(take("98").entry, state=State.SEEN))
+    offline.write(seen, advise("99", ranges=[Range("0.1")]), add("a", "1"))
+    assert held(offline, "1", "2", "98", "99") == ["98", "99"]
+    offline.write(Stop("revoke", f"{PROJECT}@100", "public", even_unknown=True))
+    assert offline.verdict(f"{PROJECT}@100").state is State.REVOKED
+
+
 def test_a_withdrawn_advisory_ends_only_its_own_hold(offline):
     offline.write(*map(take, "123"), advise("1", "2", "3"), advise("1", id="MAL-2"))
     offline.write(hold(f"{PROJECT}@2"), advise())

@@ -106,7 +106,8 @@ def test_bad_input_is_named(offline, op, expected):
     "op",
     [
         revoke("pkg:pypi/a@9"),
-        Stop("revoke", "pkg:pypi/a@9", even_unknown=True),
+        Stop("revoke", "pkg:pypi/a@1.*", even_unknown=True),
+        Stop("hold", "pkg:npm/a@latest", even_unknown=True),
         revoke("pkg:pypi/a@1.0?file_name=no.whl"),
         hold("pkg:pypi/b"),
         hold("sha256:" + "0" * 64),

@@ -1,7 +1,14 @@
 """`keel revoke`, `keel hold` and `keel release` on a running cluster."""
 
+import json
+import os
+import signal
+import subprocess
+import sys
+
 import pytest
 
+from keelmirror.ecosystems.archives import inspect
 from tests.support.cluster import KEEL
 from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.terminal import on_terminal
@@ -110,3 +117,24 @@ def test_a_reason_stays_text_on_a_terminal(shared_cluster, tmp_path):
     assert code == 3 and "[bold]a[/bold]" in shown and "é" in shown
     for raw in ("\x1b]", "\x07", "\x9b", "\u202e", "\rb", "\nnext: run this"):
         assert raw not in shown
+
+
+def test_revoking_a_manifest_stops_no_later_file_that_has_the_same(cluster, tmp_path):
+    first, later = (wheel(tmp_path, name) for name in ("first", "later"))
+    manifest = inspect(first).entry.manifest
+    assert manifest == inspect(later).entry.manifest
+    cluster.publish(first)
+    cluster.revoke(f"sha256:{manifest.digest.hex()}")
+    cluster.publish(later)
+    install = sys.executable, "-m", "pip", "install", "--target", tmp_path / "site"
+    cluster.keel("run", "--", *install, "first", "later")
+
+
+def test_a_json_answer_is_whole_though_its_writing_is_interrupted():
+    script = "from keelmirror.cli.report import finish; finish(True, {'a': 'x' * 500_000})"
+    with subprocess.Popen([sys.executable, "-u", "-c", script], stdout=subprocess.PIPE) as process:
+        start = os.read(process.stdout.fileno(), 1)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        process.send_signal(signal.SIGCONT)
+        assert len(json.loads(start + process.stdout.read())["a"]) == 500_000

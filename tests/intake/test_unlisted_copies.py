@@ -1,5 +1,7 @@
 """Stops reach local copies of what the catalog never listed, or never admitted."""
 
+import hashlib
+
 import pytest
 
 from tests.support.packages import npm_tarball, wheel
@@ -38,3 +40,30 @@ def test_a_copy_of_a_release_that_was_revoked_before_admission_does_not_install(
     (project / "package.json").write_text("{}")
     assert "revoked" in site.npm(project, "install", copy, code=None).output
     assert not (project / "node_modules/seen").exists()
+
+
+def test_a_wheel_that_upstream_pulled_is_stopped_with_its_version(site, tmp_path):
+    site.upstream.add_python("pulled", tag="cp39-cp39-win_amd64")
+    site.cluster.revoke("pkg:pypi/pulled@1.0")
+    copy = wheel(tmp_path, "pulled")
+    digest = hashlib.sha256(copy.read_bytes()).hexdigest()
+    (pinned := tmp_path / "requirements.txt").write_text(f"pulled==1.0 --hash=sha256:{digest}")
+    for path in (copy, pinned):
+        site.keel("check", path, code=3)
+    site.python("pip", copy, code=3)
+
+
+def test_fetch_refuses_a_tarball_that_bundles_something_stopped(site, tmp_path):
+    inner = {"node_modules/inner/package.json": '{"name": "inner", "version": "1.0.0"}'}
+    site.cluster.publish(npm_tarball(tmp_path, "outer", files=inner))
+    assert site.fetch("pkg:npm/outer@1.0.0").files
+    site.keel("hold", "pkg:npm/inner", "--reason", "unsure", code=5)
+    refused = site.fetch("pkg:npm/outer@1.0.0", code=3)
+    assert "bundled in pkg:npm/outer" in refused.json["reason"] and not refused.files
+
+
+def test_a_review_of_a_project_goes_by_the_files_that_are_here(site):
+    site.upstream.add_npm("partly")
+    site.fetch("pkg:npm/partly@1.0.0")
+    site.cluster.revoke("pkg:npm/partly@1.0.0")
+    assert site.keel("review", "pkg:npm/partly", "--json").json["targets"][0]["state"] == "revoked"

@@ -59,6 +59,7 @@ def test_a_version_that_upstream_has_pulled_is_revoked_by_name(site, upstream, t
     said = site.revoke("pkg:npm/live@1.0.0", "pkg:npm/pulled@1.0.1", code=5)
     assert (said["package"], said["file_count"]) == ("pkg:npm/pulled@1.0.1", 1)
     assert said["by_name"] == ["pkg:npm/pulled@1.0.1"]
+    site.revoke("pkg:npm/pulled@1.0.1", code=5)
     site.keel("release", "pkg:npm/live")
 
     fetch(site, "pkg:npm/live@1.0.0", 3), fetch(site, "pkg:npm/pulled@1.0.0", 0)

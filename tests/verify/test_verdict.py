@@ -22,6 +22,7 @@ from keelmirror.verify.leaves import (
 LISTED, OTHER = b"l" * 32, b"o" * 32
 FILE = Entry("pypi", "a", "1.0", "a.whl", LISTED, 1)
 VERSION = Target("pypi", "a", "1")
+PATCHED = Target.of(FILE).with_digest(OTHER)
 REVOKED_FILE = replace(FILE, state=State.REVOKED, reason="why")
 REVOKED_VERSION = Release("pypi", "a", "1.0.0", State.REVOKED, "why")
 
@@ -60,9 +61,12 @@ def advised(ecosystem="pypi", **scope):
         (VERSION.with_digest(OTHER), [FILE, Tombstone(OTHER, "why")], State.REVOKED),
         (VERSION.with_digest(OTHER), [REVOKED_VERSION], State.REVOKED),
         (VERSION.with_digest(OTHER), [replace(REVOKED_FILE, digest=b"")], State.REVOKED),
-        (VERSION.with_digest(OTHER), [REVOKED_VERSION, REVOKED_FILE], State.UNLISTED),
-        (VERSION.with_digest(OTHER), [advised(versions=("1",)), REVOKED_FILE], State.UNLISTED),
-        (VERSION.with_digest(OTHER), [advised(), REVOKED_FILE], State.HELD),
+        (VERSION.with_digest(OTHER), [REVOKED_VERSION, REVOKED_FILE], State.REVOKED),
+        (VERSION.with_digest(OTHER), [REVOKED_FILE], State.UNLISTED),
+        (PATCHED, [REVOKED_VERSION, REVOKED_FILE], State.UNLISTED),
+        (replace(PATCHED, filename="b.whl"), [REVOKED_VERSION, REVOKED_FILE], State.REVOKED),
+        (PATCHED, [advised(versions=("1",)), REVOKED_FILE], State.UNLISTED),
+        (PATCHED, [advised(), REVOKED_FILE], State.HELD),
         # Other names
         (Target("pypi", "b", "1"), [FILE, REVOKED_VERSION, advised()], State.UNLISTED),
         (Target("npm", "a", "1.0"), [FILE, REVOKED_VERSION, advised()], State.UNLISTED),

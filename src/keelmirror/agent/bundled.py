@@ -45,6 +45,23 @@ async def bundled_in(client: Client, entries: Iterable[Entry]) -> dict[Entry, li
     return {entry: targets for entry, targets in known.items() if targets}
 
 
+async def check_bundled(client: Client, entries: Iterable[Entry]) -> list[Target]:
+    """The packages that these files carry inside them. Refused if one is revoked or held."""
+    carriers = {
+        it: entry for entry, inside in (await bundled_in(client, entries)).items() for it in inside
+    }
+    bundled, refusals = list(carriers), []
+    for refusal in await client.verdicts(bundled) if bundled else ():
+        if refusal.cause is Cause.REVOKED:
+            carrier = carriers[bundled[refusal.position]]
+            reason = f"{refusal.reason}; it is bundled in {Target.of(carrier).release}"
+            step = f"use a version of {carrier.project} that does not bundle it"
+            refusals.append(refusal._replace(reason=reason, next_step=step))
+    if refusals:
+        raise Refused(refusals)
+    return bundled
+
+
 def _read(entry: Entry, content: bytes | Path) -> Manifest:
     try:
         with content.open("rb") if isinstance(content, Path) else BytesIO(content) as file:

@@ -7,12 +7,10 @@ from aiohttp import web
 
 from keelmirror.agent.answers import Problem
 from keelmirror.agent.attachments import attachments
-from keelmirror.agent.bundled import bundled_in
+from keelmirror.agent.bundled import check_bundled
 from keelmirror.agent.requests import PROXIED, SERVICE
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refused
-from keelmirror.verify.leaves import Entry
 from keelmirror.wire.frames import INLINE_LIMIT
 
 
@@ -26,7 +24,7 @@ def _headers(request: web.Request) -> dict[str, str]:
 async def serve_file(request: web.Request, client: Client, target: Target) -> web.StreamResponse:
     delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
-    bundled = await check_bundled(client, entry)
+    bundled = await check_bundled(client, [entry])
     if request[PROXIED]:
         await request[SERVICE].caches[entry.ecosystem].note([entry], bundled)
     headers = _headers(request) | {"Accept-Ranges": "bytes", "ETag": f'"{entry.digest.hex()}"'}
@@ -57,22 +55,6 @@ async def serve_metadata(request: web.Request, client: Client, target: Target) -
         raise Problem(404, f"{entry.filename} has no separate metadata")
     blobs = await attachments(client, [entry], metadata=True)
     return web.Response(body=blobs[entry.metadata.digest], headers=_headers(request))
-
-
-async def check_bundled(client: Client, entry: Entry) -> list[Target]:
-    """The packages that a file carries inside it. Refused if one is revoked or held."""
-    bundled = (await bundled_in(client, [entry])).get(entry, [])
-    verdicts = await client.verdicts(bundled) if bundled else []
-    if refusals := [
-        refusal._replace(
-            reason=f"{refusal.reason}; it is bundled in {Target.of(entry).release}",
-            next_step=f"use a version of {entry.project} that does not bundle it",
-        )
-        for refusal in verdicts
-        if refusal.cause is Cause.REVOKED
-    ]:
-        raise Refused(refusals)
-    return bundled
 
 
 def _range(request: web.Request, size: int, etag: str) -> tuple[int, int] | None:

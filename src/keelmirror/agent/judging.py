@@ -53,9 +53,10 @@ class Judge:
         questions = list({question for each in asked.values() for question in each})
         found = await self._client.lookup(questions) if questions else []
         leaves = dict(zip(questions, found, strict=True))
+        names = {it: holding.path.name for holding, pin in pins if pin.local for it in pin.digests}
         result = {}
         for holding, pin in pins if refusals or carriers else ():
-            refusal = _refusal(pin, leaves) if pin in asked else None
+            refusal = _refusal(pin, leaves, names) if pin in asked else None
             if pin.release and not pin.digests:
                 refusal = refusal or carriers.get(pin.release)
             if refusal:
@@ -103,10 +104,12 @@ def _questions(pin: Pin) -> list[Target]:
     return [(pin.release or Target()).with_digest(it) for it in pin.digests or [b""]]
 
 
-def _refusal(pin: Pin, leaves: Mapping[Target, Sequence[Leaf]]) -> Refusal | None:
+def _refusal(
+    pin: Pin, leaves: Mapping[Target, Sequence[Leaf]], names: Mapping[bytes, str]
+) -> Refusal | None:
     """A pin is stopped with any file that it may be, unless it leaves the choice open."""
     asked = _questions(pin)
-    verdicts = [question.verdict(leaves[question]) for question in asked]
+    verdicts = [_as_file(it, pin, leaves[it], names).verdict(leaves[it]) for it in asked]
     if pin.release and pin.release.version:
         about = leaves[asked[0]]
         files = _candidates(pin, pin.release, [it for it in about if type(it) is Entry])
@@ -116,6 +119,20 @@ def _refusal(pin: Pin, leaves: Mapping[Target, Sequence[Leaf]]) -> Refusal | Non
             return None
     stopped = [verdict for verdict in verdicts if verdict.stopped]
     return refusal_of(asked[0], max(stopped, key=lambda it: it.state)) if stopped else None
+
+
+def _as_file(
+    question: Target, pin: Pin, leaves: Sequence[Leaf], names: Mapping[bytes, str]
+) -> Target:
+    """Bytes that the catalog lacks, as the listed file that they stand in for, if any."""
+    entries = [leaf for leaf in leaves if type(leaf) is Entry]
+    if not (question.digest and question.version) or question.digest in (e.digest for e in entries):
+        return question
+    for entry in entries:
+        named = entry.ecosystem == "npm" or entry.filename == names.get(question.digest)
+        if named or (pin.tags and wheel_tags(entry.filename) == pin.tags):
+            return Target.of(entry).with_digest(question.digest)
+    return question
 
 
 def _candidates(pin: Pin, release: Target, entries: list[Entry]) -> list[Target]:

@@ -1,5 +1,7 @@
 """The rules for publishing files, and for their tags and notices."""
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from keelmirror.authority.marking import add
@@ -14,7 +16,7 @@ MAX_TAGS = 1000
 
 def publish(plan: Overlay, step: Add, now: int) -> None:
     key, entry = step.key, step.entry
-    for blob in step.blobs:
+    for blob in filter(None, (entry.blob, entry.metadata)):  # any number of files share a manifest
         if isinstance(tombstone := plan.stop_of(blob.digest), Tombstone):
             raise _rejected(entry, f"these bytes were revoked ({tombstone.reason})")
     project_key, known = plan.project(entry, key)
@@ -53,7 +55,20 @@ def _take_over(plan: Overlay, entry: Entry, project: Project) -> Project:
             )
         elif type(leaf) is Release:
             plan.amend(key, replace(leaf, holds=_peoples(leaf.holds), notice=None))
-    return replace(project, upstream=False, listed=False, tags={}, holds=_peoples(project.holds))
+    seen = list(dict.fromkeys(leaf.version for _, leaf in leaves if type(leaf) is Entry))
+    holds = [*_peoples(project.holds), *_on_public_versions(project, seen)]
+    return replace(project, upstream=False, listed=False, tags={}, holds=tuple(holds))
+
+
+def _on_public_versions(project: Project, seen: list[str]) -> Iterator[Hold]:
+    """Copies of the public namesake stay held. A range would take in the project's own versions."""
+    for hold in project.holds:
+        if hold.source is Source.ADVISORY:
+            leaves = [replace(project, holds=(hold,))]
+            targets = (Target(project.ecosystem, project.project, it) for it in seen)
+            covered = [it.version or "" for it in targets if it.holds(leaves)]
+            if versions := tuple(dict.fromkeys([*hold.versions, *covered])):
+                yield replace(hold, versions=versions, ranges=())
 
 
 def _peoples(holds: tuple[Hold, ...]) -> tuple[Hold, ...]:

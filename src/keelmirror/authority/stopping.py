@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from keelmirror.authority.marking import active, mark, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Stop
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     Entry,
@@ -24,6 +25,7 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.verify.verdict import Verdict, is_stopped
 
+MAX_REASON = 1000
 Holder = TypeVar("Holder", bound=Entry | Release | Project | HeldBytes)
 Holders = list[tuple[bytes, Entry | Release | Project | HeldBytes]]
 # named: it has no files, but the catalog knows of it. new: it does not, but an upstream may.
@@ -41,11 +43,13 @@ def presence(plan: Overlay, step: Stop, files: Files) -> Presence:
         return "unlisted"
     owners, project = plan.owners(prefix), plan.project(target, prefix)[1]
     advised = any(hold.source is Source.ADVISORY for hold in target.holds(owners))
-    if advised or any(map(target.includes, owners)):
+    if advised or (op.action == "release" and any(map(target.includes, owners))):
         return "named"
-    # The catalog has every version of a name that is published here, so another is a slip.
-    elsewhere = project.upstream if project else op.even_unknown
-    return "new" if elsewhere and op.action != "release" else "unlisted"
+    # An upstream may have had it, also as the namesake of a project that is published here.
+    elsewhere = op.even_unknown or (project and project.upstream)
+    order = ecosystem(target.ecosystem).version_order
+    exact = target.version is None or order(target.version) is not None  # not `latest` or `1.*`
+    return "new" if elsewhere and exact and op.action != "release" else "unlisted"
 
 
 def each_version(step: Stop, files: Files) -> list[Stop]:
@@ -100,12 +104,16 @@ def _hold(plan: Overlay, step: Stop, files: Files) -> None:
     for key, leaf in _holders(plan, step.target):
         _change(plan, key, leaf, lambda hold: None if _is_ended_by_person(hold) else hold)
     key, leaf = own[0], plan.find(*own) or own[1]
-    plan.amend(key, with_hold(leaf, Hold(Source.PERSON, "", step.op.reason)))
+    reason = step.op.reason
+    for old in filter(_is_persons, active(leaf.holds)):  # someone else's reason still stands
+        reason = old.reason if reason in old.reason else f"{reason}; {old.reason}"[:MAX_REASON]
+    plan.amend(key, with_hold(leaf, Hold(Source.PERSON, "", reason)))
 
 
 def _release(plan: Overlay, step: Stop, files: Files) -> None:
-    """Ending one hold ends no other. So where people have held a target, this ends their holds
-    alone, however often it is sent; and elsewhere it overrules intake, but not for a project.
+    """Ending one hold ends no other. So where people have ever held a target or its project,
+    this ends their holds alone, however often and in whatever order it is sent. Elsewhere it
+    overrules intake, but not for a whole project.
     """
     op, target, prefix = step
 
@@ -126,7 +134,7 @@ def _release(plan: Overlay, step: Stop, files: Files) -> None:
     outside += filter(None, (plan.stop_of(entry.digest) for _, entry in files if entry.digest))
     held_itself = any(_is_persons(hold) for _, leaf in inside for hold in leaf.holds)
     held_wider = any(
-        _is_persons(hold) and (hold.status is Status.ACTIVE or type(leaf) is not Project)
+        _is_persons(hold)
         for leaf in outside
         if isinstance(leaf, Release | Project | HeldBytes)
         and (type(leaf) is HeldBytes or target.concerns(leaf))

@@ -17,6 +17,7 @@ from keelmirror.catalog.view import View
 from keelmirror.node.pace import Pace
 from keelmirror.node.server import GRANT, read_message, start_stream
 from keelmirror.trust.tokens import Grant
+from keelmirror.verify.leaves import Blob
 from keelmirror.verify.records import decode_delta
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
@@ -162,14 +163,20 @@ class Writing:
             blocked=sorted({each.position for each in stopped}),
         )
 
+    def _blobs(self, adds: dict[int, Add]) -> list[Blob]:
+        """That must be stored first. A revoked manifest cannot be, and its files do without."""
+        view, manifests = self._sequencer.ledger.view(), {it.entry.manifest for it in adds.values()}
+        revoked = {blob for blob in manifests if blob and view.tombstone(blob.digest)}
+        return list({blob for step in adds.values() for blob in step.blobs} - revoked)
+
     async def _lacking(self, adds: dict[int, Add]) -> list[int]:
-        blobs = [blob for step in adds.values() for blob in step.blobs]
+        blobs = self._blobs(adds)
         lacking = set(await self._copier.vault.lacking(blobs))
         return [at for at, step in adds.items() if lacking and not lacking.isdisjoint(step.blobs)]
 
     async def _back(self, job: Job, adds: dict[int, Add]) -> bool:
         """Get a job's bytes onto a majority. False, with problems, if they are not here."""
-        blobs = list({blob for step in adds.values() for blob in step.blobs})
+        blobs = self._blobs(adds)
         backing: Backing | None = None
         while not backing:
             backing = await self._copier.back(self._sequencer, blobs, self._advanced)

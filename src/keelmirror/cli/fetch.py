@@ -38,8 +38,12 @@ def fetch(
         async with Client(load_client_config(), home_path(), timeout=timeout) as client:
             with progress("Fetching") as advance:
                 delivery = await client.fetch(targets, progress=advance)
+                entries = dict.fromkeys(entry for files in delivery.files for entry in files)
+                if any(it.bundles or (it.origin and not it.inspected) for it in entries):
+                    from keelmirror.agent.bundled import check_bundled  # slow to import
+
+                    await check_bundled(client, entries)
                 await delivery.save(folder)
-        entries = dict.fromkeys(entry for files in delivery.files for entry in files)
         head = delivery.head
         files = [file_fields(entry) for entry in entries] if as_json else []
         finish(

@@ -96,11 +96,11 @@ class Inquiry:
         """A mirror may lag. So before anything is called unlisted or held, try for a beat that
         has every write saved so far. With `insist`, nothing is called unlisted without one.
         """
-        passing = (no.cause is Cause.UNLISTED or no.state == "held" for no in self._refusals())
-        if not self.proved or self.doomed or not any(passing):
+        states = {no.state for no in self._refusals()} if self.proved else set()
+        if "unlisted" not in states and (self.doomed or "held" not in states):
             return
         errand = self.errand
-        absent = insist and any(no.cause is Cause.UNLISTED for no in self._refusals())
+        absent = insist and "unlisted" in states and not self.doomed
         current = await self._link.catch_up(errand.started, self._deadline(), insist=absent)
         self._current = current or not insist
         errand.evidence.require_head()

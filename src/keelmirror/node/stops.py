@@ -73,6 +73,8 @@ async def summarize(view: View, target: Target) -> Summary:
             await pace.rest()
     own = [*view.at(own_key(target.prefix)), *_wider(view, target)]
     verdict = target.verdict([*files.values(), *own])
+    if verdict.state is State.UNLISTED:  # upstream may have more, but these are all that is here
+        verdict = target.verdict([*files.values()])
     stopped = [is_stopped(file) for file in files.values()] or [verdict.stopped]
     partly = not all(stopped) and (any(stopped) or (stopped_within and not target.version))
     return Summary(verdict.state, verdict.reason, partly)

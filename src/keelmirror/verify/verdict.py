@@ -68,10 +68,11 @@ def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | Non
         if type(leaf) is Tombstone:
             return Verdict(State.REVOKED, leaf.reason)
     if question.project and question.digest and files:
-        # It is a listed file, or may be one whose digest nobody knows; or else it is another build.
+        # It is a listed file, or may be one whose digest nobody knows; or else another build
+        # of a listed file, or a file that was never listed.
         same = [it for it in files if it.digest == question.digest]
         files = same or [it for it in files if not it.digest and is_stopped(it)]
-        if not files:
+        if not files and question.filename:
             return _of_another_build(question, about, versions)
     if not files:
         return ruling(question, about, versions)
@@ -164,7 +165,7 @@ def _is_partly_listed(leaf: Leaf) -> bool:
 
 
 def _of_another_build(question: Question, about: list[Leaf], versions: Versions | None) -> Verdict:
-    """Stopping a listed version stops its files, and so leaves a patched build of it alone."""
+    """Stopping a listed version stops its files, and so leaves a patched build of one alone."""
     leaves: list[Leaf] = []
     for leaf in about:
         if type(leaf) is Project:
