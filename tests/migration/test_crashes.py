@@ -52,7 +52,7 @@ def test_the_next_leader_finishes_it_and_writes_meanwhile_take_effect(make_old, 
     huge = [f"pkg:npm/huge@1.0.{number}" for number in range(HUGE)]
     for number in range(HUGE):
         npm_tarball(site.dist, "huge", f"1.0.{number}")
-    old.publish(site.dist)
+    old.keel("publish", site.dist)  # the released keel can cut a long JSON report short
     hold(old, *ours, reason="ours")
     hold(old, "pkg:npm/huge", reason="whole")
     old.keel("release", huge[7])

@@ -1,5 +1,6 @@
 """How a command's result or failure reaches the user: as inert text, or as one JSON object."""
 
+import io
 import os
 import sys
 import time
@@ -75,6 +76,11 @@ def run_reporting(command: Callable[[list[str]], int], arguments: list[str]) -> 
     # Looked for here, since wrong usage must be reported as JSON too.
     own = arguments[: arguments.index("--")] if "--" in arguments else arguments
     as_json = "--json" in own and own[0] != "run"
+    # With PYTHONUNBUFFERED, print drops the rest of a write that a pipe takes only in part.
+    if isinstance(raw := getattr(sys.stdout, "buffer", None), io.FileIO):
+        sys.stdout = io.TextIOWrapper(
+            io.BufferedWriter(raw), sys.stdout.encoding, line_buffering=True
+        )
     for stream in (sys.stdout, sys.stderr):
         if hasattr(stream, "reconfigure"):
             stream.reconfigure(errors="backslashreplace")
