@@ -63,6 +63,18 @@ async def test_it_names_those_who_got_the_bytes_and_nobody_else(make_cluster):
     assert who(cluster, "pkg:npm/smal@1.0.0", code=5)["package"] == "pkg:npm/smal@1.0.0"
 
 
+def test_an_unlisted_target_costs_the_others_nothing(cluster, tmp_path):
+    target = cluster.publish(wheel(tmp_path, "traced"))["files"][0]["package"]
+    fetch(cluster, "laptop", target)
+    pulled = "pkg:pypi/traced@2.0"
+    answer = who(cluster, pulled, target, code=5)
+    assert (answer["error"], answer["unlisted"]) == ("unlisted", [pulled])
+    assert machines(answer) == {"laptop": 1} and answer["complete"]
+    shown = cluster.keel("who", pulled, target, code=5).stdout
+    assert "laptop" in shown and f"UNLISTED {pulled}" in shown
+    assert "No fetch" not in cluster.keel("who", pulled, code=5).stdout
+
+
 def test_it_outlasts_restarts_and_says_what_it_lacks(cluster, tmp_path):
     token(cluster, "issue", "responder", "--scope", "audit", "--out", tmp_path / "early.toml")
     admin(cluster, "add-mirror", "late")

@@ -84,6 +84,12 @@ def test_the_log_is_filtered(shared_cluster, midway):
     assert actions(cluster, "--until", midway) == ["publish", "set"]
 
 
+@pytest.mark.option("log --from")
+def test_the_log_answers_for_a_list_with_unlisted_targets(shared_cluster, midway, tmp_path):
+    (tmp_path / "list").write_text("pkg:npm/typo\npkg:pypi/story@99\npkg:pypi/story@3\n")
+    assert actions(shared_cluster, "--from", tmp_path / "list") == ["hold", "publish"]
+
+
 @pytest.mark.option("log --limit", "log -n")
 def test_the_log_is_cut_to_the_newest_events(shared_cluster, midway):
     assert actions(shared_cluster, "--limit", "1") == ["revoke"]

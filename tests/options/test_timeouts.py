@@ -73,6 +73,12 @@ def test_a_command_gives_up_on_silent_nodes(silent, command, tmp_path):
         assert says in silent(f"{command} {arguments} --timeout {SECONDS}", code=code).stderr
 
 
+def test_the_log_has_one_timeout_for_replicas_and_mirrors(silent):
+    seconds, began = 8, time.monotonic()
+    silent(f"log --timeout {seconds}", code=1)
+    assert seconds <= time.monotonic() - began < 1.5 * seconds
+
+
 @for_commands(["admin resume", "admin resend", "admin renew-certificates"], "--timeout")
 def test_a_command_gives_up_on_finishing_an_interrupted_change(silent, command):
     silent("admin renew-root --timeout 0.1", code=1)

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 
 import click
 import msgspec
@@ -10,7 +11,7 @@ import uvloop
 from keelmirror.cli.options import Moment, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import finish, note, table, utc
-from keelmirror.cli.targets import gather
+from keelmirror.cli.targets import from_option, gather
 from keelmirror.cluster.inquiry import read_log
 from keelmirror.config import load_client_config
 from keelmirror.errors import inert
@@ -21,6 +22,7 @@ SHOWN = 4
 
 @click.command()
 @click.argument("texts", metavar="[TARGET]...", nargs=-1)
+@from_option
 @click.option("--action", "actions", type=click.Choice(ACTIONS, False), multiple=True)
 @click.option("--by", default="", metavar="NAME", help="Only what this token did.")
 @since_option
@@ -31,6 +33,7 @@ SHOWN = 4
 @timeout_option
 def log(
     texts: Sequence[str],
+    lists: Sequence[Path],
     actions: Sequence[str],
     by: str,
     since: int | None,
@@ -45,7 +48,7 @@ def log(
     It takes the scope audit.
     """
     ask = LogAsk(
-        targets=[str(target) for target in gather(texts, [])] if texts else [],
+        targets=[str(target) for target in gather(texts, lists)] if texts or lists else [],
         actions=list(actions),
         who=by.strip().encode(errors="replace").decode(),
         since=since or 0,

@@ -1,7 +1,7 @@
 """`keel who`."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +10,7 @@ import uvloop
 
 from keelmirror.cli.options import json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import Failure, count, finish, table, utc
+from keelmirror.cli.report import Failure, count, finish, say, table, utc
 from keelmirror.cli.targets import from_option, gather, targets_argument
 from keelmirror.cluster.inquiry import ask_who, current_mirrors
 from keelmirror.config import load_client_config
@@ -44,7 +44,8 @@ def who(
         replies = uvloop.run(ask_who(config, asked, Who(targets, since or 0), timeout))
     named = {peer.name or peer.url: reply for peer, reply in replies.items()}
     answers = {name: each for name, each in named.items() if isinstance(each, Fetchers)}
-    mirrors = [_coverage(name, reply) for name, reply in named.items()]
+    unlisted = [t for t in targets if all(t in each.unlisted for each in answers.values())]
+    mirrors = [_coverage(name, reply, set(unlisted)) for name, reply in named.items()]
     mirrors += [_coverage(peer.name or peer.url, KeelError(why)) for peer, why in unasked.items()]
     if not answers:
         if any(isinstance(e, HttpError) and e.status in (401, 403) for e in named.values()):
@@ -52,24 +53,32 @@ def who(
                 "`keel who` needs a valid token with the scope audit, as admin.toml has"
             )
         lines = ["no mirror answered", *map(inert, _gap_lines(mirrors)[:10])]
-        raise Failure("\n".join(lines), Cause.UNAVAILABLE.value, mirrors=mirrors)
-    # "Nobody fetched it" would be the wrong answer to a misspelt name.
-    if unknown := [t for t in targets if all(t in each.unlisted for each in answers.values())]:
-        names = ", ".join(unknown[:10])
-        message = f"no mirror that answered lists {names}: check the name and the version"
-        raise Failure(message, Cause.UNLISTED.value, package=unknown[0])
+        code = Cause.UNAVAILABLE.value
+        raise Failure("\n".join(lines), code, error="unavailable", mirrors=mirrors)
     rows = _merged(answers)
     lacking = [each["name"] for each in mirrors if each["gaps"]]
     fields: Row = {"fetches": rows, "mirrors": mirrors, "lacking": lacking}
     fields["complete"] = not (lacking or doubt)
-    finish(as_json, fields, *_fetch_lines(rows), *_coverage_lines(mirrors, doubt))
+    fields["unlisted"] = unlisted
+    # "Nobody fetched it" would be the wrong answer to a misspelt name.
+    lines = _fetch_lines(rows) if len(unlisted) < len(targets) else []
+    lines += _coverage_lines(mirrors, doubt)
+    if unlisted:
+        if not as_json:
+            say(*lines, *(f"  UNLISTED {target}" for target in unlisted))
+        which = unlisted[0] if len(unlisted) == 1 else count(len(unlisted), "target")
+        message = f"no mirror that answered lists {which}: check the name and the version"
+        raise Failure(
+            message, Cause.UNLISTED.value, error="unlisted", package=unlisted[0], **fields
+        )
+    finish(as_json, fields, *lines)
 
 
-def _coverage(name: str, reply: Fetchers | Exception) -> Row:
+def _coverage(name: str, reply: Fetchers | Exception, unlisted: Container[str] = ()) -> Row:
     if not isinstance(reply, Fetchers):
         return {"name": name, "since": None, "gaps": [describe(reply)]}
-    behind = [f"its catalog lacks {target}" for target in reply.unlisted[:10]]
-    return {"name": name, "since": utc(reply.since), "gaps": reply.gaps[:10] + behind}
+    behind = [f"its catalog lacks {target}" for target in reply.unlisted if target not in unlisted]
+    return {"name": name, "since": utc(reply.since), "gaps": reply.gaps[:10] + behind[:10]}
 
 
 def _merged(answers: dict[str, Fetchers]) -> list[Row]:

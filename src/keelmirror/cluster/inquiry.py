@@ -1,6 +1,7 @@
 """Asking nodes what happened. Their answers are their own word, and no install relies on them."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from keelmirror.wire.messages import Status, decode
 
 MEMBERS_SECONDS = 2
 REPLICA_SECONDS = 10  # then the mirrors are asked
+PAGE_SECONDS = 2  # for the first page, however long it took to choose a node
 ANSWER_BYTES = 256 << 20
 
 
@@ -96,14 +98,17 @@ async def ask_who(
 
 async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[Status, LogPage]:
     """Up to `ask.limit` events, from the replica that is furthest, or else such a mirror."""
-    url, status = await _furthest(config, timeout)
+    deadline = time.monotonic() + timeout
+    url, status = await _furthest(config, deadline)
+    patience = max(deadline - time.monotonic(), min(timeout, PAGE_SECONDS))
     caller, log = Caller(auditing_token(config.token), config.ca), LogPage(status.version, [])
     try:
         while len(log.events) < ask.limit:
             rest = replace(ask, limit=ask.limit - len(log.events), before=log.rest)
             page = await caller.call(
-                url, inquiries.LOG, rest, LogPage, patience=timeout, limit=ANSWER_BYTES
+                url, inquiries.LOG, rest, LogPage, patience=patience, limit=ANSWER_BYTES
             )
+            patience = timeout
             if log.rest and page.rest >= log.rest:
                 raise BadAnswer("its pages go round in circles")
             log.version = log.version if log.rest else page.version
@@ -122,11 +127,12 @@ async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[S
     return status, log
 
 
-async def _furthest(config: ClientConfig, timeout: float) -> tuple[str, Status]:
+async def _furthest(config: ClientConfig, deadline: float) -> tuple[str, Status]:
     trouble = ""
     for role, peers in (("authority", config.authorities), ("mirror", config.mirrors)):
         urls = [peer.url for peer in peers]
-        patience = min(timeout, REPLICA_SECONDS) if role == "authority" else timeout
+        left = deadline - time.monotonic()
+        patience = min(left / 2, REPLICA_SECONDS) if role == "authority" else left
         serving = []
         for url, answer in zip(urls, await ask_all(config, urls, patience), strict=True):
             if isinstance(answer, Status) and answer.serving:
