@@ -65,3 +65,21 @@ Eight real trees with 470,915 entries (environments, caches and stores of uv, np
 pyenv, rustup, `/usr/lib` and `/usr/share`) took 3.8, 3.8 and 3.9 s against a local cluster with an
 empty catalog, with a warm page cache on a busy 32-core machine. That was 811 files and folders with
 9,491 packages, 191 skipped and none unread.
+
+## One's own folder, or the registry's namesake
+
+A feed that holds `acme-ui` made the check fail for a workspace with a package of that name, which
+is the very case of dependency confusion. The same case makes it unsafe to go by the name.
+
+| Option | Why not, or why |
+|---|---|
+| Pass over every name that the workspace has | pnpm asks the registry without `workspace:`, and Yarn for a range that the member does not meet. |
+| Take a copy in `node_modules` as one's own if package.json says `file:` | The manifest may have been repaired while the registry's copy is still installed. |
+| Go by the installer's own notes in `node_modules` | Chosen. Outside pnpm's virtual store the copy's package.json must also equal the source's, since one installer leaves another's notes behind. |
+
+pnpm's `injectedDeps` in `.modules.yaml` looked like that note, but pnpm 10 left it empty for a
+folder outside the workspace. Its `.pnpm/lock.yaml` has the folder in both 10 and 12.
+
+Looking for inline metadata means opening every Python file that is not part of an installed
+package. On `/usr/lib`, `/usr/share` and a checkout (168,000 entries, 18,000 such programs), the
+search went from 1.7, 1.5 and 1.6 s to 5.4 (its first reading of those files), 2.9 and 2.8 s.

@@ -17,6 +17,7 @@ from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_byt
 PY, JS = "pkg:pypi/bad@1.0", "pkg:npm/bad@1.0.0"
 PACKAGE = json.dumps({"name": "bad", "version": "1.0.0"})
 METADATA = "Name: bad\nVersion: 1.0\n"
+SCRIPT = '# /// script\n# dependencies = [\n#   "bad==1.0",\n# ]\n# ///\nimport bad\n'
 SITE = ".local/lib/python3.11/site-packages"
 
 
@@ -43,6 +44,24 @@ def names(items, folder):
         ("requirements/py311/base.txt", "bad", "pkg:pypi/bad"),
         ("constraints.txt", "bad==1.0", PY),
         ("requirements-dev.lock", "bad==1.0", PY),
+        ("requirements", "bad", "pkg:pypi/bad"),
+        ("requirements.frozen", "bad==1.0", PY),
+        ("requirements/dev", "bad==1.0", PY),
+        ("tool.py", SCRIPT, PY),
+        ("windows.py", "\ufeff" + SCRIPT.replace("\n", "\r\n"), PY),
+        ("uv.toml", 'override-dependencies = ["bad==1.0"]\nexclude-dependencies = ["a"]', PY),
+        ("uv.toml", 'extra-build-dependencies.a = [{requirement = "bad==1.0"}]', PY),
+        ("hatch.toml", 'envs.a.extra-dependencies = ["bad==1.0"]', PY),
+        ("pyproject.toml", 'tool.hatch.envs.a.dependencies = ["bad==1.0"]', PY),
+        ("hatch.toml", 'envs.a.overrides.matrix.b.dependencies = [{value = "bad==1.0"}]', PY),
+        ("pnpm-workspace.yaml", "catalog:\n  bad: 1.0.0", JS),
+        ("pnpm-workspace.yaml", "catalogs:\n  old:\n    x: npm:bad@1.0.0", JS),
+        ("pnpm-workspace.yaml", "overrides:\n  a>bad: 1.0.0\n  dropped: '-'", JS),
+        ("pnpm-workspace.yaml", "configDependencies:\n  bad: 1.0.0+sha512-A/==", JS),
+        (".yarnrc.yml", "packageExtensions:\n  a@*:\n    dependencies: {bad: 1.0.0}", JS),
+        ("package.json", '{"workspaces": {"catalog": {"bad": "1.0.0"}}}', JS),
+        ("cache/bad@1.0.0@@@1/package.json", PACKAGE, JS),
+        (".bun/install/cache/bad@1.0.0/package.json", PACKAGE, JS),
         ("deps/base.in", "bad==1.0", PY),
         ("freeze.txt", "bad==1.0\r\n".encode("utf-16"), PY),
         (f"{SITE}/bad-1.0.dist-info/METADATA", "", PY),
@@ -74,6 +93,24 @@ def names(items, folder):
 def test_a_package_is_found_wherever_it_lies(tmp_path, name, content, release):
     survey = search([write(tmp_path, {name: content})])
     assert (found(survey), survey.unread) == ([release], [])
+
+
+def test_a_script_needs_no_suffix_and_may_be_named(tmp_path):
+    path = write(tmp_path, {"bin/tool": f"#!/usr/bin/env -S uv run\n{SCRIPT}"}) / "bin/tool"
+    path.chmod(0o755)
+    assert found(search([tmp_path])) == found(search([path])) == [PY]
+
+
+def test_the_files_that_setuptools_takes_dependencies_from_are_read(tmp_path):
+    dynamic = 'dependencies.file = "a"\noptional-dependencies.x.file = ["b", "gone"]'
+    files = {"pyproject.toml": f"[tool.setuptools.dynamic]\n{dynamic}", "a": "bad==1.0"}
+    survey = search([write(tmp_path, files | {"b": "bad==1.0"})])
+    assert (found(survey), names(survey.unread, tmp_path)) == ([PY, PY], ["gone"])
+
+
+def test_pips_caches_are_listed_as_skipped(tmp_path):
+    survey = search([write(tmp_path, {"pip/http/a/b": "", "cache/http-v2/a/b.body": ""})])
+    assert names(survey.skipped, tmp_path) == ["cache/http-v2", "pip/http"]
 
 
 def test_the_indexes_of_pnpms_later_stores_are_read_and_left_as_they_were(tmp_path):
@@ -147,6 +184,12 @@ def test_what_an_ordinary_home_has_besides_packages_is_no_fault(tmp_path):
         "requirements/npm.txt": "a@1.0.0\n",
         "template/pyproject.toml": "{% if x %}",
         "app/setup.py": "",
+        "app/tox.ini": "[testenv]\ndeps = bad==1.0",
+        "app/pyproject.toml": 'tool.tox.env_run_base.deps = ["bad==1.0"]',
+        "app/hatch.toml": 'envs.a.dependencies = ["bad=={matrix:version}"]',
+        "app/yarn.lock.bak": "",
+        "app/quoting.py": "# /// script\n# ...\n# ///\n",
+        "app/tool.pex": "",
         "app/node_modules/a/yarn.lock": "",
         "app/node_modules/a/test/node_modules/b/package.json": "{",
         f"{SITE}/a/tests/requirements.txt": "bad==1.0",
@@ -157,6 +200,8 @@ def test_what_an_ordinary_home_has_besides_packages_is_no_fault(tmp_path):
         "notes.txt": "Buy milk.\nCall home.\nx==1\n",
         "words.txt": "bad\ngood\n",
         "binary.txt": b"\xff\0==1",
+        "requirements.py": "bad==1.0",
+        "requirements.md": "It must be safe.\n",
         "MANIFEST.in": "include README.md\n",
         "._requirements.txt": b"\0\5\26\7",
         "app/requirements.txt": "",

@@ -129,3 +129,34 @@ def test_it_reads_all_that_an_installer_leaves_and_notices_each_cut(trial, insta
         survey = search([lock])
         found = {str(pin.release) for each in survey.holdings for pin in each.pins}
         assert survey.unread or victim in found or (installer == "yarn1" and end in valid), end
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "pnpm10", "yarn1", "yarn4"])
+def test_ones_own_folders_are_not_their_held_namesakes(trial, installer):
+    member, copied = trial.name, f"z{trial.name}"
+    trial.publish(*(npm_tarball(trial.dist, it, "9.0.0") for it in (member, copied)))
+    trial.cluster.keel("hold", f"pkg:npm/{member}", f"pkg:npm/{copied}", "--reason", REASON)
+    spec = "workspace:*" if "pnpm" in installer else "^1.0.0"
+    needs = {member: spec, copied: "file:../outside"}
+    for folder, package in {
+        ".": {"name": "app", "private": True, "workspaces": ["member"], "dependencies": needs},
+        "member": {"name": member, "version": "1.0.0"},
+        "../outside": {"name": copied, "version": "1.0.0"},
+    }.items():
+        (trial.project / folder).mkdir(exist_ok=True)
+        (trial.project / folder / "package.json").write_text(json.dumps(package))
+    if "pnpm" in installer:
+        (trial.project / "pnpm-workspace.yaml").write_text("packages: [member]")
+    env = {"PATH": js_path(trial.folder / "bin", installer)}
+    env |= {"YARN_NODE_LINKER": "node-modules", "npm_config_install_links": "true"}
+    trial.run(installer.rstrip("0123456789"), "install", env=env)
+    (skipped,) = (
+        it for it in trial.keel("check", "--json", ".").json["skipped"] if "copy" in it["cause"]
+    )
+    assert skipped["path"].endswith(copied)
+
+    if (real := trial.project / "node_modules" / copied).is_symlink():
+        real.unlink()
+        real.mkdir()
+    (real / "package.json").write_text(json.dumps({"name": copied, "version": "9.0.0"}))
+    assert trial.keel("check", "--json", ".", code=3).json["package"] == f"pkg:npm/{copied}@9.0.0"

@@ -27,11 +27,16 @@ from keelmirror.ecosystems.pypi import checking as pypi
 
 _MANIFESTS: dict[str, Reader] = {
     "package.json": npm.package_json,
-    "pyproject.toml": pypi.project_file,
-    "pipfile": pypi.project_file,
+    **dict.fromkeys(("pnpm-workspace.yaml", ".yarnrc.yml"), npm.workspace_settings),
+    **dict.fromkeys(("pyproject.toml", "pipfile", "uv.toml", "hatch.toml"), pypi.project_file),
 }
 _OTHER_LOCKFILES = ("bun.lockb", "deno.lock", "pixi.lock", "conda-lock.yml")
-_OTHER_MANIFESTS = ("setup.py", "setup.cfg", "environment.yml", "environment.yaml")
+_OTHER_MANIFESTS = (
+    *("setup.py", "setup.cfg", "tox.ini", "tox.toml", "noxfile.py", ".pre-commit-config.yaml"),
+    *("environment.yml", "environment.yaml", "pixi.toml", "deno.json", "deno.jsonc"),
+    *("package.yaml", "package.json5"),
+)
+_OTHER_ARCHIVES = (".pex", ".pyz", ".asar")
 _SUFFIXES = (*pypi.LISTS, *contents.SUFFIXES, "lock.json", "wrap.json", "lock.yaml", ".toml")
 _NAMES = {*_MANIFESTS, *_OTHER_LOCKFILES, *_OTHER_MANIFESTS}
 _KERNEL = ("/proc", "/sys", "/dev")
@@ -158,6 +163,8 @@ class _Search:
                 self._links.append((entry.path, root))
             elif (name.endswith(_SUFFIXES) or name in _NAMES) and not name.startswith("._"):
                 self._found_file(Path(entry.path), in_package)
+            elif not (in_package or name.startswith("._")):
+                self._found_other(entry.path, name, folder.name.lower())
         return below
 
     def _read_installed(
@@ -170,6 +177,14 @@ class _Search:
         if read := npm.store_reader(folder.name, names):
             self._note(_guarded(Path(folder.path), read, folder.in_package))
             return npm.HASHED, ()
+        if npm.is_in_buns_cache(folder.path, names):
+            self._note(_guarded(Path(folder.path), npm.bun_cache_entry))
+            return (), None
+        if folder.name == "http-v2" or folder.path.endswith("pip/http"):
+            self._skip(
+                folder.path, "it is pip's cache, which keel does not read: `pip cache purge`"
+            )
+            return names, ()
         is_site = folder.name in pypi.SITES
         infos = sorted(name for name in names if pypi.is_installed(name, is_site))
         if not (infos or is_site):
@@ -202,20 +217,48 @@ class _Search:
         elif name in _OTHER_MANIFESTS:
             self._skip(path, "keel does not read this kind of file")
         elif read := _MANIFESTS.get(name):
-            reading = list(_guarded(path, read)) if self._is_new(path, read) else []
-            if any(type(it) is Unread for it in reading) and _is_template(path):
-                reading = [Skipped(*it) if type(it) is Unread else it for it in reading]
-            self._note(reading)
-            self._follow()
+            self._found_manifest(path, read)
         elif name.endswith(pypi.LISTS) and os.path.isfile(path):
-            likely = pypi.in_usual_folder(path)
-            try:
-                if pypi.looks_like_requirements(path, likely):
-                    self._follow(Reference(path, pypi.requirement_file))
-                elif likely:
-                    self._skip(path, "it is no requirement file")
-            except READ_ERRORS as error:
-                self._note([(Unread if likely else Skipped)(path, cause_of(error))])
+            self._found_list(path, likely=pypi.in_usual_folder(path))
+
+    def _found_other(self, path: str, name: str, folder: str) -> None:
+        """Any other file of the user's. There are many, so few may be opened."""
+        stem, suffix = os.path.splitext(name)
+        if suffix in _OTHER_ARCHIVES:
+            self._skip(path, "keel does not read this kind of file")
+        elif "lock" in stem and _lockfile_reader(stem) and not pypi.has_usual_stem(stem):
+            self._skip(path, "no installer reads a lockfile under this name")
+        elif suffix in pypi.SCRIPTS:
+            self._found_program(path)
+        else:
+            if is_program := not suffix and os.access(path, os.X_OK):
+                self._found_program(path)
+            is_usual = pypi.has_usual_stem(name) or (not suffix and pypi.has_usual_stem(folder))
+            if is_usual and os.path.isfile(path):
+                self._found_list(Path(path), likely=not (suffix or is_program))
+
+    def _found_program(self, path: str) -> None:
+        """It may only quote a script's metadata, so what is wrong with that is no fault."""
+        if os.path.isfile(path):
+            reading = _guarded(Path(path), pypi.script)
+            self._note(Skipped(*it) if type(it) is Unread else it for it in reading)
+            self._follow()
+
+    def _found_manifest(self, path: Path, read: Reader) -> None:
+        reading = list(_guarded(path, read)) if self._is_new(path, read) else []
+        if any(type(it) is Unread for it in reading) and _is_template(path):
+            reading = [Skipped(*it) if type(it) is Unread else it for it in reading]
+        self._note(reading)
+        self._follow()
+
+    def _found_list(self, path: Path, likely: bool) -> None:
+        try:
+            if pypi.looks_like_requirements(path, likely):
+                self._follow(Reference(path, pypi.requirement_file))
+            elif likely:
+                self._skip(path, "it is no requirement file")
+        except READ_ERRORS as error:
+            self._note([(Unread if likely else Skipped)(path, cause_of(error))])
 
     def _follow(self, *references: Reference) -> None:
         """Reads these files, and all that those read so far lead to. Archives wait for the end."""
@@ -276,7 +319,9 @@ def _unsupported(path: Path) -> Reading:
 
 
 def _unknown(path: Path) -> Reading:
-    if pypi.looks_like_requirements(path):
+    if declared := list(pypi.script(path)):
+        yield from declared
+    elif pypi.looks_like_requirements(path):
         yield Reference(path, pypi.requirement_file)
     else:
         yield Unread(path, "it is no lockfile, archive or environment that keel knows")

@@ -7,13 +7,15 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from keelmirror.ecosystems.npm import holdings, semver
-from keelmirror.ecosystems.npm.completeness import defects
+from keelmirror.ecosystems.npm.completeness import defects, yaml_documents
 from keelmirror.ecosystems.npm.document import parse_json, text_map
 from keelmirror.ecosystems.npm.installed import read_package, stated_release, walk_node_modules
 from keelmirror.ecosystems.npm.lockfiles import NAME_AT, Collector
-from keelmirror.ecosystems.npm.specs import aliased, local_tarball, release_in_url
+from keelmirror.ecosystems.npm.sources import SourceCopies, is_linked, workspace_versions
+from keelmirror.ecosystems.npm.specs import SOURCE_TREE, aliased, local_tarball, release_in_url
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     Holding,
@@ -33,6 +35,7 @@ from keelmirror.errors import KeelError
 HASHED = ("content-v2", "index-v5", "files", "index")  # in a store, these hold only hashed files
 _NEEDS = ("dependencies", "devDependencies", "optionalDependencies", "peerDependencies")
 _CACHED_URL = re.compile(r'"key":"[^"]*?(https?://[^"]+)","integrity":"')
+_BUNS = re.compile(r"(@\d[^/]*@@@\d|/@T@\w+@@@\d|bun/install/cache/(@[^/]+/)?[^/@]+@\d)[^/]*$")
 _STORE = re.compile(r"v\d+")
 
 
@@ -57,16 +60,36 @@ _LOCKFILES: dict[str, Reader] = {kind: partial(_lockfile, kind) for kind in hold
 
 
 def package_json(path: Path) -> Reading:
+    return _manifest(path, parse_json(read_bytes(path)))
+
+
+def workspace_settings(path: Path) -> Reading:
+    """pnpm-workspace.yaml or .yarnrc.yml, which have catalogs and overrides."""
+    for document in yaml_documents(as_node_decodes(read_bytes(path))):
+        yield from _manifest(path, document)
+
+
+def _needs(document: dict[str, Any]) -> list[tuple[str, str]]:
+    *installed, peers = (text_map(document.get(kind)) for kind in _NEEDS)
+    specs = [item for each in installed for item in each.items()]
+    # A peer is met by the folder that the package depends on under that name.
+    folders = {name for name, spec in specs if SOURCE_TREE.match(spec)}
+    specs += (item for item in peers.items() if item[0] not in folders)
+    for table in (document, document.get("pnpm"), document.get("workspaces")):
+        if isinstance(table, dict):
+            for key in ("overrides", "resolutions", "catalog", "catalogs"):
+                specs += _overrides(table.get(key))
+            with_integrity = text_map(table.get("configDependencies")).items()
+            specs += ((name, spec.partition("+")[0]) for name, spec in with_integrity)
+            for extension in (table.get("packageExtensions") or {}).values():
+                specs += (it for kind in _NEEDS for it in text_map(extension.get(kind)).items())
+    return [(name, spec) for name, spec in specs if spec != "-"]  # by which pnpm drops one
+
+
+def _manifest(path: Path, document: dict[str, Any]) -> Reading:
     """Its exact versions and tarballs. A range counts as its project."""
-    document = parse_json(read_bytes(path))
-    specs = [item for kind in _NEEDS for item in text_map(document.get(kind)).items()]
-    pnpm = document.get("pnpm") if isinstance(document.get("pnpm"), dict) else None
-    for overrides in (
-        document.get("overrides"),
-        document.get("resolutions"),
-        pnpm and pnpm.get("overrides"),
-    ):
-        specs += _overrides(overrides)
+    workspace = workspace_versions(path.parent)
+    specs = [each for each in _needs(document) if not is_linked(*each, workspace)]
     found, projects = Collector(), []
     for name, spec in (aliased(*each) for each in specs):
         if tarball := local_tarball(spec):
@@ -99,10 +122,13 @@ def _overrides(table: object, parent: str = "") -> Iterator[tuple[str, str]]:
 
 
 def node_modules(folder: Path, seen: set[tuple[int, int]]) -> Reading:
-    releases = []
+    releases, copies = [], SourceCopies()
     for path, outcome in walk_node_modules(folder, seen):
         if isinstance(outcome, Target):
-            releases.append(outcome)
+            if source := copies.source_of(os.path.dirname(path)):
+                yield Skipped(Path(path).parent, f"it is a copy of the source folder {source}")
+            else:
+                releases.append(outcome)
         elif outcome is None:
             yield Skipped(Path(path).parent, "it states no name and version")
         else:
@@ -116,6 +142,16 @@ def installed_package(folder: Path) -> Reading:
         yield from node_modules(folder, set())
     else:
         yield Holding(folder, read_package(folder), f"delete {folder}, and install again")
+
+
+def is_in_buns_cache(folder: str, inside: set[str]) -> bool:
+    """Bun unpacks each release into NAME@VERSION@@@1, or earlier into NAME@VERSION."""
+    return "package.json" in inside and bool(_BUNS.search(folder))
+
+
+def bun_cache_entry(folder: Path) -> Reading:
+    release = stated_release(read_bytes(folder / "package.json"))
+    yield _holding(folder, [release], "run `bun pm cache rm`")
 
 
 def store_reader(name: str, inside: set[str]) -> Reader | None:

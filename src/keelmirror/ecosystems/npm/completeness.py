@@ -46,7 +46,7 @@ def defects(path: Path, kind: str) -> Iterator[str]:
         if kind.endswith(".json") and side.strip():
             yield from _of_package_lock(side)
         elif kind == "pnpm-lock.yaml":
-            for document in _documents(side):
+            for document in yaml_documents(side):
                 yield from _of_pnpm_lock(document, side)
             if "\npackages:" not in side and (wanted := _wanted(path.parent, ())):
                 yield f"it is cut short or out of date: it has no entry for {min(wanted)[:200]!r}"
@@ -62,7 +62,7 @@ def _of_package_lock(text: str) -> Iterator[str]:
         yield "it has no lockfileVersion"
 
 
-def _documents(text: str) -> list[Any]:
+def yaml_documents(text: str) -> list[Any]:
     try:
         depth = 0  # libyaml's composer recurses without a limit
         for event in yaml.parse(text, _LOADER):
@@ -106,7 +106,7 @@ def _of_pnpm_lock(document: dict[str, Any], text: str) -> Iterator[str]:
 def _of_yarn_lock(text: str, folder: Path) -> Iterator[str]:
     entries = dict(blocks(text))
     if "__metadata" in entries:
-        (document,) = _documents(text)
+        (document,) = yaml_documents(text)
         needs = {name for entry in document.values() for name in entry.get("dependencies", ())}
         last_entry = document[next(reversed(document))]
         if len(entries) == 1:  # the project itself has an entry

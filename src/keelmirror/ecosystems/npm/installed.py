@@ -7,6 +7,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.npm.bundles import identity
 from keelmirror.ecosystems.npm.document import parse_json
+from keelmirror.ecosystems.npm.sources import SourceCopies
 from keelmirror.ecosystems.pins import (
     Pin,
     Unreadable,
@@ -44,10 +45,11 @@ def read_package(folder: Path) -> tuple[Pin, ...]:
 def read_node_modules(folder: Path) -> tuple[Pin, ...]:
     """For an install, which replaces a package whose package.json is garbled."""
     found: dict[Target, None] = {}
+    copies = SourceCopies()
     for path, outcome in walk_node_modules(folder, set()):
         if isinstance(outcome, OSError):
             raise Unreadable(path, cause_of(outcome))
-        if isinstance(outcome, Target):
+        if isinstance(outcome, Target) and not copies.source_of(os.path.dirname(path)):
             found[outcome] = None
     return tuple(map(Pin, found))
 

@@ -106,6 +106,10 @@ def _members(root: Path) -> list[Path]:
     if not stated or "packages" not in stated:
         stated = settings(root / "package.json").get("workspaces")
     patterns = stated.get("packages") if isinstance(stated, dict) else stated
+    return members_of(root, patterns)
+
+
+def members_of(root: Path, patterns: object) -> list[Path]:
     found: dict[str, None] = {}
     for pattern in patterns if isinstance(patterns, list) else ():
         if isinstance(pattern, str) and not pattern.startswith("!"):

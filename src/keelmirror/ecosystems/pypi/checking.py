@@ -1,16 +1,17 @@
 """What `keel check` reads of Python's: requirement files, lockfiles, projects and environments."""
 
+import glob
 import os
 import re
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
 from email.parser import HeaderParser
 from pathlib import Path
-from typing import Any
 
 from keelmirror.ecosystems.npm.specs import GIT_ARCHIVE
 from keelmirror.ecosystems.pins import (
+    MAX_LOCKFILE,
     READ_ERRORS,
     Holding,
     Pin,
@@ -24,7 +25,7 @@ from keelmirror.ecosystems.pins import (
     open_regular,
     read_bytes,
 )
-from keelmirror.ecosystems.pypi import holdings, requirements
+from keelmirror.ecosystems.pypi import holdings, projects, requirements
 from keelmirror.ecosystems.pypi.filenames import file_target, filename_in, release_of
 from keelmirror.ecosystems.pypi.lockfiles import digests_in, read_lock, read_pipfile_lock
 from keelmirror.ecosystems.pypi.requirements import PYLOCK, Requirement, local_path
@@ -32,12 +33,14 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 
 LISTS = (".txt", ".in", ".pip", ".lock")  # the suffixes that a requirement file may have
+SCRIPTS = (".py", ".pyw")
 INSTALLED = (".dist-info", ".egg-info", ".egg")
 SITES = ("site-packages", "dist-packages")
 SAMPLE = 64 << 10  # of a file with another name, to tell whether it is a requirement file
 
 _LOCKFILE = re.compile(rf"(.+[._-])?((uv|poetry|pdm|pipfile)\.lock|{PYLOCK.pattern})|.+\.py\.lock")
-_USUAL = re.compile(r"(.*[-_.])?(requirements?|constraints|reqs)([-_.].*)?\.(txt|in|pip|lock)")
+_ANY_SUFFIX = re.compile(r"(.*[-_.])?(requirements?|constraints|reqs)([-_.].*)?")
+_PLACEHOLDER = re.compile(r"(?<!\$)\{(?!root:uri)\w+(:[^}]*)?\}")  # which Hatch fills in
 _OPTION = re.compile(r"--?[a-z]")
 _TELLING = re.compile(
     r"[\w.-]+ *(\[[\w ,.-]*\])? *(\(? *([<>~=!]=+|[<>]) *v?\d|@ *\S+:)"
@@ -55,12 +58,17 @@ def lockfile_reader(name: str) -> Reader | None:
     """For a file whose name, in lower case, says that it lists packages."""
     if _LOCKFILE.fullmatch(name):
         return lockfile
-    return requirement_file if _USUAL.fullmatch(name) else None
+    return requirement_file if name.endswith(LISTS) and has_usual_stem(name) else None
+
+
+def has_usual_stem(name: str) -> bool:
+    """Such as `requirements` and `requirements.frozen`, in lower case."""
+    return bool(_ANY_SUFFIX.fullmatch(name))
 
 
 def in_usual_folder(path: Path) -> bool:
     """Such as requirements/dev.txt and requirements/py311/dev.txt."""
-    return any(_USUAL.fullmatch(f"{it.lower()}.txt") for it in path.absolute().parts[-3:-1])
+    return any(has_usual_stem(it.lower()) for it in path.absolute().parts[-3:-1])
 
 
 def looks_like_requirements(path: Path, likely: bool = False) -> bool:
@@ -145,42 +153,52 @@ def requirement_file(path: Path) -> Reading:
 
 
 def project_file(path: Path) -> Reading:
-    """pyproject.toml or a Pipfile."""
-    document, pins = _read_toml(path), list[Pin]()
-    for text in _declared(document):
-        yield from _requirement(path, text, text, (), pins)
+    """pyproject.toml, a Pipfile, uv.toml or hatch.toml."""
+    return _project(path, projects.as_pyproject(path.name, _read_toml(path)))
+
+
+def script(path: Path) -> Reading:
+    """Gives nothing for a program without inline metadata."""
+    with open_regular(path) as file:
+        is_script = path.suffix.lower() in SCRIPTS or file.read(2) == b"#!"
+        data = file.read(MAX_LOCKFILE) if is_script else b""
+    if b"# /// script" in data and (
+        found := projects.of_script(data.decode("utf-8-sig", "replace"))
+    ):
+        yield from _project(path, found)
+
+
+def _project(path: Path, document: projects.Table) -> Reading:
+    pins: list[Pin] = []
+    trees = _workspace_trees(path) | projects.source_trees(document)
+    for text in projects.declared(document):
+        asked = requirements.parse_requirement(text)
+        is_own_extra = asked.project == projects.own_name(document) and "[" in text
+        if _PLACEHOLDER.search(text):
+            yield Skipped(path, f"{_shown(text)} is completed only when it is installed")
+        elif asked.place or not (is_own_extra or trees.get(asked.project)):
+            yield from _requirement(path, text, text, (), pins)
+    for name in projects.requirement_files(document):
+        yield Reference(path.parent / name, requirement_file)
+    for tool in {"tox", "pixi"}.intersection(document.get("tool", ())):
+        yield Skipped(path, f"keel does not read its table tool.{tool}")
     way_out = f"choose another version of {{name}} in {path.name}"
     yield Holding(path, tuple(dict.fromkeys(pins)), way_out)
 
 
-def _declared(document: dict[str, Any]) -> Iterator[str]:
-    project, tool = document.get("project", {}), document.get("tool", {})
-    uv, poetry = tool.get("uv", {}), tool.get("poetry", {})
-    lists = [
-        project.get("dependencies", ()),
-        *project.get("optional-dependencies", {}).values(),
-        *document.get("dependency-groups", {}).values(),
-        *tool.get("pdm", {}).get("dev-dependencies", {}).values(),
-        document.get("build-system", {}).get("requires", ()),
-        *(each for key, each in uv.items() if key.endswith("-dependencies")),
-    ]
-    texts = (text for each in lists if isinstance(each, list) for text in each)
-    yield from (text.removeprefix("-e ") for text in texts if isinstance(text, str))
-    tables = [
-        *(document.get(key, {}) for key in ("packages", "dev-packages")),
-        *(poetry.get(key, {}) for key in ("dependencies", "dev-dependencies")),
-        *(group.get("dependencies", {}) for group in poetry.get("group", {}).values()),
-        uv.get("sources", {}),
-    ]
-    for name, stated in (item for table in tables for item in table.items()):
-        for each in stated if isinstance(stated, list) else [stated]:
-            fields = each if isinstance(each, dict) else {"version": each}
-            if place := fields.get("path") or fields.get("file") or fields.get("url"):
-                if file_target(filename_in(place)):
-                    yield place
-            elif name != "python" and "version" in fields:
-                exact = re.fullmatch(r"=* *(\d[\w.!+-]*)", fields["version"].strip())
-                yield f"{name}=={exact[1]}" if exact else name
+def _workspace_trees(path: Path) -> dict[str, bool]:
+    """The members of a uv workspace inherit the sources of its root."""
+    folder = Path(os.path.abspath(path.parent))
+    for root in folder.parents if path.name == "pyproject.toml" else ():
+        with suppress(*READ_ERRORS):
+            document = _read_toml(root / path.name)
+            workspace = document["tool"]["uv"]["workspace"]
+            member, excluded = (
+                any(folder.match(f"{glob.escape(str(root))}/{it}") for it in workspace.get(key, ()))
+                for key in ("members", "exclude")
+            )
+            return projects.source_trees(document) if member and not excluded else {}
+    return {}
 
 
 def _requirement(
