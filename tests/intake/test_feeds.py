@@ -260,6 +260,37 @@ def test_nothing_is_admitted_until_a_feed_has_been_read_once(make_site):
     assert "has not been read yet" not in site.warnings()
 
 
+@pytest.mark.parametrize(
+    ("path", "least"),
+    [("/late.json", b"[]"), ("/osv/modified_id.csv", b"2025-01-01T00:00:00Z,Go/GO-1")],
+)
+def test_an_empty_body_is_no_first_reading(make_site, path, least):
+    site = make_site(feed=path)
+    site.upstream.add_npm("new")
+    site.upstream.files[path] = b""
+    site.upstream.after(path, 2)
+    assert "it is empty" in site.fetch("pkg:npm/new@1.0.0", code=6).json["reason"]
+    assert "has not been read yet" in site.warnings()
+    site.upstream.files[path] = least
+    site.becomes("pkg:npm/new@1.0.0", "allowed")
+
+
+def test_a_record_that_holds_nothing_gives_an_alert_and_ends_no_hold(site):
+    git = {"type": "GIT", "events": [{"introduced": "0"}]}
+    forms = {
+        "bare": [{"package": {"ecosystem": "npm", "name": "bare"}}],
+        "git": [{"package": {"ecosystem": "npm", "name": "git"}, "ranges": [git]}],
+        "nameless": [{"package": {"name": "nameless"}, "versions": ["1.0.0"]}],
+        "none": [],
+    }
+    records = {name: advisory(f"MAL-{name}", "npm", name, ["1.0.0"]) for name in forms}
+    tell(site, *records.values())
+    tell(site, *(records[name] | {"affected": affected} for name, affected in forms.items()))
+    for name in forms:
+        site.warns(f"MAL-{name} is not understood")
+        assert site.state(f"pkg:npm/{name}@1.0.0") == "held"
+
+
 @pytest.mark.parametrize(("had", "lacking", "code"), [(0, 1, 6), (1, 101, 6), (1, 1, 0)])
 def test_an_index_counts_as_read_only_if_few_of_its_records_are_lacking(
     make_site, had, lacking, code

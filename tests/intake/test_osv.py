@@ -113,6 +113,7 @@ BAD_RECORDS = {
     "types": json.dumps({"id": "MAL-2", "affected": [{"versions": "all"}]}),
     "version": json.dumps(advisory("MAL-2", "npm", "lib", ["", "a/b", "9" * 5000])),
     "bound": json.dumps(advisory("MAL-2", "PyPI", "lib", events=[{"introduced": "9" * 5000}])),
+    "withdrawn": json.dumps(advisory("MAL-2", "npm", "lib", ["1.0.0"], withdrawn="false")),
     "nothing": "null",
 }
 
@@ -130,6 +131,43 @@ def test_a_bad_record_is_reported_and_costs_no_other(tmp_path, bad, form):
     *others, good = batch.advisories
     assert [good.claims] == claims(RECORD)
     assert batch.unreadable + sum(bool(it.flaw) for it in others) == 1
+
+
+def test_lines_count_although_most_of_them_are_bad():
+    batch = osv.read_json(f'{TEXT}\n{{"id": "MAL-2", \n<html>'.encode())
+    assert [it.claims for it in batch.advisories] == claims(RECORD) and batch.unreadable == 2
+
+
+@pytest.mark.parametrize("content", [b"", b" \r\n", gzip.compress(b"", mtime=0)])
+def test_an_empty_file_is_no_reading(tmp_path, content):
+    (tmp_path / "feed").write_bytes(content)
+    with pytest.raises(ValueError, match="it is empty"):
+        osv.read_file(tmp_path / "feed")
+
+
+def read_affected(*affected):
+    (read,) = osv.read_json(json.dumps(RECORD | {"affected": affected}).encode()).advisories
+    return read
+
+
+@pytest.mark.parametrize(
+    "affected",
+    [
+        {"package": {"ecosystem": " NPM ", "name": "@my/lib"}, "versions": ["1.0.0"]},
+        {"package": {"purl": "pkg:npm/%40my/lib"}, "versions": ["1.0.0"]},
+        {"package": {"ecosystem": "npm", "purl": "pkg:npm/@my/lib?a=b#c"}, "versions": ["1.0.0"]},
+        {"package": {"purl": "pkg:NPM/%40my/lib@1.0.0"}},
+    ],
+)
+def test_every_way_to_name_a_package_reads_the_same(affected):
+    read = read_affected(affected)
+    assert read.claims == (osv.Claim("npm", "@my/lib", ("1.0.0",), ()),) and not read.flaw
+
+
+@pytest.mark.parametrize("package", [{"ecosystem": "Go", "name": "a"}, {"purl": "pkg:gem/a"}])
+def test_another_ecosystems_package_is_no_flaw(package):
+    read = read_affected({"package": package})
+    assert not (read.claims or read.flaw or read.partial)
 
 
 def test_a_document_that_was_cut_short_is_not_read_as_lines():

@@ -99,6 +99,18 @@ def test_an_earlier_or_outdated_record_ends_no_hold(site):
     assert is_stopped(site, "worm@1.0.0")
 
 
+def test_a_record_narrows_a_hold_only_once_it_is_as_new_as_its_row(site):
+    site.upstream.add_npm("worm")
+    export(site, "worm", EARLY, "1.0.0")
+    index(site, worm=EARLY)
+    export(site, "worm", LATE, "2.0.0")
+    index(site, worm="2025-03-01T00:00:00Z")
+    eventually(lambda: is_stopped(site, "worm@2.0.0"))
+    assert is_stopped(site, "worm@1.0.0")
+    export(site, "worm", "2025-03-01T00:00:00Z", "2.0.0")
+    site.becomes("pkg:npm/worm@1.0.0", "allowed")
+
+
 @pytest.mark.parametrize("archive", ["outdated", "damaged", "forbidden"])
 def test_records_that_the_archive_does_not_give_are_read_one_by_one(site, archive):
     names = [f"worm-{number}" for number in range(1001)]

@@ -9,6 +9,8 @@ from hashlib import file_digest
 from pathlib import Path
 from urllib.parse import quote, urljoin, urlsplit
 
+from msgspec import structs
+
 from keelmirror.intake import osv
 from keelmirror.intake.osv import Advisory, Batch
 from keelmirror.intake.registry import MALFORMED
@@ -42,6 +44,11 @@ class Feed:
         self.url, self._web, self._workers, self._spool = url, web, workers, spool
         self._done = self._next = _Progress()
         self.trouble = ""  # with a part of the last news
+
+    @property
+    def lacking(self) -> int:
+        """How many records its index names that the last reading could not get."""
+        return len(self._next.waiting)
 
     async def news(self) -> list[Advisory]:
         self._next = replace(self._done)
@@ -93,8 +100,6 @@ class Feed:
             reply = await self._web.download(url, path, MAX_BYTES, etag, source=self.url)
             if reply.unchanged:
                 return etag, None
-            if self._done.given and not path.stat().st_size:
-                raise ValueError("it is empty")
             if (digest := await self._workers.run(_digest, path)) == self._done.digest:
                 return reply.etag, None
             batch = await self._workers.run(osv.read_file, path)
@@ -109,8 +114,6 @@ class Feed:
         reply = await self._web.page(self.url, etag=done.etag, source=self.url)
         if reply.unchanged:
             return done.waiting
-        if (done.caught_up or done.waiting) and not reply.body.strip():
-            raise ValueError("it is empty")
         rows, self._next.bad_rows = await self._workers.run(_rows, reply.body)
         self._next.etag = reply.etag
         return {path: at for path, at in rows.items() if done.caught_up.get(path) != at}
@@ -157,8 +160,11 @@ class Feed:
             }
         outdated = {_id(path) for path in waiting} & dates.keys()
         self._warn(progress.bad_rows + len(waiting) - len(outdated), len(outdated))
-        # What an outdated record names is stopped meanwhile, but its withdrawal frees nothing.
-        usable = [it for it in found.values() if it.claims or it.id not in outdated]
+        # What an outdated record names is stopped meanwhile, but it frees nothing.
+        usable = [
+            structs.replace(it, partial=True, withdrawn=0) if it.id in outdated else it
+            for it in found.values()
+        ]
         return self._not_superseded(Batch(usable, dates, 0)) if usable else []
 
 
@@ -193,8 +199,8 @@ def _rows(body: bytes) -> tuple[dict[str, int], int]:
         date, _, path = (cell.strip(' \t"') for cell in line.partition(","))
         if (at := _nanoseconds(date)) is None or not path:
             bad += 1
-        elif path.rpartition("/")[0] in ("", "PyPI", "npm"):
+        elif path.rpartition("/")[0].lower() in ("", "pypi", "npm"):
             rows[path] = max(at, rows.get(path, at))
-    if lines and bad == len(lines):
-        raise ValueError("it has no row of a time and an id")
+    if bad == len(lines):
+        raise ValueError("it has no row of a time and an id" if lines else "it is empty")
     return rows, bad

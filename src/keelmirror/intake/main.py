@@ -17,9 +17,10 @@ from keelmirror.errors import Damaged, KeelError, UsageError
 from keelmirror.intake.admission import Admitter
 from keelmirror.intake.advisories import Adviser
 from keelmirror.intake.digests import DigestLearner
+from keelmirror.intake.feeds import Feed
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import Memory
-from keelmirror.intake.polling import FeedPoller, PolledFeed
+from keelmirror.intake.polling import FeedPoller
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refresh import Refresher
 from keelmirror.intake.registry import Registry
@@ -81,9 +82,7 @@ class Intake:
         )
         self._saver = Saver(self._writer)
         self._adviser = Adviser(self._reconciler, self._index, self._saver)
-        feeds = [
-            PolledFeed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)
-        ]
+        feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
         self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
         self._admitter = Admitter(
             self._reconciler, self._registries, self._saver, self._poller.screened

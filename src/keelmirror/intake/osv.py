@@ -14,6 +14,7 @@ import msgspec
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.base import Ecosystem
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
 from keelmirror.intake.pages import seconds_of
 from keelmirror.verify.leaves import Packed, Range
@@ -25,6 +26,7 @@ EMBEDDED_MALICIOUS_CODE = "CWE-506"
 _MALFORMED = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 _BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError
 _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
+_PURL = re.compile(r"pkg:/*([^/]+)/[^?#]+", re.IGNORECASE)  # without qualifiers
 _ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
 
@@ -63,6 +65,7 @@ def _unpacked(packed: bytes) -> Batch:
 class _Package(msgspec.Struct, gc=False):
     ecosystem: str = ""
     name: str = ""
+    purl: Any = None
 
 
 class _Range(msgspec.Struct, gc=False):
@@ -117,9 +120,11 @@ def read_json(body: bytes) -> Batch:
         return _batch(_records(_repaired(body)))
     except _MALFORMED:
         lines = [line for line in body.split(b"\n") if line.strip()]
+        if not lines:
+            raise ValueError("it is empty") from None
         batch = _batch(lines)
-        if 2 * batch.unreadable > len(lines):  # it is one document, which was cut short
-            raise
+        if 2 * batch.unreadable > len(lines) and not _record(lines[0]):
+            raise  # it is one document, which was cut short
         return batch
 
 
@@ -186,30 +191,47 @@ def _advisory(record: _Record) -> Advisory:
     weaknesses = str(record.database_specific.cwe_ids) if record.database_specific else ""
     withdrawn = seconds_of(record.withdrawn.upper()) if record.withdrawn else 0
     if not (name.startswith("MAL-") or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses) or (
-        record.withdrawn and withdrawn <= time.time()
+        0 < withdrawn <= time.time()
     ):
         return Advisory(name)
     reason = f"{name}: {str(record.summary or 'malware')[:300]}"
     flaws = ["its text is not valid Unicode"] if "\ufffd" in reason else []
+    if record.withdrawn and not withdrawn:
+        flaws.append(f"{record.withdrawn[:80]!r} is no time of withdrawal")
     named: dict[tuple[str, str], tuple[dict[str, None], dict[Range, None]]] = {}
-    partial = False
+    unread = [] if record.affected else ["it names no package"]
     for raw in record.affected or ():
         try:
             affected = _decode_affected(raw)
-        except _MALFORMED as error:
-            flaws.append(f"one of its packages is malformed: {error}")
-            partial = True
+            target = _target(affected.package or _Package())
+        except (*_MALFORMED, KeelError) as error:
+            unread.append(f"one of its packages is malformed: {error}")
             continue
-        package = affected.package or _Package()
-        if kind := ECOSYSTEMS.get(package.ecosystem.lower()):
-            try:
-                project = kind.normalize(package.name.strip())
-            except KeelError as error:
-                flaws.append(str(error))
-                continue
-            _add_affected(kind, affected, *named.setdefault((kind.name, project), ({}, {})), flaws)
-    claims = (Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
-    return Advisory(name, reason, tuple(claims), withdrawn, flaws[0] if flaws else "", partial)
+        if target:
+            versions, ranges = named.setdefault((target.ecosystem, target.project), ({}, {}))
+            if target.version:
+                versions[target.version] = None
+            _add_affected(ECOSYSTEMS[target.ecosystem], affected, versions, ranges, flaws)
+    claims = tuple(Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
+    # By OSV's rule such a package has no affected version: a GIT range is one of commits.
+    unread += (
+        f"it gives no version of {Target(it.ecosystem, it.project)}, and no range of versions"
+        for it in claims
+        if not (it.versions or it.ranges)
+    )
+    return Advisory(name, reason, claims, withdrawn, next(iter(flaws + unread), ""), bool(unread))
+
+
+def _target(package: _Package) -> Target | None:
+    """None for a package of another ecosystem. Raises KeelError."""
+    stated, name = package.ecosystem.strip().lower(), package.name.strip()
+    if name and (kind := ECOSYSTEMS.get(stated)):
+        return Target(kind.name, kind.normalize(name))
+    if purl := _PURL.match(str(package.purl).strip()):
+        return parse_target(purl[0]) if purl[1].lower() in ECOSYSTEMS else None
+    if not stated or stated in ECOSYSTEMS:
+        raise KeelError("it has no purl, and lacks an ecosystem or a name")
+    return None
 
 
 def _add_affected(
@@ -221,7 +243,7 @@ def _add_affected(
 ) -> None:
     stated = affected.versions or []
     for each in affected.ranges or ():
-        if each.type not in ("SEMVER", "ECOSYSTEM"):
+        if each.type.strip().upper() not in ("SEMVER", "ECOSYSTEM"):
             continue
         events = [(name, str(at).strip()) for event in each.events for name, at in event.items()]
         start = events[0][1] if events else "0"

@@ -29,13 +29,6 @@ DOWNLOAD_SECONDS = 60  # that admissions wait for a feed's records to arrive
 FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
 
 
-class PolledFeed(Feed):
-    @property
-    def lacking(self) -> int:
-        """How many records its index names that the last reading could not get."""
-        return len(self._next.waiting)
-
-
 class FeedPoller:
     """After each start, admissions wait for a reading of every feed. If that fails, they go on
     where the catalog has an earlier reading, and are unavailable where it has none.
@@ -43,7 +36,7 @@ class FeedPoller:
 
     def __init__(
         self,
-        feeds: Sequence[PolledFeed],
+        feeds: Sequence[Feed],
         adviser: Adviser,
         reconciler: Reconciler,
         saver: Saver,
@@ -84,7 +77,7 @@ class FeedPoller:
     async def run(self) -> None:
         await asyncio.gather(*map(self._follow, self._feeds))
 
-    async def _follow(self, feed: PolledFeed) -> None:
+    async def _follow(self, feed: Feed) -> None:
         given, lacking = False, 0
         while True:
             try:
