@@ -86,6 +86,15 @@ def test_a_command_gives_up_on_finishing_an_interrupted_change(silent, command):
         assert UNKNOWN_FATE[1] in silent(f"{command} --timeout {SECONDS}", code=1).stderr
 
 
+@pytest.mark.option("import --timeout")
+@pytest.mark.parametrize("ecosystem", ["pypi", "npm"])
+def test_import_gives_up_on_a_silent_registry(cluster, silent_port, ecosystem):
+    source = f"{ecosystem}=http://127.0.0.1:{silent_port()}"
+    with waiting_only_as_told():
+        shown = cluster.keel("import", source, "--timeout", SECONDS, code=1).stderr
+    assert f"no progress for {SECONDS} s" in shown
+
+
 @pytest.mark.option("up --timeout")
 def test_up_gives_up_on_a_silent_node(cluster):
     cluster.pause("mirror-1")

@@ -17,7 +17,7 @@ from keelmirror.intake import npm, pypi
 from keelmirror.intake.pages import Page, Remote
 from keelmirror.intake.registry import MALFORMED, Registry
 from keelmirror.intake.saving import Saver
-from keelmirror.intake.web import Absent, Trouble, Web, shown
+from keelmirror.intake.web import Absent, Silent, Trouble, Web, shown
 from keelmirror.intake.work import Workers, each
 from keelmirror.verify.leaves import Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
@@ -156,7 +156,9 @@ async def run_import(
         await importer.files(paths)
         if source:
             name, base = source
-            web = Web([base], {base: authorization} if authorization else {})
+            web = Web(
+                [base], {base: authorization} if authorization else {}, timeout=client.timeout
+            )
             stack.push_async_callback(web.close)
             spool = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="keel-import-")))
             await importer.registry(Registry(name, base, web, workers, spool), names)
@@ -172,8 +174,12 @@ async def _names(registry: Registry) -> list[str]:
             names = pypi.read_names((await web.page(f"{base}/", pypi.ACCEPT)).body)
     # npm has no one way to list packages: these are Verdaccio's, and the one that npm once had.
     for path in ("/-/verdaccio/data/packages", "/-/all") if registry.ecosystem == "npm" else ():
-        with suppress(Absent, Trouble, *MALFORMED):
+        try:
             names = names or npm.read_names((await web.page(base + path, npm.ACCEPT)).body)
+        except Silent:
+            raise
+        except (Absent, Trouble, *MALFORMED):
+            continue
     if not names:
         raise UsageError(f"{shown(base)} does not list its projects: name them with --names FILE")
     if len(names) > MOST_PROJECTS:

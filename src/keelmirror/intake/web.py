@@ -37,6 +37,10 @@ class Trouble(KeelError):
     """An upstream gave no usable answer. That is evidence of nothing."""
 
 
+class Silent(Trouble):
+    """Nothing came within a timeout that the user has set."""
+
+
 class Absent(KeelError):
     """An upstream does not have something, or it is not to be taken from there."""
 
@@ -119,7 +123,10 @@ class Fence(aiohttp.ThreadedResolver):
 
 
 class Web:
-    """A request's `source` is the configured URL of the upstream or feed that it is made for."""
+    """A request's `source` is the configured URL of the upstream or feed that it is made for.
+
+    With a `timeout`, a request that makes no progress for so long is not tried again.
+    """
 
     def __init__(
         self,
@@ -127,7 +134,9 @@ class Web:
         authorization: Mapping[str, str],
         internal_hosts: Iterable[str] = (),
         nodes: Iterable[str] = (),
+        timeout: float | None = None,
     ) -> None:
+        self._timeout, self._patience = timeout, timeout or PATIENCE
         urls = [URL(base) for base in bases]
         self._credentials = Credentials(bases, authorization)
         named = {url.raw_host or "" for url in urls} | {host.lower() for host in internal_hosts}
@@ -177,11 +186,11 @@ class Web:
         """About the first STEP_BYTES of a page, or none if it does not answer at once."""
         with suppress(KeelError, aiohttp.ClientError, OSError, ValueError):
             async with self._open(url, source, {"Accept": accept}, raw=False) as response:
-                return b"".join(await read_at_least(response.content, STEP_BYTES, PATIENCE))
+                return b"".join(await read_at_least(response.content, STEP_BYTES, self._patience))
         return b""
 
     async def _copy(self, response: aiohttp.ClientResponse, file: BinaryIO, limit: int) -> Reply:
-        while chunks := await read_at_least(response.content, STEP_BYTES, PATIENCE):
+        while chunks := await read_at_least(response.content, STEP_BYTES, self._patience):
             self.received += sum(map(len, chunks))
             file.writelines(chunks)
             if file.tell() > limit:
@@ -202,6 +211,8 @@ class Web:
             except (aiohttp.InvalidURL, ValueError):
                 raise Trouble(f"{shown(url)}: it has a malformed link or header") from None
             except (_Again, aiohttp.ClientError, OSError) as error:
+                if self._timeout and isinstance(error, TimeoutError):
+                    raise Silent(f"{shown(url)}: no progress for {self._timeout:g} s") from None
                 if (failures := failures + 1) == ATTEMPTS:
                     # The text of aiohttp's own errors can hold a whole URL.
                     said = error.message if isinstance(error, aiohttp.ClientResponseError) else ""
@@ -220,7 +231,7 @@ class Web:
             if (pause := self._paused_until.get((origin(url), source), 0) - time.monotonic()) > 0:
                 raise _Paused(pause)
             sent = {**headers, "Authorization": self._credentials.header(url, source)}
-            async with asyncio.timeout(PATIENCE):
+            async with asyncio.timeout(self._patience):
                 response = await self._session.get(
                     url.with_user(None),
                     headers={name: text for name, text in sent.items() if text},
