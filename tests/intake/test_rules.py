@@ -16,7 +16,16 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import Blob, Entry, Project, Range, State
 from keelmirror.verify.records import encode_delta
-from keelmirror.wire.writes import Advise, Describe, FeedRead, Publish, Removal, Stop, Take
+from keelmirror.wire.writes import (
+    Advise,
+    Describe,
+    FeedRead,
+    Inspected,
+    Publish,
+    Removal,
+    Stop,
+    Take,
+)
 
 ADMIN, INTAKE = Grant("admin", SCOPES["admin"]), Grant("intake", SCOPES["intake"])
 PROJECT = Target("npm", "lib")
@@ -145,3 +154,27 @@ def test_a_hold_ends_only_with_its_last_cause(catalog):
 def test_intake_and_people_cannot_use_each_others_ops(op, grant):
     with pytest.raises(Objection):
         step_of(op, grant, [op])
+
+
+@pytest.mark.parametrize(
+    ("added", "digest", "changes"),
+    [
+        (Take(file("1.0.0")), file("1.0.0").digest, True),
+        (Take(file("1.0.0")), file("1.0.0", b"other").digest, False),
+        (Take(seen("1.0.0")), b"", False),
+        (Take(file("2.0.0")), file("2.0.0").digest, False),
+        (Publish(file("1.0.0")), file("1.0.0").digest, False),
+    ],
+    ids=["admitted", "other-bytes", "listed", "other-file", "internal"],
+)
+def test_inspecting_changes_one_flag_of_the_admitted_file_that_was_read(
+    catalog, added, digest, changes
+):
+    write(catalog, added)
+    write(catalog, Stop("hold", str(PROJECT), "odd"))
+    expected = {
+        key: replace(leaf, inspected=changes) if type(leaf) is Entry else leaf
+        for key, leaf in leaves(catalog).items()
+    }
+    write(catalog, Inspected(str(Target.of(file("1.0.0"))), digest))
+    assert leaves(catalog) == expected

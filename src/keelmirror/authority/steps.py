@@ -84,6 +84,11 @@ class Removal(NamedTuple):
     target: Target
 
 
+class Inspected(NamedTuple):
+    target: Target
+    digest: bytes
+
+
 class Sweep(NamedTuple):
     """The rest of a step that changes more files than one version should."""
 
@@ -95,9 +100,8 @@ class Migrate(NamedTuple):
     """The next part of bringing the catalog to this release's format."""
 
 
-IntakeStep = Add | Describe | Advise | Removal | FeedRead
+IntakeStep = Add | Describe | Advise | Removal | FeedRead | Inspected
 Step = IntakeStep | Stop | Tag | Notice | Rotate | Set | Sweep | Migrate
-_IntakeOp = writes.Take | writes.Describe | writes.Advise | writes.Removal | FeedRead
 
 
 def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
@@ -106,7 +110,7 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
         if isinstance(op, writes.Publish):
             project = _owned(op.entry.ecosystem, op.entry.project, grant)
             return _add(msgspec.structs.replace(op.entry, dropped=False), project, op.tag)
-        if isinstance(op, _IntakeOp):
+        if isinstance(op, writes.IntakeOp):
             return _from_upstream(op, grant)
         if isinstance(op, writes.Stop):
             return _stop(op, grant)
@@ -151,10 +155,14 @@ def _tag(tag: str) -> str:
     return tag
 
 
-def _from_upstream(op: _IntakeOp, grant: Grant) -> Step:
+def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
     _require(grant, "intake")
     if isinstance(op, FeedRead):
         return op
+    if isinstance(op, writes.Inspected):
+        if (target := parse_target(op.target)).filename is None:
+            raise KeelError(f"{target} is no file")
+        return Inspected(target, op.digest)
     if isinstance(op, writes.Removal):
         if (target := parse_target(op.target)).version is None:
             raise KeelError(f"{target} is no version and no file")

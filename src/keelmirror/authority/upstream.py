@@ -7,7 +7,15 @@ from msgspec.structs import replace
 from keelmirror.authority.marking import add, mark, sweep
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.publishing import MAX_TAGS, dropped
-from keelmirror.authority.steps import Add, Advise, Describe, IntakeStep, Objection, Removal
+from keelmirror.authority.steps import (
+    Add,
+    Advise,
+    Describe,
+    Inspected,
+    IntakeStep,
+    Objection,
+    Removal,
+)
 from keelmirror.authority.stopping import with_hold
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry, Hold, Project, Range, Release, Source, State, Status
@@ -25,6 +33,9 @@ def take(plan: Overlay, step: IntakeStep, now: int) -> None:
     named = Target.of(step.entry) if isinstance(step, Add) else step.target
     key, known = plan.project(named, named.prefix)
     if known and not known.upstream:
+        return
+    if isinstance(step, Inspected):
+        _note_inspected(plan, step)
         return
     project = known or Project(named.ecosystem, named.project, upstream=True)
     if isinstance(step, Advise):
@@ -56,6 +67,12 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     published = entry.published or (old and old.published) or now
     state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
     return add(plan, key, replace(entry, published=published, state=state, holds=holds))
+
+
+def _note_inspected(plan: Overlay, step: Inspected) -> None:
+    for key, entry in plan.files_of(step.target):
+        if entry.digest == step.digest and entry.state is not State.SEEN:
+            plan.put(key, replace(entry, inspected=True))
 
 
 def _describe(plan: Overlay, step: Describe, key: bytes, project: Project) -> None:

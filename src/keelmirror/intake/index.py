@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 
+from keelmirror.ecosystems.npm.archive import may_be_unread
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.node.pace import Pace
@@ -19,6 +20,9 @@ class CatalogIndex:
         self.followed: set[Target] = set()  # upstream's projects that have files here
         self.advised: dict[str, set[Target]] = {}  # by advisory: the projects that it has held
         self.undigested: dict[Target, int] = {}  # projects with such files stopped: at what version
+        self.uninspected: dict[
+            Target, Entry
+        ] = {}  # allowed files that may have been admitted unread
         self._held: dict[Target, int] = {}  # by project: the versions and ranges that feeds hold
         self._version = 0
         self._updating = asyncio.Lock()
@@ -81,6 +85,10 @@ class CatalogIndex:
             if not ((own := self._reconciler.project(project)) and own.upstream):
                 return
             self.followed.add(project)
+        if file.state is State.ALLOWED and may_be_unread(file) and not file.manifest_stopped:
+            self.uninspected[Target.of(file)] = file
+        elif self.uninspected:
+            self.uninspected.pop(Target.of(file), None)
         if not file.digest and is_stopped(file):
             self.undigested[project] = self._version
         elif file.state is State.HELD:

@@ -16,6 +16,7 @@ from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Damaged, KeelError, UsageError
 from keelmirror.intake.admission import Admitter
 from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.backfill import BundleBackfill
 from keelmirror.intake.digests import DigestLearner
 from keelmirror.intake.feeds import Feed
 from keelmirror.intake.index import CatalogIndex
@@ -87,6 +88,9 @@ class Intake:
         self._admitter = Admitter(
             self._reconciler, self._registries, self._saver, self._poller.screened
         )
+        self._backfill = BundleBackfill(
+            self._reconciler, self._index, self._saver, self._caller, self._workers, spool
+        )
         self._suspicious = asyncio.Event()
         self._serving = False
 
@@ -121,6 +125,7 @@ class Intake:
             for job in (index.run(), self._poller.run(), self._memory.run()):
                 group.create_task(job)
             await index.update()
+            group.create_task(self._backfill.run())
             for registry in self._registries.values():
                 group.create_task(Refresher(reconciler, index, registry, saver, self._period).run())
                 group.create_task(DigestLearner(reconciler, index, registry, saver).run())

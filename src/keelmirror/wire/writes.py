@@ -109,7 +109,15 @@ class FeedRead(Op, frozen=True):
     feed: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]  # a hash of its URL
 
 
-AnyOp = Publish | Stop | Tag | Notice | Set | Take | Describe | Advise | Removal | FeedRead
+class Inspected(Op, frozen=True):
+    """Record that an admitted file's manifest names exactly what it bundles."""
+
+    target: str
+    digest: bytes  # of the bytes that were read
+
+
+IntakeOp = Take | Describe | Advise | Removal | FeedRead | Inspected
+AnyOp = Publish | Stop | Tag | Notice | Set | IntakeOp
 
 
 class Write(msgspec.Struct, frozen=True):
