@@ -48,7 +48,7 @@ class IntakeConfig(Section, frozen=True):
     refresh: Annotated[float, msgspec.Meta(ge=0)] = 0  # seconds; 0 means max-age
     authorization: dict[str, str] = {}  # by an upstream's or a feed's URL: that header's value
     internal_hosts: tuple[str, ...] = ()  # that upstreams may link to, although not public
-    # Within an hour, feeds revoke no more versions than these. Beyond them a person is asked.
+    # Accepted and ignored, so that earlier files still load: a feed holds, and never revokes.
     max_revoked: int = 500
     max_revoked_admitted: int = 20
 
