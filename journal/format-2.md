@@ -34,13 +34,17 @@ flags. A held file that no wider hold explains was held by a person, and an allo
 exempted by one. The migration cannot tell a feed's hold that the runbook's release freed by accident from
 one that was overruled on purpose, so `keel review` lists both.
 
+On one replica of a busy machine, with 2 million versions, 20,000 holds and 150,000 revocations, one run
+served again after 2.6 s. Writes waited 30 s, and the whole migration took 58 s. Letting revocations pass
+during the first pass looks safe, since they only ever mark files as revoked, but was not built.
+
 ## The audit log was in the proofs
 
 Requiring a scope for `/v1/log` was not enough. A proof of absence shows the neighbouring leaf, audit
 lines are leaves, and any machine may ask for any prefix. Encrypting them needed a key that all nodes have
 and no reader can get, and moving them to a bucket of their own does not stop a name from hashing there.
 The tree now commits to a salted hash of each line, and proofs show only that. The second pass rewrites
-the old lines.
+the old lines. They keep their unsalted keys, so a reader could still confirm an exact guess of one.
 
 ## After stolen online keys
 

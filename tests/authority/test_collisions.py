@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from keelmirror.authority.steps import Objection
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify import leaves
+from keelmirror.verify.records import DOUBT_BYTES
 from keelmirror.wire.writes import Advise, Notice, Stop, Take
 from tests.support.authority import upload
 from tests.support.packages import npm_tarball
@@ -102,3 +103,10 @@ def test_two_versions_with_one_key_are_installed_stopped_and_logged_apart(cluste
         events = cluster.keel("log", target, "--json").json["events"]
         assert [event["action"] for event in events] == actions.split()
         assert all(it.startswith(target) for event in events for it in event["subjects"])
+
+
+def test_a_file_that_joins_a_key_ends_the_fact_that_its_release_was_whole(offline):
+    first, second = (add("a", filename=name) for name in TWINS)
+    offline.write(first)
+    offline.write(second)
+    assert offline.catalog.view().record.doubted() == {first.entry.digest[:DOUBT_BYTES]}

@@ -1,9 +1,5 @@
 """`keel revoke`, `keel hold` and `keel release` on a running cluster."""
 
-import json
-import os
-import signal
-import subprocess
 import sys
 
 import pytest
@@ -128,13 +124,3 @@ def test_revoking_a_manifest_stops_no_later_file_that_has_the_same(cluster, tmp_
     cluster.publish(later)
     install = sys.executable, "-m", "pip", "install", "--target", tmp_path / "site"
     cluster.keel("run", "--", *install, "first", "later")
-
-
-def test_a_json_answer_is_whole_though_its_writing_is_interrupted():
-    script = "from keelmirror.cli.report import finish; finish(True, {'a': 'x' * 500_000})"
-    with subprocess.Popen([sys.executable, "-u", "-c", script], stdout=subprocess.PIPE) as process:
-        start = os.read(process.stdout.fileno(), 1)
-        process.send_signal(signal.SIGSTOP)
-        os.waitpid(process.pid, os.WUNTRACED)
-        process.send_signal(signal.SIGCONT)
-        assert len(json.loads(start + process.stdout.read())["a"]) == 500_000

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from keelmirror.client.trusted import StoredFacts
 from keelmirror.verify.facts import finding
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import Entry, own_key
 from keelmirror.verify.records import Record
 from tests.support.signing import statement
 
@@ -69,3 +69,10 @@ def test_a_revocation_drops_only_its_own_fact(tmp_path):
     facts.advance(says(second), says(second), [second])
     kept = [bool((found := facts.get(key)) and facts.holds(found)) for key in KEYS]
     assert kept == [True, False, True, True]
+
+
+def test_a_fact_about_a_releases_files_says_nothing_of_its_own_leaf(tmp_path):
+    facts, first, release = StoredFacts(tmp_path / "facts"), Record(1, b"", b"", b""), KEYS[0][:18]
+    facts.advance(says(first), says(first), [])
+    facts.learn(says(first), [(release, finding(release, FILES[:1], says(first)))])
+    assert facts.get(KEYS[0]) and not facts.get(own_key(release))

@@ -67,3 +67,23 @@ def test_a_review_of_a_project_goes_by_the_files_that_are_here(site):
     site.fetch("pkg:npm/partly@1.0.0")
     site.cluster.revoke("pkg:npm/partly@1.0.0")
     assert site.keel("review", "pkg:npm/partly", "--json").json["targets"][0]["state"] == "revoked"
+
+
+def test_a_cache_is_dropped_once_a_never_listed_package_in_it_is_held(site, tmp_path):
+    inner = {"node_modules/inner/package.json": '{"name": "inner", "version": "1.0.0"}'}
+    site.cluster.publish(npm_tarball(tmp_path, "outer", files=inner))
+    first, second = site.folder(), site.folder()
+    for project in (first, second):
+        (project / "package.json").write_text("{}")
+    for _ in range(2):  # the second finds nothing new to check
+        site.npm(first, "install", "outer")
+    site.keel("hold", "pkg:npm/inner", "--reason", "unsure", code=5)
+    assert site.npm(second, "install", "--prefer-offline", "outer", code=None).returncode
+    assert not (second / "node_modules/outer").exists()
+
+
+def test_a_local_tarball_that_cannot_be_read_is_refused(site, tmp_path):
+    copy, project = npm_tarball(tmp_path, "cut"), site.folder()
+    copy.write_bytes(copy.read_bytes()[:-30])
+    (project / "package.json").write_text("{}")
+    assert "for what it bundles" in site.npm(project, "install", copy, code=1).stderr

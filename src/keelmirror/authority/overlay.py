@@ -182,6 +182,12 @@ class Overlay:
         leaves = self.within(target) if target.project else self.naming(target.digest or b"")
         return [(key, it) for key, it in leaves if type(it) is Entry and target.names(it)]
 
+    def some_files(self, target: Target) -> Iterator[tuple[bytes, Entry]]:
+        """Saved ones, unchecked: damage may hide any."""
+        view = self.view
+        leaves = view.naming(target.digest) if target.digest else view.leaves(target.prefix)
+        return ((key, it) for key, it in leaves if type(it) is Entry and target.names(it))
+
     def files_from(self, target: Target, start: bytes) -> Iterator[tuple[bytes, Entry]]:
         """The files of a project or a version, from a key on."""
         prefix = target.prefix

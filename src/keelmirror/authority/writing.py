@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from itertools import islice
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -122,7 +123,10 @@ class Writing:
     def _survey(self, plan: Plan, position: int, step: Stop, write: Write) -> list[Step]:
         """Note what the catalog has of a stop's target. Returns the steps that stop it."""
         op, target, prefix = step
-        files = plan.files_of(target)
+        # One file shows that it is listed, and only absence has to be checked against the root.
+        files = [] if op.all_versions else list(islice(plan.some_files(target), 1))
+        if not files and (target.project or op.action != "revoke"):
+            files = plan.files_of(target)
         presence = stopping.presence(plan, step, files)
         if presence in ("new", "unlisted"):
             if not write.partial:

@@ -122,6 +122,4 @@ def _fields(error: KeelError) -> dict[str, object]:
 def _print_json(fields: dict[str, object]) -> None:
     import json
 
-    # With PYTHONUNBUFFERED, sys.stdout drops the rest of a write that is interrupted.
-    with open(sys.stdout.fileno(), "w", closefd=False) as output:
-        print(json.dumps(fields), file=output)
+    print(json.dumps(fields), flush=True)

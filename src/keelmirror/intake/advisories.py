@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 from prometheus_client import Counter
 
+from keelmirror.authority.alarm import repaired_at
 from keelmirror.authority.upstream import EVERYTHING, advised, hold_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Rejected
@@ -44,13 +45,24 @@ class Adviser:
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         self._acting = asyncio.Lock()
         self._rejected = self._saved = 0  # ops, and the index of a beat
+        self._repaired = 0  # the last repair that the catalog was compared after
 
     async def apply(self, feed: str, advisories: Sequence[Advisory], *, whole: bool) -> None:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
         async with self._acting:
             self._note(feed, advisories, whole)
-            if not self._pending:
-                return
+            await self._save_pending()
+
+    async def follow_repair(self) -> None:
+        """A restore or a repair can lose holds. Returns once the catalog has them again."""
+        if repaired_at(self._reconciler.ledger.view()) != self._repaired:
+            async with self._acting:
+                await self._save_pending()
+
+    async def _save_pending(self) -> None:
+        if (repaired := repaired_at(self._reconciler.ledger.view())) != self._repaired:
+            self._pending.update(*self._records.values())
+        if self._pending:
             await self._index.update()
             # What is in use is stopped first, and holds end last, so that nothing slips between.
             stages: list[list[tuple[bytes, Advise]]] = [[], [], [], []]
@@ -70,6 +82,7 @@ class Adviser:
                 rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
                 await self._save([op for _, op in rows])
             self._pending.clear()
+        self._repaired = repaired
 
     async def adopt(self, spans: Spans) -> None:
         """Save the ranges that format 1 kept in this node's folder alone."""

@@ -67,6 +67,7 @@ class FeedPoller:
                     first = f"nothing is admitted until the feed {shown(feed.url)} has been read"
                     raise Trouble(f"{first}: {failure}")
             await self._changed.wait()
+        await self._adviser.follow_repair()
 
     async def adopt(self) -> None:
         """Format 1 did not record its readings, but an advisory's hold shows that there was one."""
