@@ -70,6 +70,16 @@ Rows that share two bytes now share a checksum, in a table of its own, and only 
 the same fault elsewhere showed that a flipped bit in a leaf's key hid it from a revocation by version
 too. So a plan checks a name's leaves against the root, and asks the tree before it believes an absence.
 
+## What it costs
+
+Planning a publish went from 16 to 29 microseconds of CPU, and a revocation by version from 30 to 72, on
+a busy machine. The first version took 50 and 114, since it judged each file twice. End to end, large
+writes take 1.3 to 1.5 times as long ([figures](../docs/performance-writes.md)). A cold fetch of 1,000
+files did not change: 872 to 885 ms against 838 to 874, as medians of three alternating runs.
+
+The first comparison also showed 80 MB more memory. A write kept its trial plan, and with it a version
+of the catalog, until it was saved.
+
 ## Wrong guesses
 
 - That only an active hold on the project should keep a release from overruling a feed. Then

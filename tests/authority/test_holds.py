@@ -110,6 +110,12 @@ def test_an_advisory_stops_the_bytes_under_every_name_until_it_ends(offline):
     assert not offline.verdict(digest_of(twin)).stopped
 
 
+def test_overruling_an_advisory_by_digest_frees_the_bytes_too(offline):
+    offline.write(file := take("1"), advise("1"))
+    offline.write(release(digest_of(file)))
+    assert not held(offline, "1") and not offline.verdict(digest_of(file)).stopped
+
+
 def test_held_bytes_are_freed_only_by_their_digest(offline):
     offline.write(file := add("a"), hold(digest_of(file)))
     offline.write(release(PROJECT), release(f"{PROJECT}@1.0"))
@@ -183,10 +189,10 @@ def test_each_files_state_is_always_what_its_stops_say(ops, files_in_a_version):
             for file in files:
                 ruling = Target.of(file).with_digest(file.digest).ruling(leaves)
                 assert file.state is (ruling.state if ruling.stopped else State.ALLOWED)
-                advisories = {it.id for it in Target.of(file).holds(leaves) if it.id}
-                assert advisories <= {it.id for it in Target(digest=file.digest).holds(leaves)} or (
-                    file.state is State.REVOKED
-                )
+                twins = [it for it in files if it.digest == file.digest]
+                by_name = {it.id for twin in twins for it in Target.of(twin).holds(leaves)}
+                by_bytes = {it.id for it in Target(digest=file.digest).holds(leaves)}
+                assert by_name - {""} == by_bytes - {""} or file.state is State.REVOKED
             if type(op) is Stop and op.action == "hold":
                 named = filter(parse_target(op.target).names, files)
                 assert all(file.state is not State.ALLOWED for file in named)

@@ -43,3 +43,15 @@ def test_a_peer_cannot_pass_on_a_line_of_the_audit_log_as_its_hash(tmp_path):
     assert b"ana" not in value
     with pytest.raises(BadAnswer, match="hash alone"):
         Offline(tmp_path).put({key: decode_leaves(value)[0]})
+
+
+def test_a_release_that_has_lost_one_of_its_leaves_is_not_taken_for_whole(tmp_path):
+    offline = Offline(tmp_path)
+    offline.write(file := add("a"), add("a", filename="other.whl"))
+    offline.catalog.close()
+    target = Target.of(file.entry)
+    move_row(tmp_path, "leaves", target.prefix, b"?" + target.prefix[1:])
+    view = store.Catalog(tmp_path).view()
+    assert len(list(view.leaves(target.release.prefix))) == 1
+    with pytest.raises(Damaged, match="do not match its root"):
+        view.proved(target.release.prefix)

@@ -128,6 +128,7 @@ def _release(plan: Overlay, step: Stop, files: Files) -> None:
             return _change(plan, prefix, stopped, _ender(ending))
         for key, entry in files:
             _release(plan, Stop(op, Target.of(entry), key), [(key, entry)])
+            mark(plan, key, plan.find(key, entry) or entry)
         return None
     inside = _holders(plan, target)
     outside = [leaf for leaf in plan.owners(prefix) if not target.includes(leaf)]
@@ -166,8 +167,9 @@ def still_stopped(plan: Overlay, target: Target, files: Files) -> Iterator[tuple
         yield target, ruling
     elif target.project and target.version is None:
         for _, leaf in _holders(plan, target):
-            for hold in active(leaf.holds) if isinstance(leaf, Project | Release) else ():
-                yield Target.of(leaf), Verdict(State.HELD, hold.reason)  # type: ignore[arg-type]
+            if isinstance(leaf, Project | Release):
+                for hold in active(leaf.holds):
+                    yield Target.of(leaf), Verdict(State.HELD, hold.reason)
 
 
 def with_hold(leaf: Holder, hold: Hold) -> Holder:
