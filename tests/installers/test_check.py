@@ -114,6 +114,7 @@ def test_it_reads_all_that_an_installer_leaves_and_notices_each_cut(trial, insta
     package = {"name": "app", "dependencies": {trial.name: "^1"}}
     (trial.project / "package.json").write_text(json.dumps(package))
     path = {"PATH": js_path(trial.folder / "bin", installer), "YARN_NPM_MINIMAL_AGE_GATE": "0"}
+    trial.env.pop("CI", None)  # it makes every install a frozen one
     trial.run(installer.rstrip("0123456789"), "install", env=path)
     (lock,) = trial.project.glob("*lock*")
     assert trial.keel("check", "--json", ".", trial.user).json["checked"][lock.name] >= 2
@@ -149,6 +150,7 @@ def test_ones_own_folders_are_not_their_held_namesakes(trial, installer):
         (trial.project / "pnpm-workspace.yaml").write_text("packages: [member]")
     env = {"PATH": js_path(trial.folder / "bin", installer)}
     env |= {"YARN_NODE_LINKER": "node-modules", "npm_config_install_links": "true"}
+    trial.env.pop("CI", None)  # it makes every install a frozen one
     trial.run(installer.rstrip("0123456789"), "install", env=env)
     (skipped,) = (
         it for it in trial.keel("check", "--json", ".").json["skipped"] if "copy" in it["cause"]
