@@ -255,3 +255,52 @@ It runs on one machine, at some tens of installs a second, and with TLS in only 
 clusters. SIGKILL loses no unsynced writes. No mirror lies, no key is rotated, and no node is wedged so
 that its watchdog fires. It sees ingestion only by what mirrors serve and by searching their disks at
 the end. A replica is asked for its files, but not for their manifests.
+
+## Holds, feeds and large stops, at 65f53f3
+
+A model that wrote none of the product wrote a new recorder and judge, which import nothing from it.
+**Both runs failed, and seed 12 shows a bug against P5.** Neither was repeated.
+
+Besides P1 to P5, it checks that ending one hold ends no other, that a feed's hold stops the same bytes
+under another name within the bound, that a large stop is whole once saved, that exit 5 rests on a
+current catalog, and that a client whose beat a rotation has dropped takes no older one.
+
+Five replicas, five mirrors and intake ran on loopback with `max-age` 15, on 12 cores of a busy machine,
+for 200 s. Warm and fresh homes, three agents, pip, uv and npm installed throughout. Nodes were killed,
+paused, wiped and restored, and a majority was paused once, for 24 s. In each run the leader was felled
+inside four stops of 4,500 or 8,500 files. Three keys were rotated, and a stand-in mirror then offered
+the new roots with a beat from before a revocation. At the end two replicas were killed and all mirrors
+wiped, and each mirror still delivered every allowed file. The seeds were chosen beforehand.
+
+| Recorded | Seed 11 | Seed 12 |
+|---|---|---|
+| Faults; writes; advisories added, and withdrawn | 85; 471; 66, 64 | 75; 415; 64, 62 |
+| `keel fetch`; `keel check`; agent downloads; `keel run` | 1,647; 267; 6,026; 154 | 1,625; 246; 6,015; 131 |
+| Installs of a stopped file before its deadline, which P3 allows; refusals after it | 12; 934 | 3; 881 |
+| Refusals of bytes that a feed held under another name | 93 | 102 |
+| Files asked of mirrors; of those, after the mirror had passed on their revocation | 75,128; 45,362 | 69,886; 41,293 |
+| Planted violations caught | 20 of 20 | 20 of 20 |
+| Flags for P5; all other flags | **1**; 0 | **7**; 0 |
+| Flags for P5 once the judge was corrected, on the same records | 0 | **5** |
+
+All eight flags are exit 6 for a name that was never published, in calls that began while intake was
+paused. Six of them ended during that pause, for which [intake.md](../docs/intake.md) gives exit 6, so
+there the judge was wrong. The other two ended 1.4 and 4.7 s after intake had resumed.
+
+**The bug.** A client asks each mirror once to relay its request to intake, and starts another round
+only when no attempt is still running (`Upstream._answers`). An attempt on a paused mirror runs until
+the timeout, so the sound mirrors are never asked again. Three fetches of valid upstream files were
+refused like this, 5.4 to 7.5 s after intake was back. The judge had excused them, since they overlapped
+intake's fault. In a separate trial, intake was paused for the first 10 s of a fetch. That succeeded
+after 10.3 s, but with one of three mirrors paused too, it exited 6 after 30.2 s.
+
+The corrected judge excuses exit 6 for anything not yet admitted only if the call ends while intake is
+away, or within a second after. It catches two more planted violations, and has had no second reading.
+
+There were two rehearsals. The first, at 9072615, failed with 16 flags, all the checker's own: 14 because
+it took an overruled advisory in `keel review` for one still in force, one because it had cut off npm's
+message (412, stale, in the majority's pause), and one for having no install between a stop and its
+deadline. The second, at 02ed52b, had none.
+
+One replay of the `faults` workload at 65f53f3, with seed 0, had 72 faults, 3,083 installs and no
+violation. The new checker has no partitions, wrong clocks, TLS, stolen keys or removals upstream.
