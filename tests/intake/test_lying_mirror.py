@@ -1,4 +1,6 @@
 import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from aiohttp import web
@@ -46,3 +48,15 @@ def test_a_cluster_without_intake_is_never_asked(cluster, tmp_path):
 def test_only_operators_may_review(site):
     assert site.cluster.get("intake-0", "/v1/review")[0] == 403
     assert site.cluster.get("intake-0", "/v1/review", token="")[0] == 401
+
+
+def test_paused_mirrors_do_not_keep_a_client_from_asking_the_others_again(make_site):
+    site = make_site(mirrors=6)
+    site.upstream.add_python("awaited")
+    site.cluster.stop("intake-0")
+    site.cluster.pause(*site.cluster.names("mirror")[1:])
+    with ThreadPoolExecutor() as pool:
+        fetched = pool.submit(site.fetch, "pkg:pypi/awaited@1.0", "--timeout", 60)
+        time.sleep(15)  # by when it has asked them all
+        site.cluster.start("intake-0")
+        assert fetched.result().files

@@ -4,10 +4,11 @@ import asyncio
 import time
 from collections.abc import AsyncGenerator, Collection, Iterable
 from contextlib import aclosing
+from itertools import islice
 
 from keelmirror.client.inquiry import Inquiry
 from keelmirror.client.link import Link
-from keelmirror.client.places import in_order
+from keelmirror.client.places import Place, in_order
 from keelmirror.client.verdicts import refusal_of, unavailable
 from keelmirror.errors import BadAnswer, Cause
 from keelmirror.verify.leaves import Project, State
@@ -96,6 +97,7 @@ class Upstream:
         """From one mirror after another. Intake does the work once, however many relay it."""
         loop, link = asyncio.get_running_loop(), self._link
         progressed, end = loop.time(), loop.time() + LONGEST_SECONDS
+        relaying: set[str] = set()  # a silent mirror takes no other's turn
 
         async def ask(url: str) -> Brought | None:
             nonlocal progressed
@@ -103,6 +105,7 @@ class Upstream:
                 async with link.caller.open(url, WANT, want, patience=patience) as response:
                     async for arrived in read_frames(response.content, patience, ANSWER_FRAMES):
                         progressed = loop.time()
+                        relaying.add(url)
                         for kind, content in arrived:
                             if kind == OUTCOME:
                                 return decode(content, Brought)
@@ -110,24 +113,28 @@ class Upstream:
             except FAILURES as error:
                 troubles.append(describe(error))
                 return None
+            finally:
+                relaying.discard(url)
 
         waiting, answers = in_order(link.mirrors), 0
-        running: set[asyncio.Task[Brought | None]] = set()
+        running: dict[asyncio.Task[Brought | None], Place] = {}
         try:
             while (
                 answers < OPINIONS and (left := min(progressed + patience, end) - loop.time()) > 0
             ):
-                if waiting and len(running) < MAX_MIRRORS:
-                    running.add(asyncio.create_task(ask(waiting.pop(0).url)))
+                if not (waiting or answers) and patience > OPTIONAL_SECONDS:
+                    failed = (it for it in in_order(link.mirrors) if it not in running.values())
+                    if waiting := list(islice(failed, MAX_MIRRORS)):
+                        await asyncio.sleep(RETRY_SECONDS)  # intake may be starting again
+                if waiting and len(relaying) < MAX_MIRRORS:
+                    running[asyncio.create_task(ask(waiting[0].url))] = waiting[0]
+                    del waiting[0]
                 if not running:
-                    if answers or patience <= OPTIONAL_SECONDS:
-                        return
-                    await asyncio.sleep(RETRY_SECONDS)  # intake may be starting again
-                    waiting = in_order(link.mirrors)[:MAX_MIRRORS]
-                    continue
-                ended, running = await asyncio.wait(
+                    return
+                ended, _ = await asyncio.wait(
                     running, timeout=min(left, HEDGE_SECONDS), return_when="FIRST_COMPLETED"
                 )
+                running = {task: place for task, place in running.items() if task not in ended}
                 for answer in filter(None, [task.result() for task in ended]):
                     yield answer
                     answers, progressed = answers + 1, loop.time()
