@@ -304,3 +304,37 @@ deadline. The second, at 02ed52b, had none.
 
 One replay of the `faults` workload at 65f53f3, with seed 0, had 72 faults, 3,083 installs and no
 violation. The new checker has no partitions, wrong clocks, TLS, stolen keys or removals upstream.
+
+### After the fix, at cd54e1f
+
+Commit cd54e1f asks sound mirrors again while others are silent. A model that wrote neither the product
+nor the checker ran the unchanged recorder once with each seed, side by side on a busy machine. **The
+corrected judge raised no flag. The first judge raised seven**, all from its known mistake.
+
+| Recorded | Seed 11 | Seed 12 |
+|---|---|---|
+| Faults; writes | 82; 462 | 75; 411 |
+| `keel fetch`; `keel check`; agent downloads; `keel run` | 1,620; 279; 5,943; 136 | 1,591; 244; 6,069; 147 |
+| Installs of a stopped file before its deadline, which P3 allows; refusals after it | 10; 899 | 5; 950 |
+| Files asked of mirrors; of those, after the mirror had passed on their revocation | 69,540; 40,854 | 67,203; 39,602 |
+| Corrected judge: flags; planted violations caught | 0; 22 of 22 | 0; 22 of 22 |
+| First judge: flags for P5; other flags; planted violations caught | **1**; 0; 20 of 20 | **6**; 0; 20 of 20 |
+
+All seven are exit 6 for a name that was never published. Each call began after intake was paused,
+waited its whole 20 s, and ended 0.3 to 4.0 s before intake resumed. Seed 12 met the bug's conditions
+again, with one mirror still paused when intake resumed. Every call then waiting for intake got its
+right answer within 1.1 s, except those tied to that mirror. The separate trial now succeeds after
+10.1 s with a paused mirror, and 10.3 s without.
+
+That model also read the corrected judge. **It is stricter on valid packages, which P5 is about, and
+looser in one case**, where the first judge contradicted [intake.md](../docs/intake.md).
+
+| Exit 6 for | First judge | Corrected judge |
+|---|---|---|
+| An upstream file that is not yet admitted | Excused if the call overlaps intake's fault or the 4 s after its recovery | Excused only if it ends in the fault or within 1 s after, which is a subset |
+| A name that was never published | Intake's fault is no excuse | Excused in that same window |
+| A published or admitted file | Intake's fault is no excuse | The same |
+
+It still flags the bug in the earlier record, five times. Neither judge requires a call to wait out its
+timeout before that excuse applies, though all ten calls that it covered here did. The excuses for a
+paused majority and for a client's only mirror still need no more than an overlap.
