@@ -8,17 +8,14 @@ from pathlib import Path
 from keelmirror.agent.attachments import from_mirrors
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
-from keelmirror.ecosystems.npm.archive import may_be_unread, read_bundles
+from keelmirror.ecosystems.npm import may_be_unread, may_bundle
+from keelmirror.ecosystems.npm.archive import read_bundles
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.verify.leaves import Entry
 
 _REMEMBERED = 100_000
 _by_digest: dict[bytes, list[Target]] = {}
-
-
-def may_bundle(entry: Entry) -> bool:
-    return entry.bundles or may_be_unread(entry)
 
 
 async def bundled_in(client: Client, entries: Iterable[Entry]) -> dict[Entry, list[Target]]:

@@ -31,8 +31,8 @@ from keelmirror.verify.leaves import (
     setting_key,
     tombstone_key,
 )
+from keelmirror.wire.writes import MAX_LISTED
 
-SHOWN = 1000
 L = TypeVar("L", bound=Leaf)
 Files = list[tuple[bytes, Entry]]  # with their keys
 
@@ -52,7 +52,7 @@ class Tally:
         for _, entry in files:
             if (name := Target.of(entry)) not in self.hit_names:
                 self.hit_names.add(name)
-                if len(self.hits) < SHOWN:
+                if len(self.hits) < MAX_LISTED:
                     self.hits.append(entry)
 
 

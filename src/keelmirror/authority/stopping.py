@@ -24,8 +24,8 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.verdict import Verdict, is_stopped
+from keelmirror.wire.writes import MAX_REASON
 
-MAX_REASON = 1000
 Holder = TypeVar("Holder", bound=Entry | Release | Project | HeldBytes)
 Holders = list[tuple[bytes, Entry | Release | Project | HeldBytes]]
 # named: it has no files, but the catalog knows of it. new: it does not, but an upstream may.

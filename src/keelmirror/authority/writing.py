@@ -8,7 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.authority import migration, stopping
-from keelmirror.authority.overlay import SHOWN, Tally
+from keelmirror.authority.overlay import Tally
 from keelmirror.authority.plan import Plan
 from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.sequencer import Deposed, Job, Sequencer
@@ -24,7 +24,7 @@ from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import Outcome, Problem, Stopped, Write
+from keelmirror.wire.writes import MAX_LISTED, Outcome, Problem, Stopped, Write
 
 REPORT_SECONDS = 0.25
 LOOK_BACK_BYTES = 32 << 20
@@ -110,7 +110,7 @@ class Writing:
                         await pace.rest()
             except Objection as objection:
                 self._problems.append(Problem(position, objection.kind, str(objection)))
-                if len(self._problems) == SHOWN:
+                if len(self._problems) == MAX_LISTED:
                     break
             if not trial:
                 plan.forget()
@@ -162,7 +162,7 @@ class Writing:
                 await self._pace.rest()
         self._report = replace(
             self._report,
-            stopped=list(stopped)[:SHOWN],
+            stopped=list(stopped)[:MAX_LISTED],
             stopped_count=len(stopped),
             blocked=sorted({each.position for each in stopped}),
         )
@@ -184,7 +184,7 @@ class Writing:
         backing: Backing | None = None
         while not backing:
             backing = await self._copier.back(self._sequencer, blobs, self._advanced)
-            for at in () if backing else (await self._lacking(adds))[:SHOWN]:
+            for at in () if backing else (await self._lacking(adds))[:MAX_LISTED]:
                 message = f"the bytes of {adds[at].entry.filename} have not been uploaded"
                 self._problems.append(Problem(at, "upload", message))
             if self._problems:

@@ -12,6 +12,7 @@ from keelmirror.cli.report import count, finish
 from keelmirror.cli.targets import file_fields, from_option, gather, targets_argument
 from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
+from keelmirror.ecosystems.npm import may_bundle
 from keelmirror.errors import UsageError
 
 
@@ -39,7 +40,7 @@ def fetch(
             with progress("Fetching") as advance:
                 delivery = await client.fetch(targets, progress=advance)
                 entries = dict.fromkeys(entry for files in delivery.files for entry in files)
-                if any(it.bundles or (it.origin and not it.inspected) for it in entries):
+                if any(map(may_bundle, entries)):
                     from keelmirror.agent.bundled import check_bundled  # slow to import
 
                     await check_bundled(client, entries)

@@ -10,12 +10,13 @@ from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import Outcome, Stop, Stopped
 
+_AGAIN = "what the catalog has is stopped; run it again once upstream answers"
 _DONE = {"revoke": "revoked", "hold": "held"}
 
 
 def extent(ops: Sequence[Stop], outcome: Outcome) -> str:
     """What the ops apply to, or "" if that is nothing."""
-    idle = {*outcome.unheld, *outcome.unlisted} - {*outcome.by_name} | {*outcome.unheld}
+    idle = ({*outcome.unlisted} - {*outcome.by_name}) | {*outcome.unheld}
     named = [ops[at].target for at in outcome.by_name if at not in idle]
     versions = sum(parse_target(text).version is not None for text in named)
     digests = sum(op.target.startswith("sha256:") for at, op in enumerate(ops) if at not in idle)
@@ -72,7 +73,7 @@ def shortfalls(ops: Sequence[Stop], saved: Saved, *, preview: bool) -> Iterator[
             yield Refusal(op.target, Cause.UNAVAILABLE, "unavailable", reason, _AGAIN)
         else:
             yield Refusal(op.target, Cause.UNLISTED, "unlisted", "not in the catalog", step)
-    gravest: dict[int, Stopped] = {it.position: it for it in sorted(outcome.stopped, key=_gravity)}
+    gravest = {it.position: it for it in sorted(outcome.stopped, key=lambda it: it.state)}
     for at in outcome.blocked:
         it = gravest.get(at) or Stopped(at, "", State.HELD, "see `keel review`")
         whole = ops[at].target.startswith("pkg:") and parse_target(ops[at].target).version is None
@@ -80,10 +81,3 @@ def shortfalls(ops: Sequence[Stop], saved: Saved, *, preview: bool) -> Iterator[
             step = f"`keel review {ops[at].target}` shows whose hold it is, and how to end it"
             step = "a revocation is permanent" if it.state is State.REVOKED else step
             yield Refusal(ops[at].target, Cause.REVOKED, it.state.name.lower(), it.reason, step)
-
-
-_AGAIN = "what the catalog has is stopped; run it again once upstream answers"
-
-
-def _gravity(stopped: Stopped) -> int:
-    return stopped.state

@@ -17,9 +17,7 @@ from keelmirror.client.stopping import Saved, save_stops
 from keelmirror.client.writer import Writer
 from keelmirror.config import home_path, load_client_config
 from keelmirror.errors import KeelError, Refusal, Refused, UsageError, error_lines
-from keelmirror.wire.writes import Stop
-
-MAX_REASON = 1000
+from keelmirror.wire.writes import MAX_REASON, Stop
 
 
 def _checked_reason(context: click.Context, option: click.Parameter, text: str) -> str:

@@ -10,9 +10,7 @@ from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Refused
-from keelmirror.wire.writes import MAX_OPS, Outcome, Stop
-
-LISTED = 1000  # as in one write's outcome
+from keelmirror.wire.writes import MAX_LISTED, MAX_OPS, Outcome, Stop
 
 
 class Saved(NamedTuple):
@@ -47,9 +45,9 @@ def _joined(first: Saved, second: Saved, offset: int) -> Saved:
         other,
         version=max(one.version, other.version),
         changed=one.changed + other.changed,
-        hits=(one.hits + other.hits)[:LISTED],
+        hits=(one.hits + other.hits)[:MAX_LISTED],
         hit_count=one.hit_count + other.hit_count,
-        stopped=(one.stopped + stopped)[:LISTED],
+        stopped=(one.stopped + stopped)[:MAX_LISTED],
         stopped_count=one.stopped_count + other.stopped_count,
         **positions,
     )

@@ -95,7 +95,7 @@ class Adviser:
                 reason = f"{name}: in a range of malicious versions"
                 op = Advise(project.ecosystem, project.project, name, reason, (), ranges)
                 if leaf and (old := hold_of(leaf, name)):
-                    op = _joined(op, old) if old.status is Status.ACTIVE else op
+                    op = _joined(op, old)
                 ops.append(op)
         await self._save(ops)
 
@@ -143,7 +143,7 @@ class Adviser:
                     self._deferred.add(name)
                 if not (op.versions or op.ranges):
                     continue
-                op = _joined(op, old) if old.status is Status.ACTIVE else op
+                op = _joined(op, old)
             if _weight(op) > MAX_HOLD_BYTES or len(op.versions) + len(op.ranges) > MAX_ADVISED:
                 text = f"{name} names too many versions of {project}, so all of them are held"
                 self._memory.alert(f"huge {name} {project}", text)
@@ -194,6 +194,8 @@ def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
 
 def _joined(op: Advise, earlier: Advise | Hold) -> Advise:
     """An op that holds what an earlier one or a hold does as well, and keeps its reason."""
+    if isinstance(earlier, Hold) and earlier.status is not Status.ACTIVE:
+        return op
     everything = isinstance(earlier, Hold) and not (earlier.versions or earlier.ranges)
     return replace(
         op,

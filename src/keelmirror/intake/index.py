@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 
-from keelmirror.ecosystems.npm.archive import may_be_unread
+from keelmirror.ecosystems.npm import may_be_unread
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.node.pace import Pace

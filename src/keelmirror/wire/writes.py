@@ -17,7 +17,9 @@ MAX_WRITE_BYTES = 256 << 20
 MAX_FILE_BYTES = 16 << 30
 ENTRY_FILES = 2000  # a write that changes more is saved in parts, so that others can pass it
 MAX_ADVISED = 100_000
-Reason = Annotated[str, msgspec.Meta(max_length=1000)]
+MAX_REASON = 1000
+MAX_LISTED = 1000  # of the files, the problems and the stops in an Outcome
+Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON)]
 
 
 class Op(msgspec.Struct, tag=True, array_like=True, frozen=True, omit_defaults=True, gc=False):

@@ -4,12 +4,11 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
-from keelmirror.agent.bundled import may_bundle
 from keelmirror.agent.installers.base import Plan
 from keelmirror.agent.service import Service
 from keelmirror.ecosystems.listing import offered
 from keelmirror.ecosystems.manifest import decode_manifest
-from keelmirror.ecosystems.npm import semver, tarball_name
+from keelmirror.ecosystems.npm import may_bundle, semver, tarball_name
 from keelmirror.ecosystems.npm.specs import suits_this_machine
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry, State

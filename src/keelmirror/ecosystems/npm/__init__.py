@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import Entry
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Listing, Page
@@ -20,6 +21,15 @@ _MAX_NAME = 214
 def tarball_name(project: str, version: str) -> str:
     """The file name that registries give a version's tarball."""
     return f"{project.rpartition('/')[2]}-{version}.tgz"
+
+
+def may_be_unread(entry: Entry) -> bool:
+    """Whether it came from another registry at a time when an odd tarball passed as empty."""
+    return entry.ecosystem == "npm" and bool(entry.origin) and not entry.inspected
+
+
+def may_bundle(entry: Entry) -> bool:
+    return entry.bundles or may_be_unread(entry)
 
 
 class Npm(Ecosystem):

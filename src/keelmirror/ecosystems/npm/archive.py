@@ -18,7 +18,6 @@ from keelmirror.ecosystems.npm.document import inside, parse_json, text_map, ver
 from keelmirror.ecosystems.npm.tarball import Budget, Tarball, open_tarball
 from keelmirror.ecosystems.unpack import NoMetadata
 from keelmirror.errors import KeelError
-from keelmirror.verify.leaves import Entry
 
 _STEP = 64 << 10
 
@@ -53,11 +52,6 @@ def describe(npm: Ecosystem, path: Path) -> Description:
     except KeelError as error:
         flaw = error
     return Description(project, version, tarball_name(project, version), manifest, flaw=flaw)
-
-
-def may_be_unread(entry: Entry) -> bool:
-    """Whether it came from another registry at a time when an odd tarball passed as empty."""
-    return entry.ecosystem == "npm" and bool(entry.origin) and not entry.inspected
 
 
 def read_bundles(file: IO[bytes]) -> Manifest:
