@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -12,6 +13,7 @@ from keelmirror.errors import Damaged, KeelError
 
 MIN_ROOM, MAX_ROOM = 2 << 20, 32 << 20  # between them, as much as the file has already
 _KEEP_SIZE = 1
+_POLL_SECONDS = 0.01
 
 
 def sync_folder(folder: Path) -> None:
@@ -21,6 +23,16 @@ def sync_folder(folder: Path) -> None:
         os.fsync(fd)
     finally:
         os.close(fd)
+
+
+def make_folders(folder: Path, mode: int = 0o700) -> None:
+    """Make a folder and any missing ones above it, durably. Only the last gets `mode`."""
+    if folder.is_dir():
+        return
+    make_folders(folder.parent, 0o777)
+    folder.mkdir(mode, exist_ok=True)
+    with suppress(PermissionError):  # a parent that may be written and not read cannot be opened
+        sync_folder(folder.parent)
 
 
 def replace_file(path: Path, data: bytes, *, sync: bool = True, mode: int = 0o600) -> None:
@@ -78,11 +90,22 @@ def format_of(sealed: bytes) -> int:
 
 
 @contextmanager
-def locked(path: Path, *, wait: bool = True) -> Iterator[None]:
-    """Hold an exclusive lock across processes. Without `wait`, raises BlockingIOError if taken."""
+def locked(path: Path, *, wait: bool = True, deadline: float | None = None) -> Iterator[None]:
+    """Hold an exclusive lock across processes.
+
+    Raises BlockingIOError if it is taken: at once without `wait`, or else when `time.monotonic`
+    has passed `deadline`.
+    """
     fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
     try:
-        fcntl.flock(fd, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+        while True:
+            try:
+                fcntl.flock(fd, fcntl.LOCK_EX | (0 if wait and deadline is None else fcntl.LOCK_NB))
+                break
+            except BlockingIOError:
+                if not wait or deadline is None or time.monotonic() >= deadline:
+                    raise
+            time.sleep(_POLL_SECONDS)
         yield
     finally:
         os.close(fd)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from keelmirror.blobs.index import Index
 from keelmirror.blobs.packs import PackFiles
-from keelmirror.disk import locked, seal, sync_folder, unseal
+from keelmirror.disk import locked, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import Damaged
 
 FORMAT = 1
@@ -56,10 +56,16 @@ class SharedState:
             finally:
                 self._holder = None
 
+    def make_folder(self) -> None:
+        if self._durable:
+            make_folders(self.folder)
+        else:
+            self.folder.mkdir(0o700, parents=True, exist_ok=True)
+
     @contextmanager
     def writing(self) -> Iterator[Index]:
         if not self.index:
-            self.folder.mkdir(0o700, parents=True, exist_ok=True)
+            self.make_folder()
         with self.lock():
             yield self.current() or self.rebuild()
 

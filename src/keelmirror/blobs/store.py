@@ -232,7 +232,8 @@ class BlobStore:
         """Start taking a blob of any size in pieces."""
         folder = self.folder / "spool"
         with naming_disk_trouble(self.folder):
-            folder.mkdir(0o700, parents=True, exist_ok=True)
+            self._state.make_folder()
+            folder.mkdir(0o700, exist_ok=True)
             with locked(folder.with_suffix(".lock")):
                 remove_abandoned(folder)
                 return Spool(folder, digest, size, self._keep)

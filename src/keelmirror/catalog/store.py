@@ -35,7 +35,7 @@ from keelmirror.catalog.tables import (
     version_key,
 )
 from keelmirror.catalog.view import View
-from keelmirror.disk import format_of, keep_room, seal, sync_folder, unseal
+from keelmirror.disk import format_of, keep_room, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
@@ -58,7 +58,7 @@ _TOMBSTONE_TAG = Tombstone.__struct_config__.tag
 
 
 def new_generation(folder: Path) -> Path:
-    folder.mkdir(parents=True, exist_ok=True)
+    make_folders(folder, 0o777)
     generation = Path(tempfile.mkdtemp(prefix="generation-", dir=folder))
     try:
         # LMDB would map a file with holes, and on a full disk touching one ends the process.

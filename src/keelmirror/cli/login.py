@@ -17,7 +17,7 @@ from keelmirror.cli.report import finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.client.login import LoginClient
 from keelmirror.config import Login, load_client_config, login_path, read_toml
-from keelmirror.disk import replace_file
+from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import UsageError
 from keelmirror.trust.tokens import Grant
 from keelmirror.wire.incidents import utc
@@ -66,7 +66,7 @@ def login(
     fields = {"name": grant.name, "scopes": grant.scopes, "names": names, "expires": grant.expires}
     if print_token:
         return finish(as_json, fields | {"token": saved.token}, saved.token)
-    (path := login_path(config)).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders((path := login_path(config)).parent)
     replace_file(path, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
     limit = f" (only {', '.join(names)})" if names and "*" not in names else ""
     may = ", ".join(scope + limit * (scope == "publish") for scope in grant.scopes)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from keelmirror.config import ClientConfig
-from keelmirror.disk import format_of, locked, replace_file, seal, sync_folder, unseal
+from keelmirror.disk import format_of, locked, make_folders, replace_file, seal, sync_folder, unseal
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.trust.clock import Clock
 from keelmirror.verify.facts import Facts, SavedFacts
@@ -78,9 +78,8 @@ class Trusted(TrustedState):
             self._durable, self.on_disk = state, state.head
 
     def _write(self, state: Saved) -> None:
-        new = not self.folder.exists()
-        self.folder.parent.mkdir(0o700, parents=True, exist_ok=True)
-        self.folder.mkdir(0o700, exist_ok=True)
+        make_folders(self.folder.parent)
+        make_folders(self.folder)
         with locked(self.folder / "lock"):
             try:
                 other = self._read()
@@ -95,8 +94,6 @@ class Trusted(TrustedState):
                 sync_folder(self.folder)  # its writer may have died before this step
             else:
                 self._store(seal(FORMAT, msgspec.msgpack.encode(state)))
-        if new:
-            sync_folder(self.folder.parent)
 
     def _store(self, data: bytes) -> None:
         try:

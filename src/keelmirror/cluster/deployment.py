@@ -28,7 +28,7 @@ from keelmirror.config import (
     load_node_config,
     read_toml,
 )
-from keelmirror.disk import locked, replace_file
+from keelmirror.disk import locked, make_folders, replace_file
 from keelmirror.errors import KeelError
 from keelmirror.trust.tokens import Grant, Scope, new_token, token_id
 from keelmirror.webhooks.settings import Webhook
@@ -108,7 +108,7 @@ class Deployment:
     def open_or_create(
         cls, folder: Path, topology: Callable[[], Topology], offline: Path | None = None
     ) -> "Deployment":
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folders(folder)
         with locked(folder / "lock"):
             if not cls.exists(folder):
                 _generate(folder, topology().checked(), offline or folder / "offline")
@@ -269,7 +269,7 @@ def write_config(path: Path, config: Config) -> None:
 
 def _write_toml(path: Path, config: ClientConfig | NodeConfig) -> None:
     fields = msgspec.to_builtins(config) | {"max-age": _plain(config.max_age)}
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders(path.parent)
     replace_file(path, tomli_w.dumps(fields).encode())
 
 
@@ -284,7 +284,7 @@ def _store(folder: Path, record: DeploymentRecord) -> None:
 def write_certificate(node_folder: Path, node: Node, ca: bytes) -> None:
     from keelmirror.trust import certificates
 
-    node_folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders(node_folder)
     replace_file(node_folder / "tls.pem", certificates.issue(ca, node.name, node.host))
 
 
@@ -308,7 +308,7 @@ def _generate(folder: Path, topology: Topology, offline: Path) -> None:
         raise KeelError(f"{offline} holds another cluster's keys: choose an empty folder")
     if not any(path.name != "lock" for path in folder.iterdir()):
         (folder / ".gitignore").write_text("*\n")  # the folder is full of secrets
-    (folder / "nodes").mkdir(mode=0o700, exist_ok=True)
+    make_folders(folder / "nodes")
 
     root_keys = [new_key(offline) for _ in range(ROOT_KEYS)]
     replace_file(offline / CA_FILE, ca := certificates.new_ca())

@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Collection
 from pathlib import Path
 
-from keelmirror.disk import replace_file
+from keelmirror.disk import make_folders, replace_file
 from keelmirror.trust.signing import SigningKey, stored_keys
 
 
@@ -16,7 +16,7 @@ def new_key(folder: Path) -> SigningKey:
     """Make a key, and store it durably."""
     seed = secrets.token_bytes(32)
     key = SigningKey(seed)
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders(folder)
     replace_file(key_file(folder, key.public), f"{seed.hex()}\n".encode())
     return key
 

@@ -21,7 +21,7 @@ from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.processes import NodeProcess
 from keelmirror.cluster.topology import Node, Topology
 from keelmirror.config import IntakeConfig
-from keelmirror.disk import locked, replace_file
+from keelmirror.disk import locked, make_folders, replace_file
 from keelmirror.errors import KeelError
 
 START_SECONDS = 120
@@ -119,7 +119,7 @@ class LocalCluster:
         """Start one node, without waiting for it. Returns its pid."""
         log = self.log_file(name)
         log.parent.mkdir(mode=0o700, exist_ok=True)
-        Path(self.deployment.node_config(name).dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folders(Path(self.deployment.node_config(name).dir))
         # A relative PYTHONPATH would mean something else in the node's working directory.
         paths = os.environ.get("PYTHONPATH", "").split(os.pathsep)
         fixed = {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, paths))} if any(paths) else {}

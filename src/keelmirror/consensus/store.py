@@ -11,7 +11,7 @@ from keelmirror.consensus.log import Header, Save
 from keelmirror.consensus.marker import Disk, Marker
 from keelmirror.consensus.marker_file import read_marker, write_marker
 from keelmirror.consensus.messages import LogEntry, Position
-from keelmirror.disk import keep_room, seal, sync_folder, unseal
+from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import Damaged, KeelError
 
 FORMAT = 1
@@ -107,7 +107,7 @@ class LogStore:
 
     def _read(self) -> tuple[Header, list[LogEntry]]:
         self.close()
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        make_folders(self._path.parent, 0o777)
         with suppress(FileNotFoundError), self._path.open("rb") as file:
             # SQLite would open such a file, and then refuse every write.
             if file.read(19)[18:] > b"\x02":

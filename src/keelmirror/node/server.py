@@ -17,7 +17,7 @@ from yarl import URL
 
 from keelmirror import __version__
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, NodeConfig, Peer
-from keelmirror.disk import locked
+from keelmirror.disk import locked, make_folders
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node import metrics
@@ -341,7 +341,7 @@ async def start_stream(request: web.Request) -> web.StreamResponse:
 @contextmanager
 def sole_use(config: NodeConfig, refusal: str) -> Iterator[None]:
     """Hold a node's data folder, or fail with `refusal` if another process does."""
-    Path(config.dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders(Path(config.dir))
     with ExitStack() as stack:
         try:
             stack.enter_context(locked(Path(config.dir) / "lock", wait=False))
