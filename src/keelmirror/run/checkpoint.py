@@ -8,12 +8,16 @@ import asyncio
 import fcntl
 import os
 import signal
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import CHECKPOINT
+
+_BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
 
 
 class Checkpoint:
@@ -49,11 +53,14 @@ class Checkpoint:
         """
 
         async def let_through(lease: int) -> None:
+            vetted: set[int] = set()
             try:
-                waiting = await asyncio.to_thread(_waiting_for, lease)
-                if more := b"".join(await asyncio.gather(*map(vet, waiting))):
-                    with suppress(OSError):  # a full disk
-                        os.write(lease, more)
+                # Whoever found the file just before it was replaced may begin to wait only later.
+                while waiting := await _waiting_for(lease) - vetted:
+                    vetted |= waiting
+                    if more := b"".join(await asyncio.gather(*map(vet, waiting))):
+                        with suppress(OSError):  # a full disk
+                            os.write(lease, more)
             finally:
                 os.close(lease)
 
@@ -75,14 +82,23 @@ class Checkpoint:
                 os.close(self._lease)
 
 
-def _waiting_for(lease: int) -> set[int]:
-    """The kernel lists those who wait under the lease's own line."""
-    ours, own = False, [str(os.getpid()), str(os.fstat(lease).st_ino)]
-    waiting = set()
-    for line in Path("/proc/locks").read_text().splitlines():
-        words = line.split()
-        if words[1] != "->":
-            ours = words[1] == "LEASE" and [words[4], words[5].rpartition(":")[2]] == own
-        elif ours:
-            waiting.add(int(words[5]))
-    return waiting
+async def _waiting_for(lease: int) -> set[int]:
+    """/proc/locks comes a page at a time, and skips entries when other locks go meanwhile. But an
+    entry comes whole, with all who wait for it. So a reading counts only if it has the lease.
+    """
+    deadline = time.monotonic() + _BREAK_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(OSError):  # out of descriptors
+            if (waiting := await asyncio.to_thread(_listed_under, lease)) is not None:
+                return waiting
+        await asyncio.sleep(0.005)
+    return set()
+
+
+def _listed_under(lease: int) -> set[int] | None:
+    own = [str(os.getpid()), str(os.fstat(lease).st_ino)]
+    lines = map(str.split, Path("/proc/locks").read_text().splitlines())
+    for words in lines:
+        if words[1] == "LEASE" and [words[4], words[5].rpartition(":")[2]] == own:
+            return {int(it[5]) for it in takewhile(lambda it: it[1] == "->", lines)}
+    return None

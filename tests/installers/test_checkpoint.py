@@ -1,0 +1,47 @@
+"""Nobody passes the leased file without being seen, whatever else locks files on the machine."""
+
+import asyncio
+import subprocess
+import sys
+from contextlib import ExitStack
+
+from keelmirror.ecosystems.installer import CHECKPOINT
+from keelmirror.run.checkpoint import Checkpoint
+
+LOCKER = """
+import fcntl, tempfile
+files = [tempfile.TemporaryFile() for _ in range(900)]
+print(flush=True)
+while True:
+    for how in (fcntl.LOCK_EX, fcntl.LOCK_UN):
+        for file in files:
+            fcntl.flock(file, how)
+"""
+READERS = """
+import os, sys
+for _ in range(400):
+    if not (pid := os.fork()):
+        os._exit(str(os.getpid()) not in open(sys.argv[1]).read().split())
+    print(os.waitpid(pid, 0)[1])
+"""
+
+
+def test_each_reader_is_vetted_while_other_locks_come_and_go(tmp_path):
+    async def vet(pid):
+        return b"%d\n" % pid
+
+    async def statuses():
+        checkpoint = Checkpoint(tmp_path / "checkpoint", b"")
+        serving = asyncio.create_task(checkpoint.serve(vet))
+        command = [sys.executable, "-c", READERS, checkpoint.folder / CHECKPOINT]
+        said = await asyncio.to_thread(subprocess.check_output, command)
+        serving.cancel()
+        return said.split()
+
+    with ExitStack() as stack:
+        for _ in range(4):
+            command = [sys.executable, "-c", LOCKER]
+            locker = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            stack.callback(locker.kill)
+            locker.stdout.readline()
+        assert asyncio.run(statuses()) == [b"0"] * 400
