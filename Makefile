@@ -20,7 +20,7 @@ FORGE_go := go-nocgo=1.26.3
 FORGE_cargo := rust=1.96.0
 CONDA_PROGRAMS := $(patsubst FORGE_%,.venv/%/installed,$(filter FORGE_%,$(.VARIABLES)))
 
-.PHONY: setup demo lock matrix reference fmt lint test check sim fuzz spec
+.PHONY: setup demo lock matrix reference fmt lint test known-bugs check sim fuzz spec
 
 setup: .venv/installed .venv/js/installed .venv/devpi/installed .venv/poetry/installed \
 	.venv/samples/installed .venv/projects/installed .venv/maven-repo/installed \
@@ -96,6 +96,11 @@ lint: .venv/installed
 # The tests start thousands of processes, which PYTHONDONTWRITEBYTECODE would make compile everything.
 test: setup
 	env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest -n auto --dist loadgroup
+
+# Each open bug's test, expected to fail, or BUG=name for one. They mostly wait, so they run side by side.
+known-bugs: setup
+	env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest tests/known_bugs --known-bugs \
+		$(if $(BUG),-k $(BUG) -s,-n auto --maxprocesses 24 --dist worksteal -rX)
 
 matrix: setup
 	$(BIN)/python -m tests.support.matrix

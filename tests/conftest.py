@@ -26,8 +26,14 @@ def pytest_xdist_auto_num_workers():
     return max(cores, 4)
 
 
+def pytest_addoption(parser):
+    parser.addoption("--known-bugs", action="store_true", help="run only the open bugs' tests")
+
+
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
+    wanted = config.getoption("--known-bugs")
+    items[:] = [item for item in items if bool(item.get_closest_marker("known_bug")) == wanted]
     for item in items:
         if "small_disk" in item.fixturenames:
             item.add_marker("mounts")

@@ -1,0 +1,62 @@
+"""Holds if uv is refused a revoked wheel from a folder of links, also when that folder is the
+project's own.
+
+`pip download` and `pip wheel` put their files into the current folder, and `--find-links .`
+installs from there. Today keel takes any folder with a pyproject.toml or a setup.py for a source
+tree, and looks at none of its wheels. So uv installs the revoked one, with exit 0. The matrix
+says "refused" for "`--find-links` with `--no-index`".
+Control: the same folder without a pyproject.toml is refused.
+"""
+
+import shutil
+import time
+
+from lib.install_kit import any_wheel, write
+from lib.product import REVOKED, Lab, require, run_check
+from lib.reportkit import Plain, has_python, said, site
+
+WHEEL = "bad-1.0-py3-none-any.whl"
+
+
+def pyproject(name: str, *needs: str) -> str:
+    return f'[project]\nname = "{name}"\nversion = "1"\nrequires-python = ">=3.11"\ndependencies = {list(needs)}\n'
+
+
+# Each has the folder of the wheel, the project's files and uv's arguments. The first is the control.
+CASES = {
+    "control": (".", {}, "pip install --no-index --find-links . bad"),
+    "beside pyproject.toml": (".", {"pyproject.toml": pyproject("app", "bad")}, "pip install --no-index --find-links . bad"),
+    "beside setup.py": (".", {"setup.py": ""}, "pip install --no-index --find-links . bad"),
+    "uv sync": (".", {"pyproject.toml": pyproject("app", "bad") + '[tool.uv]\nfind-links = ["."]\n'}, "sync --active --no-index"),
+}
+
+
+def check(lab: Lab) -> str:
+    plain, bad = Plain(lab), any_wheel(lab.folder(), "bad")
+    plain.add_pypi(bad.name, bad.path.name, bad.data)
+    with site(lab, plain=plain, max_age=10) as here:
+
+        def install(case: str):
+            folder, files, arguments = CASES[case]
+            project = write(lab.folder("project"), {name: it.replace("HASH", bad.sha256) for name, it in files.items()})
+            shutil.copytree(bad.path.parent, project / folder, dirs_exist_ok=True)
+            result = here.run("uv", *arguments.split(), cwd=project, venv=(venv := lab.venv(pip=False)))
+            return result, result.code == 0 and has_python(venv, "bad")
+
+        for case in CASES:
+            require(install(case)[1], f"cannot judge: {case} does not work while the wheel is allowed")
+        here.cluster.revoke(bad)
+        time.sleep(here.cluster.max_age)
+        control, *others = CASES
+        install(control)[0].expect(REVOKED, "cannot judge: the control")
+        passed = []
+        for case in others:
+            result, has_it = install(case)
+            print(f"{case}: {said(result, 80)}")
+            passed += [case] * bool(has_it)
+    figure = f"{len(passed)} of {len(others)} ways install the revoked wheel into an empty environment: {passed}"
+    require(not passed, figure)
+    return figure
+
+
+run_check(check)
