@@ -10,7 +10,7 @@ import lmdb
 import pytest
 
 from keelmirror.mirror.serve.pushing import CALM_BURST, CALM_GAP
-from keelmirror.node.body_writer import STALL_SECONDS
+from keelmirror.node.send_queue import STALL_SECONDS
 from keelmirror.verify import stamps
 from keelmirror.verify.beats import period
 from keelmirror.verify.leaves import PROJECT_BYTES, State

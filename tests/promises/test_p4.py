@@ -1,22 +1,27 @@
 """P4. A mirror that has seen a revocation never again serves or ingests the revoked bytes."""
 
 import asyncio
+import select
 import shutil
+import socket
 import sys
 from hashlib import sha256
+from urllib.parse import urlsplit
 from zipfile import ZipFile
 from zlib import crc32
 
 import pytest
+from aiohttp import web
 
 from keelmirror.ecosystems.archives import inspect
 from keelmirror.errors import Refused
 from keelmirror.wire import messages
+from keelmirror.wire.calls import tls_context
 from tests.support.authority import healthy
 from tests.support.blobs import blob, on_disk
 from tests.support.cluster import eventually
 from tests.support.load import client_of, install, loaded, states
-from tests.support.mirrors import LARGE, File, contents, files
+from tests.support.mirrors import LARGE, PATIENCE, File, contents, files
 from tests.support.packages import npm_tarball, wheel, zip_bytes
 from tests.support.peers import BadPeer
 from tests.support.tools import VENV, js_path
@@ -170,6 +175,48 @@ def answers(cluster, name):
         return None
 
 
+def paused_reader(cluster, file, ending):
+    """One whose buffer is so small that most of the answer stays in the mirror's kernel."""
+    reader, url = socket.socket(), urlsplit(cluster.url(M0))
+    reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    reader.settimeout(PATIENCE)
+    reader.connect((url.hostname, url.port))
+    if url.scheme == "https":
+        context = tls_context(cluster.client_config.ca)
+        reader = context.wrap_socket(reader, server_hostname=url.hostname)
+    reader.sendall(
+        f"GET {file.path} HTTP/1.1\r\nHost: keel\r\nConnection: {ending}\r\n"
+        f"Authorization: Bearer {cluster.client_config.token}\r\n\r\n".encode()
+    )
+    assert b" 200 " in reader.recv(20)
+    return reader
+
+
+@pytest.mark.parametrize("tls", [False, True])
+@pytest.mark.parametrize("ending", ["keep-alive", "close"])
+async def test_a_mirror_takes_back_revoked_bytes_that_its_kernel_has_queued(start, tls, ending):
+    cluster, probe = await start(mirrors=1, **({"tls": True} if tls else {}))
+    bad, good = [File("queued", 200_000), File("queued-large", LARGE)], File("kept", 200_000)
+    await probe.publish([*bad, good], [M0])
+    for file in (*bad, good):
+        await probe.get(M0, file.path)
+    readers = [paused_reader(cluster, file, ending) for file in bad]
+    bystander = paused_reader(cluster, good, ending)
+    await asyncio.sleep(0.5)  # so that the mirror has written all that fits
+    await probe.stop("revoke", bad, [M0])
+    for reader in readers:
+        with reader:
+            (connection := select.poll()).register(reader, 0)
+            assert connection.poll(PATIENCE / 3 * 1000)  # reset, with nothing more read
+    with bystander:
+        answer = b""
+        while not answer.endswith(good.data):
+            more = bystander.recv(1 << 20)
+            assert more
+            answer += more
+        assert ending == "keep-alive" or bystander.recv(1) == b""
+
+
 # Never again ingests.
 
 
@@ -209,6 +256,44 @@ async def test_a_mirror_never_ingests_bytes_that_were_revoked_on_their_way(start
         revoked.set()
         await peer.until(lambda: probe.held(M0, [marker]))
     assert not on_disk(cluster.data(M0), file.data)
+
+
+class TricklingPeer(BadPeer):
+    """It sends large blobs slowly until `go`, and notes when a reader leaves early."""
+
+    def __init__(self, held):
+        super().__init__(held, None)
+        self.held, self.go, self.left = held, asyncio.Event(), asyncio.Event()
+
+    async def get(self, request):
+        self.asked.add(digest := bytes.fromhex(request.match_info["digest"]))
+        response, data = web.StreamResponse(), self.held[digest]
+        response.content_length = len(data)
+        await response.prepare(request)
+        try:
+            for at in range(0, len(data), 1 << 15):
+                await response.write(data[at : at + (1 << 15)])
+                await asyncio.sleep(0.02 if self.go.is_set() else 1)
+        except (ConnectionError, asyncio.CancelledError):
+            self.left.set()
+            raise
+        return response
+
+
+async def test_a_mirrors_repair_breaks_off_a_revoked_file_and_begins_no_other(start):
+    cluster, probe = await start(mirrors=1, max_age=10)
+    bad = files("repaired", 3, 4 * LARGE)
+    await probe.publish(bad, [M0])
+    async with TricklingPeer(contents(bad)) as peer:
+        await peer.join(cluster)
+        await peer.until(lambda: peer.asked)
+        await probe.stop("revoke", bad, [M0])
+        asked, listings = set(peer.asked), peer.listings
+        peer.go.set()
+        await peer.until(lambda: peer.listings > listings)
+        assert peer.asked == asked and len(asked) < len(bad)
+        await peer.until(peer.left.is_set)
+    assert not any(on_disk(cluster.data(M0), file.data) for file in bad)
 
 
 async def test_a_mirror_never_ingests_what_a_peer_kept_through_500_revocations(

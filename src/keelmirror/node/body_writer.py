@@ -10,8 +10,8 @@ from itertools import accumulate
 from aiohttp import web
 
 from keelmirror.node.connections import connection_of, reset
+from keelmirror.node.send_queue import STALL_SECONDS
 
-STALL_SECONDS = 60  # a reader that takes nothing for this long is dropped
 COPY_STEP = 128 << 10
 FILE_STEP = 1 << 20
 SENDFILE_STEP = 8 << 20  # it copies nothing, so this takes less time than a FILE_STEP
@@ -65,6 +65,8 @@ class BodyWriter:
             raise ConnectionResetError
         self.transport = request.transport
         self._writer, self._connection = request.writer, connection_of(request)
+        assert self._connection.send_queue
+        self.send_queue = self._connection.send_queue
         self._chunked = "Transfer-Encoding" in response.headers
         self._tls = self.transport.get_extra_info("sslcontext") is not None
 

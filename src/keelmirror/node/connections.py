@@ -7,16 +7,17 @@ that never showed a token, then an idle one, then a slow reader. Nobody who is b
 import asyncio
 import resource
 import socket
-import struct
 import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 from aiohttp import web
 
 from keelmirror.node.metrics import CONNECTIONS, DISPLACED, SHED
+from keelmirror.node.send_queue import RESET_ON_CLOSE, SendQueue
 
 MAX_DESCRIPTORS = 32_768  # more connections than this would take gigabytes
 OWN_DESCRIPTORS = 256  # at least, for the node's files and its calls to other nodes
@@ -31,7 +32,7 @@ def reset(transport: asyncio.Transport) -> None:
     """Close a connection, and discard even what the kernel has queued for it."""
     if not transport.is_closing() and (connection := transport.get_extra_info("socket")):
         with suppress(OSError):
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, RESET_ON_CLOSE)
     transport.abort()
 
 
@@ -51,17 +52,26 @@ class Connection(web.RequestHandler):
         self.table = table
         self.opening: asyncio.Task[None] | None = None
         self.known = False  # whether it has shown a valid token
+        self.send_queue: SendQueue | None = None
         table.add(self)
 
     def drop(self) -> None:
         self.table.remove(self)
-        if self.transport:
-            reset(self.transport)
+        if self.send_queue:
+            self.send_queue.discard()
         elif self.opening:
             self.opening.cancel()
 
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.send_queue = SendQueue(cast(asyncio.Transport, transport))
+        super().connection_made(transport)
+
     def connection_lost(self, exc: BaseException | None) -> None:
-        self.table.remove(self)
+        gone = partial(self.table.remove, self)
+        if self.send_queue and self.send_queue.linger(gone):
+            self.table.move(self, self.table.slow)
+        else:
+            gone()
         super().connection_lost(exc)
 
     async def finish_response(self, *arguments: Any) -> tuple[web.StreamResponse, bool]:

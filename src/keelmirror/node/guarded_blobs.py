@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from functools import lru_cache
 from itertools import islice, takewhile
 from typing import TypeVar
@@ -14,7 +15,7 @@ from typing import TypeVar
 from keelmirror.blobs.store import BlobStore, DiskTrouble, Spool
 from keelmirror.catalog.view import View
 from keelmirror.node import blob_integrity
-from keelmirror.node.connections import reset
+from keelmirror.node.send_queue import SendQueue
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import State
 from keelmirror.verify.records import DOUBT_BYTES, Record
@@ -28,6 +29,15 @@ RECHECK_SECONDS = 10  # a blob is hashed on request at most this often
 SCRUB_STEP_SECONDS = 1
 CACHED_SIZES = 100_000
 CACHED_DOUBTS = 64  # versions
+
+
+@dataclass
+class _Transfer:
+    """The blobs that have been written to a connection since its queue was last empty."""
+
+    since: int
+    digests: set[bytes]
+    writing: bool = True
 
 
 class GuardedBlobStore:
@@ -47,7 +57,7 @@ class GuardedBlobStore:
         self._states = (State.ALLOWED, State.HELD) if held_too else (State.ALLOWED,)
         # One thread, so that an erase always follows any write that was let in before it.
         self._writer = ThreadPoolExecutor(1, "blobs")
-        self._transfers: dict[asyncio.Transport, tuple[int, Collection[bytes]]] = {}
+        self._transfers: dict[SendQueue, _Transfer] = {}
         self._doubts = lru_cache(CACHED_DOUBTS)(self._read_doubts)  # all transfers ask the same
         self._erased_version = 0
         self._again: list[int] = []
@@ -80,6 +90,11 @@ class GuardedBlobStore:
             sizes.clear()
         sizes[digest] = found[1]
         return found[1]
+
+    def is_stopped(self, digest: bytes) -> bool:
+        """Whether the catalog names these bytes, and does not let them be passed on."""
+        found = self.signed_catalog.view().blob(digest)
+        return found is not None and found[0] not in self._states
 
     def stopped(self, since: int, digests: Collection[bytes]) -> set[bytes]:
         """Those of the digests that could be passed on at an earlier version, and no longer can."""
@@ -137,27 +152,32 @@ class GuardedBlobStore:
     # Bytes going out.
 
     @contextmanager
-    def transfer(
-        self, transport: asyncio.Transport, since: int, digests: Collection[bytes]
-    ) -> Iterator[None]:
-        """Meanwhile, `cut` breaks the connection if any of these blobs is stopped.
+    def transfer(self, queue: SendQueue, since: int, digests: Collection[bytes]) -> Iterator[None]:
+        """Until the reader has them, `cut` breaks the connection if any of these blobs is stopped.
 
         `since` is a version that allows them. A view would stay open as long as the download.
         """
-        self._transfers[transport] = since, digests
+        if (transfer := self._transfers.get(queue)) and queue.size():
+            transfer.since, transfer.writing = min(transfer.since, since), True
+            transfer.digests.update(digests)
+        else:
+            transfer = self._transfers[queue] = _Transfer(since, set(digests))
+        queue.watched = True
         try:
             yield
         finally:
-            del self._transfers[transport]
+            transfer.writing = False
 
     def cut(self) -> None:
         """Break off the transfers of blobs that have been stopped."""
         version = self.signed_catalog.view().version
-        for transport, (since, digests) in self._transfers.items():
-            if since != version:
-                self._transfers[transport] = version, digests
-                if self.stopped(since, digests):
-                    reset(transport)
+        for queue, transfer in list(self._transfers.items()):
+            if not (transfer.writing or queue.size()):
+                del self._transfers[queue]
+            elif transfer.since != version:
+                since, transfer.since = transfer.since, version
+                if self.stopped(since, transfer.digests):
+                    queue.discard()
 
     # Bytes at rest.
 

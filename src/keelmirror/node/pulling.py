@@ -48,20 +48,21 @@ async def read_large(
 
 
 async def fill(
+    guarded: GuardedBlobStore,
     spool: Spool,
-    caller: Caller,
-    url: str,
-    patience: float,
-    query: str = "",
+    chunks: AsyncGenerator[bytes],
     progress: Callable[[], object] = lambda: None,
-) -> None:
-    """Add the rest of a blob to its spool."""
-    if spool.written < spool.size:
-        blob = Blob(spool.digest, spool.size)
-        async with aclosing(read_large(caller, url, blob, spool.written, patience, query)) as rest:
-            async for chunk in rest:
-                spool.write(chunk)
-                progress()
+) -> bool:
+    """Add chunks to a blob's spool. Returns False, and asks for no more, once it is stopped."""
+    async with aclosing(chunks):
+        if guarded.is_stopped(spool.digest):
+            return False
+        async for chunk in chunks:
+            if guarded.is_stopped(spool.digest):
+                return False
+            spool.write(chunk)
+            progress()
+    return True
 
 
 class BlobSource(Protocol):
@@ -87,7 +88,8 @@ class NodeSource:
     async def small(self, blobs: Sequence[Blob]) -> AsyncGenerator[list[tuple[bytes, memoryview]]]:
         version = self.guarded.signed_catalog.view().version
         for first in range(0, len(blobs), MAX_BATCH):
-            digests = [blob.digest for blob in blobs[first : first + MAX_BATCH]]
+            batch = blobs[first : first + MAX_BATCH]
+            digests = [it.digest for it in batch if not self.guarded.is_stopped(it.digest)]
             pull = Pull(digests, climb=self.climb, version=version)
             async with aclosing(read_small(self.caller, self.url, pull, self.patience)) as arrivals:
                 async for arrived in arrivals:
@@ -118,8 +120,5 @@ async def copy_blobs(guarded: GuardedBlobStore, source: BlobSource, blobs: list[
     for blob in blobs:
         if blob.size > INLINE_LIMIT:
             with guarded.store.spool(blob.digest, blob.size) as spool:
-                async with aclosing(source.large(blob, 0, blob.size)) as chunks:
-                    async for chunk in chunks:
-                        spool.write(chunk)
-                if spool.written:
+                if await fill(guarded, spool, source.large(blob, 0, blob.size)) and spool.written:
                     await guarded.commit(spool)

@@ -123,7 +123,7 @@ class BlobService:
             if stopped := self._guarded.stopped(version, names):
                 group = [part for d, part in zip(names, group, strict=True) if d not in stopped]
                 names = [digest for digest in names if digest not in stopped]
-            with self._guarded.transfer(body_writer.transport, version, names):
+            with self._guarded.transfer(body_writer.send_queue, version, names):
                 await body_writer.send(group)
             SERVED.inc(len(group))
 
@@ -212,7 +212,7 @@ class BlobService:
         self._size(digest)
         await response.prepare(request)
         body_writer = BodyWriter(request, response)
-        with self._guarded.transfer(body_writer.transport, version, [digest]):
+        with self._guarded.transfer(body_writer.send_queue, version, [digest]):
             yield body_writer
 
     async def _send_part(

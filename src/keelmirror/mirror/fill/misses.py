@@ -17,7 +17,7 @@ from keelmirror.mirror.owners import Owners, Source
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import FETCHED
-from keelmirror.node.pulling import fill, read_small
+from keelmirror.node.pulling import fill, read_large, read_small
 from keelmirror.node.serving import Arrival
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import messages
@@ -331,14 +331,14 @@ class LargeMisses:
 
     async def _fill(self, spool: Spool, source: Source, report: Report) -> None:
         def progress() -> None:
-            if not self._wanted(spool):
-                raise HttpError(410, "stopped meanwhile")
             # The last byte waits for the hash, so that no reader ever gets a whole wrong file.
             readable = min(spool.written, spool.size - 1)
             report(Growth(Stage.GROWING, str(spool.path), readable))
 
         query = query_for(source, self._guarded.signed_catalog.view().version)
+        blob = Blob(spool.digest, spool.size)
+        rest = read_large(self._caller, source.url, blob, spool.written, PATIENCE, query)
         try:
-            await fill(spool, self._caller, source.url, PATIENCE, query, progress)
+            await fill(self._guarded, spool, rest, progress)
         except NODE_FAILURES as error:
             _blame(self._neighbours, source.url, error)
