@@ -10,7 +10,7 @@ from itertools import accumulate
 from aiohttp import web
 
 from keelmirror.node.connections import connection_of, reset
-from keelmirror.node.send_queue import STALL_SECONDS
+from keelmirror.node.send_queue import STALL_SECONDS, SendQueue
 
 COPY_STEP = 128 << 10
 FILE_STEP = 1 << 20
@@ -65,10 +65,13 @@ class BodyWriter:
             raise ConnectionResetError
         self.transport = request.transport
         self._writer, self._connection = request.writer, connection_of(request)
-        assert self._connection.send_queue
-        self.send_queue = self._connection.send_queue
         self._chunked = "Transfer-Encoding" in response.headers
         self._tls = self.transport.get_extra_info("sslcontext") is not None
+
+    @property
+    def send_queue(self) -> SendQueue:
+        assert self._connection.send_queue
+        return self._connection.send_queue
 
     def _framed(self, parts: Parts) -> Parts:
         if self._chunked and (size := sum(map(len, parts))):
