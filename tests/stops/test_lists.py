@@ -1,5 +1,9 @@
 """Lists of targets as vendors publish them, and a result for each line."""
 
+import csv
+import io
+import random
+
 import pytest
 from click.testing import CliRunner
 
@@ -42,6 +46,19 @@ def read(tmp_path, text, given=None):
         ),
         ("Found\tPURL\ntoday\tpkg:npm/pad@1.0.1", None, PAD[:1]),
         ('"pad","1.0.1","1.0.2"', "npm", PAD),
+        ("# package,compromised version,fixed version\npad,1.0.1,1.0.2", "npm", PAD[:1]),
+        ("#,package,version\n1,pad,1.0.1\n# a remark\n2,pad,1.0.2 # too", "npm", PAD),
+        ('ticket,package,version\n"#1",pad,1.0.1\n"#2",pad,1.0.2', "npm", PAD),
+        ('name,version,note\npad,1.0.1,"see #12, soon"\n# pad,1.0.2,"was wrong', "npm", PAD[:1]),
+        ("# name, version\npad@1.0.1\n# purl\npkg:npm/pad@1.0.2 # too", None, PAD),
+        ('name;"affected\nversions";note\npad;1.0.1;"one\n#two\npad;1.0.2;"', "npm", PAD[:1]),
+        ("sep=;\nSeptember 2026;;\n;;\nName;Version;Note\nlib;1.1;", "pypi", ["pkg:pypi/lib@1.1"]),
+        ("Bad packages\npad@1.0.1\nName,Version\npad,1.0.2", "npm", PAD),
+        ("Name,Version\npad,1.0.1\nFixed version,Version,Name\n1.0.3,1.0.2,pad", "npm", PAD),
+        ('purl,affected versions\npkg:npm/pad,"1.0.1, 1.0.2"', None, PAD),
+        ('purl,affected versions\npkg:npm/pad@1.0.1,"1.0.1, 1.0.2"', None, PAD),
+        ("purl,version\npkg:npm/pad@1.0.1,1.0.1\npkg:npm/pad@1.0.2,", None, PAD),
+        ("purl,note\npkg:npm/pad,all of it", None, ["pkg:npm/pad"]),
     ],
 )
 def test_each_form_gives_its_versions(tmp_path, text, given, expected):
@@ -62,11 +79,63 @@ def test_each_form_gives_its_versions(tmp_path, text, given, expected):
         ("pkg:npm/pad@>= 1.0.1", "no list of exact versions"),
         ("pad@1.0.1 - 1.0.5", "no list of exact versions"),
         ("pad", "expected pkg:"),
+        ("ticket,package,version\nINC-1,@a/b,1.0.0\n#102,@a/b,1.0.1", "a comment or a row"),
+        ("purl,version\npkg:npm/pad@1.0.1,1.0.2", "disagree"),
+        ("purl,version\npkg:npm/pad,", "no list of exact versions"),
+        ("purl,bad versions\npkg:npm/pad,1.0.1", "no list of exact versions"),
+        ("Ecosystem;Name;Version\npypi;lib;1,1", "a decimal number"),
+        ('Name,Version\n@a/b,"1.0.1', "unexpected end of data"),
     ],
 )
 def test_what_is_ambiguous_is_named(tmp_path, text, cause):
     with pytest.raises(UsageError, match=f"line {len(text.splitlines())}: .*{cause}"):
         read(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("# library,bad,fixed\nlib,1.0,1.1", "may be a header"),
+        ("lib,1.0\nName,Version\nlib,1.1", "above the header"),
+        ("September 2026\nName,Version\nlib,1.1", "above the header"),
+        ("lib==latest\nName,Version\nlib,1.1", "no list of exact versions"),
+    ],
+)
+def test_a_first_line_that_reads_two_ways_is_named(tmp_path, text, cause):
+    with pytest.raises(UsageError, match=f"line 1: .*{cause}"):
+        read(tmp_path, text, "pypi")
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_a_table_gives_its_targets_however_a_spreadsheet_saves_it(tmp_path, seed):
+    chance = random.Random(seed)
+    notes = ["", "see #12, and", 'said "so"', "two\nlines", "x\n#pad;9.9.9", "vol\xe9", "a;b\tc"]
+    rows = [
+        {"Package": "pad", "Version": f"1.0.{n}", "Fixed version": "2.0.0"}
+        | {"Note": chance.choice(notes), "Ticket": chance.choice(["INC-1", "#102"])}
+        for n in range(chance.randrange(1, 6))
+    ]
+    columns, text = chance.sample(list(rows[0]), 5), io.StringIO(newline="")
+    quoting = chance.choice([csv.QUOTE_ALL, csv.QUOTE_MINIMAL])
+    writer = csv.DictWriter(text, columns, delimiter=chance.choice(",;\t"), quoting=quoting)
+    if chance.random() < 0.5:
+        writer.writerows([{columns[0]: "Report 2026"}, {}])
+    writer.writeheader()
+    writer.writerows([*rows, {}])
+    encoding = chance.choice(["utf-8", "utf-8-sig", "utf-16", "cp1252"])
+    (path := tmp_path / "list").write_bytes(text.getvalue().encode(encoding))
+    bare = columns[0] == "Ticket" and quoting == csv.QUOTE_MINIMAL
+    if bare and any(row["Ticket"] == "#102" for row in rows):
+        with pytest.raises(UsageError, match="a comment or a row"):
+            read_targets(path, "npm")
+    else:
+        assert [it.version for it in read_targets(path, "npm")] == [it["Version"] for it in rows]
+
+
+def test_a_target_in_another_encoding_is_named(tmp_path):
+    (tmp_path / "list").write_bytes("pkg:pypi/lib@1.0?file_name=\xe9.whl".encode("cp1252"))
+    with pytest.raises(UsageError, match="line 1: "):
+        read_targets(tmp_path / "list")
 
 
 @pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be", "utf-32-le"])

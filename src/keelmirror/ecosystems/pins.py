@@ -134,14 +134,14 @@ def marked_encoding(data: bytes) -> str | None:
     return next((name for marks, name in _MARKS if data.startswith(marks)), None)
 
 
-def read_text(path: Path) -> str:
+def read_text(path: Path, errors: str = "strict") -> str:
     """A file that users write, with plain line ends. It may be a pipe."""
     try:
         with open(path, "rb") as file:
             data = file.read(MAX_LOCKFILE + 1)
         if len(data) > MAX_LOCKFILE:
             raise Unreadable(path, _TOO_LARGE)
-        return TextIOWrapper(BytesIO(data), marked_encoding(data) or "utf-8").read()
+        return TextIOWrapper(BytesIO(data), marked_encoding(data) or "utf-8", errors).read()
     except OSError as error:
         raise Unreadable(path, str(error.strerror)) from None
     except UnicodeDecodeError:

@@ -2,8 +2,10 @@
 
 import csv
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple, ParamSpec
 
 from keelmirror.ecosystems import BY_OTHERS_NAME, ECOSYSTEMS, Ecosystem, ecosystem
 from keelmirror.ecosystems.pins import Unreadable, read_text
@@ -11,7 +13,10 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
 
 SHOWN = 100  # of the lines that cannot be read
+HEADER_LINES = 20  # that line breaks in its cells can give a header
+_DELIMITERS = ",;\t"
 _COMMENT = re.compile(r"(^|\s)#.*")
+_SPELLED_OUT = re.compile(r"\s*(pkg:|sha256:|@?[^@=,;\s]+(@|\s*==))", re.IGNORECASE)
 _BULLET = re.compile(r"^([-*+]\s|\d+[.)]\s|[•◦])\s*")
 _EXTRAS = re.compile(r"^([\w.-]+)\s*\[[\w.,\s-]*\](?=\s*==)")  # which choose no other files
 _PIN = re.compile(r"(@?[^@=,;\s]+)\s*(==|@|[,;\s])(.*)", re.DOTALL)
@@ -28,27 +33,67 @@ _COLUMNS = {
     "versions": re.compile(r"(package|affected|compromised|malicious|infected)?versions?"),
 }
 
+P = ParamSpec("P")
+_Result = list[Target] | str  # or why a line cannot be read
+
+
+class _Line(NamedTuple):
+    at: int
+    result: _Result
+
 
 def read_targets(path: Path | str, given: str | None = None) -> list[Target]:
     """`given` is the ecosystem of lines that name none. Raises UsageError for all bad lines."""
-    targets, problems = [], []
-    read_row: Callable[[str], list[Target]] | None = None
     try:
-        lines = read_text(Path(path)).split("\n")
+        # Names and versions are ASCII, so the code page of a spreadsheet's notes does not matter.
+        lines = read_text(Path(path), errors="replace").split("\n")
     except Unreadable as error:
         raise UsageError(str(error)) from None
-    for number, line in enumerate(lines, 1):
-        if not (text := (_COMMENT.sub("", line) if "#" in line else line).strip()):
-            continue
-        try:
-            targets += read_row(text) if read_row else read_line(_BULLET.sub("", text), given)
-        except (KeelError, csv.Error) as error:
-            if read_row or not (read_row := _row_reader(text, given)):
-                problems.append(f"{path}, line {number}: {error}")
+    listed: list[_Line] = []
+    for at, line in enumerate(lines):
+        result = _attempt(_listed, line, given)
+        if not (isinstance(result, list) and result) and (table := _Table.at(lines, at, given)):
+            listed = [_Line(it.at, _attempt(table.above, lines[it.at], it.result)) for it in listed]
+            listed += table.rows(lines, at)
+            break
+        listed.append(_Line(at, result))
+    else:
+        _doubt_hidden_header(lines, listed)
+    problems = [f"{path}, line {at + 1}: {it}" for at, it in listed if isinstance(it, str)]
     if problems:
         more = [f"and {len(problems) - SHOWN:,} more lines"] * (len(problems) > SHOWN)
         raise UsageError("\n".join(problems[:SHOWN] + more))
+    return [target for _, result in listed if isinstance(result, list) for target in result]
+
+
+def _attempt(read: Callable[P, list[Target]], *args: P.args, **options: P.kwargs) -> _Result:
+    try:
+        targets = read(*args, **options)
+    except (KeelError, csv.Error) as error:
+        return str(error)
+    if any("\ufffd" in f"{it.project}{it.version}{it.filename}" for it in targets):
+        return "it is not UTF-8 text"
     return targets
+
+
+def _listed(line: str, given: str | None) -> list[Target]:
+    text = _uncommented(line)
+    return read_line(_BULLET.sub("", text), given) if text else []
+
+
+def _uncommented(text: str) -> str:
+    return (_COMMENT.sub("", text) if "#" in text else text).strip()
+
+
+def _doubt_hidden_header(lines: list[str], listed: list[_Line]) -> None:
+    """Without a header every cell after the name is a version, and so would a fixed one be."""
+    first = next((it.at for it in listed if it.result), None)
+    if first is None or _SPELLED_OUT.match(lines[first]):
+        return
+    for at in range(first):
+        if any(lines[at].count(it) == lines[first].count(it) > 1 for it in _DELIMITERS):
+            cause = "it may be a header, and has no columns called name and version"
+            listed[at] = _Line(at, f"{cause}: call them so, or delete the line")
 
 
 def read_line(text: str, given: str | None = None) -> list[Target]:
@@ -66,35 +111,117 @@ def read_line(text: str, given: str | None = None) -> list[Target]:
     return [parse_target(text)]
 
 
-def _row_reader(header: str, given: str | None) -> Callable[[str], list[Target]] | None:
-    """None unless the line is the header of a table of packages."""
-    delimiter = max(",;\t", key=header.count)
-    titles = [re.sub("[^a-z]", "", title.lower()) for title in header.split(delimiter)]
-    found = {
-        column: [at for at, title in enumerate(titles) if pattern.fullmatch(title)]
-        for column, pattern in _COLUMNS.items()
-    }
-    if not (found["target"] or (found["name"] and found["versions"])):
+class _Table:
+    """The columns that a header gives. A `#` starts a comment only where no cell can."""
+
+    def __init__(self, titles: Sequence[str], delimiter: str, given: str | None) -> None:
+        self._titles = [
+            re.sub("[^a-z]", "", _uncommented(it.lstrip("# ")).lower()) for it in titles
+        ]
+        self._delimiter, self._given = delimiter, given
+        self._places = {
+            column: [at for at, title in enumerate(self._titles) if pattern.fullmatch(title)]
+            for column, pattern in _COLUMNS.items()
+        }
+        self._is_by_name = bool(self._places["name"] and self._places["versions"])
+
+    @classmethod
+    def at(cls, lines: list[str], at: int, given: str | None) -> "_Table | None":
+        """None unless this line starts the header of a table of packages."""
+        is_comment = lines[at].lstrip().startswith("#")
+        for delimiter in sorted(_DELIMITERS, key=lines[at].count, reverse=True):
+            with suppress(csv.Error):
+                titles, _ = _record(lines, at, delimiter, at + HEADER_LINES)
+                table = cls(titles, delimiter, given)
+                if table._is_by_name or (table._places["target"] and len(titles) > is_comment):
+                    return table
         return None
 
-    def read(line: str) -> list[Target]:
-        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True, strict=True))
-        if any(cells[len(titles) :]):
+    def above(self, line: str, result: _Result) -> list[Target]:
+        """What a line above the header names: nothing, if it is a title."""
+        if _SPELLED_OUT.match(_BULLET.sub("", line.strip())):
+            if isinstance(result, str):
+                raise KeelError(result)
+            return result
+        cells = next(csv.reader([line], delimiter=self._delimiter), [])
+        if len(cells) > 1 and sum(bool(it.strip()) for it in cells) == 1:
+            result = []  # as a spreadsheet saves a title
+        if any(type(it) is list and it for it in (result, _attempt(self._targets, cells))):
+            raise KeelError("it is above the header, and may be a title or a target")
+        return []
+
+    def rows(self, lines: list[str], header: int) -> Iterator[_Line]:
+        table, (_, end) = self, _record(lines, header, self._delimiter, len(lines))
+        while (at := end) < len(lines):
+            end = at + 1
+            if lines[at].lstrip().startswith("#"):
+                result = _attempt(table._comment, lines[at])
+            else:
+                try:
+                    cells, end = _record(lines, at, table._delimiter, len(lines))
+                except csv.Error as error:
+                    yield _Line(at, str(error))
+                    return  # where the next row starts is not known
+                result = _attempt(table._targets, cells)
+            if not (isinstance(result, list) and result):
+                other = _Table.at(lines, at, self._given)
+                if other and (other._is_by_name or other._titles == table._titles):
+                    table, (_, end) = other, _record(lines, at, other._delimiter, len(lines))
+                    continue
+            yield _Line(at, result)
+
+    def _comment(self, line: str) -> list[Target]:
+        cells = next(csv.reader([line], delimiter=self._delimiter))
+        named = self._places["target"] + self._places["name"]
+        is_first_read = any(0 in places for places in self._places.values())
+        if not is_first_read and any(cells[at].strip() for at in named if at < len(cells)):
+            raise KeelError(
+                "it may be a comment or a row: quote its first cell, or delete the line"
+            )
+        return []
+
+    def _targets(self, cells: Sequence[str]) -> list[Target]:
+        if len(cells) == 1 and _SPELLED_OUT.match(cells[0]) and not self._places["target"]:
+            return _listed(cells[0], self._given)
+        if any(map(_uncommented, cells[len(self._titles) :])):
             raise KeelError("it has more cells than the header: quote a list of versions")
-        if not any(cells):
+        if not any(it.strip() for it in cells):
             return []
-        row = {column: _cell(column, cells, places) for column, places in found.items()}
+        row = {column: _cell(column, cells, places) for column, places in self._places.items()}
+        if re.fullmatch(r"\d+,\d+", row["versions"]):
+            raise KeelError(f"{row['versions'][:300]} may be two versions, or a decimal number")
         if row["target"]:
-            return read_line(row["target"])
+            return self._with_versions(read_line(row["target"], self._given), row["versions"])
         name = "/".join(filter(None, (row["scope"], row["name"])))
-        kind = _ecosystem_of(name, "", row["ecosystem"].lower() or given)
+        kind = _ecosystem_of(name, "", row["ecosystem"].lower() or self._given)
         return _releases(kind, name, row["versions"])
 
-    return read
+    def _with_versions(self, named: list[Target], versions: str) -> list[Target]:
+        """What a row means that has a package URL, and perhaps a cell of versions."""
+        first = named[0]
+        is_whole = bool(first.project and not first.version and not first.digest)
+        if not (versions or (is_whole and any("version" in it for it in self._titles))):
+            return named
+        if not first.project:
+            return named
+        listed = _releases(ecosystem(first.ecosystem), first.project, versions)
+        own, others = {it.release.prefix for it in named}, {it.prefix for it in listed}
+        if own == others:
+            return named
+        if is_whole or (own < others and first == first.release):
+            return listed
+        raise KeelError("its package URL and its column of versions disagree")
+
+
+def _record(lines: list[str], at: int, delimiter: str, limit: int) -> tuple[list[str], int]:
+    """The cells of the record that starts at a line, and the line after it. Raises csv.Error."""
+    rest = (lines[it].rstrip(" ") + "\n" for it in range(at, min(limit, len(lines))))
+    reader = csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True)
+    return next(reader), at + reader.line_num
 
 
 def _cell(column: str, cells: Sequence[str], places: Sequence[int]) -> str:
-    texts = {cells[at].strip() for at in places if at < len(cells)} - {""}
+    texts = {_uncommented(cells[at]) for at in places if at < len(cells)} - {""}
     if len(texts) > 1:
         raise KeelError(f"two columns give its {column}")
     return texts.pop() if texts else ""
