@@ -57,7 +57,7 @@ class Load:
         goals = [done + rounds for done in self._rounds]
 
         def reached():
-            assert not self.failures
+            assert not self.failures, self.failures
             return all(done >= goal for done, goal in zip(self._rounds, goals, strict=True))
 
         eventually(reached, 2 * PATIENCE, "more installs and writes")

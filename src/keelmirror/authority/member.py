@@ -180,7 +180,7 @@ class Member:
             await asyncio.sleep(0)
 
     async def _heal(self, trouble: CatalogTrouble) -> None:
-        """Empty a damaged catalog, so that the log fills it from the other replicas."""
+        """Set a damaged catalog aside, so that the log fills it from the other replicas."""
         catalog_writer = self.catalog_writer
         async with catalog_writer.writing:
             await catalog_writer.in_thread(lambda: None)
@@ -191,6 +191,6 @@ class Member:
             if await is_sound(folder) and not isinstance(trouble, _Diverged):
                 return
             if not self.settings.peers:
-                raise Damaged(f"the catalog in {folder} is damaged: restore it from a backup")
-            await catalog_writer.in_thread(lambda: store.reset(folder))
+                raise Damaged(f"the catalog in {folder} is damaged: run `keel repair`")
+            await catalog_writer.in_thread(lambda: store.set_aside(folder))
             self.on_reset()

@@ -13,8 +13,8 @@ import msgspec
 from keelmirror.catalog import top
 from keelmirror.catalog.backlog import split
 from keelmirror.catalog.buckets import PendingTrie, check_order, hash_of, split_pending
-from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion
-from keelmirror.catalog.store import make_current, new_generation, put_head
+from keelmirror.catalog.failures import CATALOG_FAILURES, may_be_damage
+from keelmirror.catalog.store import copy_rows, make_current, new_generation, put_head
 from keelmirror.catalog.tables import (
     FORMAT,
     SUM_BYTES,
@@ -149,13 +149,8 @@ class Loader:
             spill.close()
 
 
-def audit(folder: Path, *, whole: bool = True) -> None:
+def audit(txn: Any, tables: Tables, view: View) -> None:
     """Rebuild everything from the leaves, and raise Damaged unless the disk holds the same."""
-    env, tables = open_tables(folder / "current")
-    txn = env.begin()
-    view = View(txn, tables)
-    if not whole:
-        return
     stored_format = format_of(txn.get(b"record", db=tables.meta))
     hashes: dict[int, bytes] = {}
     tombstones: set[bytes] = set()
@@ -192,11 +187,20 @@ def audit(folder: Path, *, whole: bool = True) -> None:
             unseal(FORMAT, row, "the catalog's history")
 
 
+def _main(folder: Path, depth: str, copy_to: str) -> None:
+    env, tables = open_tables(folder / "current")
+    txn = env.begin()
+    view = View(txn, tables)
+    if depth == "whole":
+        audit(txn, tables, view)
+    if copy_to:
+        copy_rows(txn, tables, Path(copy_to))
+
+
 if __name__ == "__main__":
     # In a process of its own, because LMDB trusts its pages and a flipped bit can crash it.
     try:
-        audit(Path(sys.argv[1]), whole=sys.argv[2] == "whole")
-    except (*CATALOG_FAILURES, BadAnswer, IndexError) as error:
-        if is_exhaustion(error):
-            raise
+        _main(Path(sys.argv[1]), *sys.argv[2:])
+    except (*CATALOG_FAILURES, BadAnswer, IndexError, OSError) as error:
         print(error)
+        sys.exit(0 if may_be_damage(error) and not isinstance(error, OSError) else 1)

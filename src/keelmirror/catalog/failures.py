@@ -8,12 +8,14 @@ import msgspec
 
 from keelmirror.errors import Damaged, KeelError
 
-# What reading or writing a catalog can raise. Those that are not exhaustion may be damage.
+# What reading or writing a catalog can raise. Not all of it is damage.
 CATALOG_FAILURES = (Damaged, lmdb.Error, msgspec.DecodeError)
 
 _NAMES = "ENOSPC", "EDQUOT", "EFBIG", "EIO", "EROFS", "EMFILE", "ENFILE", "ENOMEM", "EAGAIN"
 _CODES = {getattr(errno, name) for name in _NAMES}
 _TEXTS = tuple(map(os.strerror, _CODES))
+_NO_ACCESS = "EACCES", "EPERM", "ENOLCK", "ESTALE", "ENODEV", "ENOTCONN", "ETIMEDOUT", "EBUSY"
+_NO_ACCESS_TEXTS = tuple(os.strerror(getattr(errno, name)) for name in _NO_ACCESS)
 
 
 class AuditIncomplete(KeelError, OSError):
@@ -30,3 +32,8 @@ def is_exhaustion(error: BaseException) -> bool:
     if isinstance(error, OSError):
         return error.errno in _CODES
     return isinstance(error, lmdb.Error) and str(error).endswith(_TEXTS)
+
+
+def may_be_damage(error: BaseException) -> bool:
+    """False where the system ran out of something, or denied access to the files."""
+    return not (is_exhaustion(error) or str(error).endswith(_NO_ACCESS_TEXTS))

@@ -49,6 +49,7 @@ from keelmirror.verify.leaves import (
 from keelmirror.verify.merkle import REF_BYTES
 from keelmirror.verify.records import Changes, Record, decode_delta
 
+DAMAGED = "damaged"
 KEPT_VERSIONS = 20_000
 KEPT_DELTA_BYTES = 256 << 20
 UPGRADE_ROWS = 10_000
@@ -110,6 +111,44 @@ def reset(folder: Path) -> None:
     env, tables = open_tables(generation)
     with env, env.begin(write=True) as txn:
         put_head(txn, tables, Record(1, top.empty_top()[1], bytes(32), b""), b"", None)
+    make_current(generation)
+
+
+def set_aside(folder: Path) -> None:
+    """Start again as `reset` does, but keep the damaged catalog: it may be the last copy.
+
+    A bulk load deletes it. Until then only a larger one takes its place.
+    """
+    aside, generation = folder / DAMAGED, (folder / "current").resolve()
+    if _size(generation) > _size(aside):
+        shutil.rmtree(aside, ignore_errors=True)
+        aside.mkdir()
+        os.link(generation / "data.mdb", aside / "data.mdb")
+        sync_folder(aside)
+    reset(folder)
+
+
+def _size(generation: Path) -> int:
+    data = generation / "data.mdb"
+    return data.stat().st_size if data.exists() else 0
+
+
+def copy_rows(source: Any, tables: Tables, folder: Path) -> None:
+    """Switch a folder to a new generation with all the rows that a transaction reads.
+
+    This leaves behind what LMDB keeps for itself, such as its list of free pages.
+    """
+    generation = new_generation(folder)
+    try:
+        env, copies = open_tables(generation)
+        with env, env.begin(write=True) as txn:
+            for table, copy in zip(tables, copies, strict=True):
+                read, added = txn.cursor(copy).putmulti(source.cursor(table), append=True)
+                if read != added:
+                    raise Damaged("a table of the catalog is out of order")
+    except BaseException:
+        shutil.rmtree(generation)
+        raise
     make_current(generation)
 
 

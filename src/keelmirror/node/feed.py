@@ -1,12 +1,14 @@
 """The catalog's way from node to node: a stream of deltas and beats, or a whole copy."""
 
 import asyncio
+import shutil
 from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
 
 from keelmirror.catalog import bulk
+from keelmirror.catalog.store import DAMAGED
 from keelmirror.errors import BadAnswer
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.metrics import FOLLOWERS
@@ -197,6 +199,7 @@ async def load_catalog(
         if loader:
             await catalog_writer.in_thread(loader.abandon)
         raise
+    shutil.rmtree(folder / DAMAGED, ignore_errors=True)
     return dump
 
 

@@ -4,14 +4,16 @@ import asyncio
 import logging
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
+import lmdb
+
 from keelmirror.catalog import store
-from keelmirror.catalog.failures import AuditIncomplete
+from keelmirror.catalog.failures import AuditIncomplete, may_be_damage
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
@@ -123,7 +125,7 @@ class CatalogWriter(SignedCatalog):
 
     @classmethod
     async def open(cls, config: NodeConfig, *, expendable: bool = True) -> "CatalogWriter":
-        """Open or create the catalog. A damaged one is emptied, if others have a copy."""
+        """Open or create the catalog. A damaged one is set aside, if others have a copy."""
         folder = catalog_folder(config)
         data, crash = folder / "current" / "data.mdb", crash_file(config)
         # Damage may be what crashed it, and would again before an audit in the background ends.
@@ -136,9 +138,11 @@ class CatalogWriter(SignedCatalog):
             folder, whole=bool(crashed) or data.stat().st_size <= AUDIT_FIRST_BYTES
         ):
             if not expendable:
-                raise Damaged(f"the catalog in {folder} is damaged: restore it from a backup")
+                raise Damaged(f"the catalog in {folder} is damaged: run `keel repair`")
             log.error("the catalog is damaged, and will be copied from another node")
-            store.reset(folder)
+            store.set_aside(folder)
+        elif crashed:
+            await _rewrite(folder)
         if crashed:
             os.truncate(crash, 0)
         return cls(config)
@@ -170,9 +174,10 @@ class CatalogWriter(SignedCatalog):
 
         # The loop stands still for the computing: LMDB lets go of the GIL at every call, and
         # winning it back from a busy loop thousands of times would take far longer.
-        await self.in_thread(lambda: None)
-        draft = self._thread.submit(stage).result()
-        await self.in_thread(lambda: draft.commit(mark))
+        async with self._healing():
+            await self.in_thread(lambda: None)
+            draft = self._thread.submit(stage).result()
+            await self.in_thread(lambda: draft.commit(mark))
         return draft.record
 
     async def keep_beat(self, beat: Beat) -> None:
@@ -182,9 +187,32 @@ class CatalogWriter(SignedCatalog):
             draft.keep_beat(beat.says.version, encode(beat))
             draft.commit()
 
-        await self.in_thread(lambda: None)
-        draft = self._thread.submit(self.catalog.begin).result()
-        await self.in_thread(keep)
+        async with self._healing():
+            await self.in_thread(lambda: None)
+            draft = self._thread.submit(self.catalog.begin).result()
+            await self.in_thread(keep)
+
+    @asynccontextmanager
+    async def _healing(self) -> AsyncIterator[None]:
+        """Around a write. If LMDB fails it, see to it that a later one can succeed."""
+        try:
+            yield
+        except lmdb.PanicError as error:  # it says so to every transaction until it is reopened
+            log.critical("the catalog has to be opened again: %s", error)
+            os.abort()
+        except lmdb.Error as error:
+            if may_be_damage(error):
+                log.error("writing the catalog anew, because a write failed: %s", error)
+                await _rewrite(self.catalog.folder)
+            raise
+
+
+async def _rewrite(folder: Path) -> None:
+    """Heal damage that no audit sees, to LMDB's own pages. Damaged rows are left to the audits."""
+    try:
+        await is_sound(folder, copy_to=folder)
+    except AuditIncomplete as error:
+        log.error("%s", error)
 
 
 def catalog_folder(config: NodeConfig) -> Path:
@@ -196,12 +224,15 @@ def crash_file(config: NodeConfig) -> Path:
     return Path(config.dir) / "crash"
 
 
-async def is_sound(folder: Path, *, whole: bool = True) -> bool:
-    """Audit a catalog in another process, which damage may crash. If not `whole`, only open it."""
+async def is_sound(folder: Path, *, whole: bool = True, copy_to: Path | None = None) -> bool:
+    """Audit a catalog in another process, which damage may crash. If not `whole`, only open it.
+
+    A sound one is then made the catalog in `copy_to`. Nobody may write to that meanwhile.
+    """
     command = sys.executable, "-P", "-m", "keelmirror.catalog.bulk", folder
     try:
         process = await asyncio.create_subprocess_exec(
-            *command, "whole" if whole else "top", stdout=asyncio.subprocess.PIPE
+            *command, "whole" if whole else "top", copy_to or "", stdout=asyncio.subprocess.PIPE
         )
     except OSError as error:
         raise AuditIncomplete(f"the catalog in {folder} could not be audited: {error}") from None
@@ -216,9 +247,11 @@ async def is_sound(folder: Path, *, whole: bool = True) -> bool:
         raise
     finally:
         watch.cancel()
-    if process.returncode in CRASHES or said:
-        log.error("audit of %s: %s", folder, said.decode().strip() or "LMDB crashed")
+    finding = said.decode().strip()
+    if process.returncode not in (0, *CRASHES):
+        why = finding or f"the audit ended with {process.returncode}"
+        raise AuditIncomplete(f"the catalog in {folder} could not be audited: {why}")
+    if process.returncode or finding:
+        log.error("audit of %s: %s", folder, finding or "LMDB crashed")
         return False
-    if process.returncode:
-        raise AuditIncomplete(f"the catalog in {folder} could not be audited")
     return True

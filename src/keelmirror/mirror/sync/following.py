@@ -11,7 +11,7 @@ from itertools import count
 import msgspec
 
 from keelmirror.catalog import store
-from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion
+from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion, may_be_damage
 from keelmirror.config import NodeConfig
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.owners import OWNERS, Owners
@@ -44,14 +44,17 @@ Until = Callable[[], Coroutine[None, None, None]]  # returns when a source is to
 async def outlast_damage(
     config: NodeConfig, run: Callable[[CatalogWriter], Awaitable[None]]
 ) -> None:
-    """Run a following node until cancelled. A damaged catalog is thrown away and copied again."""
+    """Run a following node until cancelled. A damaged catalog is set aside and copied again."""
     while True:
         try:
             catalog_writer = await CatalogWriter.open(config)
             await outlast_exhaustion(partial(run, catalog_writer))
         except* CATALOG_FAILURES as errors:
-            log.error("starting over with an empty catalog: %s", errors.exceptions[0])
-            store.reset(catalog_folder(config))
+            if errors.subgroup(lambda it: isinstance(it, CATALOG_FAILURES) and may_be_damage(it)):
+                log.error("starting over with an empty catalog: %s", errors.exceptions[0])
+                store.set_aside(catalog_folder(config))
+            else:
+                log.error("cannot use the catalog: %s", errors.exceptions[0])
             await asyncio.sleep(1)
 
 
