@@ -17,7 +17,7 @@ from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import step_of
 from keelmirror.catalog import store
-from keelmirror.dashboard.search import search as find_packages
+from keelmirror.dashboard.search import find_targets
 from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.access.search import search
 from keelmirror.node.audit_log import read_log
@@ -113,7 +113,7 @@ async def logging(folder: Path, versions: int) -> None:
     view, oldest = catalog.view(), publish(0).entry.project
     for text in ("lib-a", oldest[6:], "nothing", f"{oldest}@1.0.0", f"{oldest}-1.0.0.tgz"):
         with timed(f"package search for {text}"):
-            await find_packages(view, text)
+            await find_targets(view, text)
     for what, ask in {
         "the newest 50 events": LogAsk(limit=50, subjects=4),
         "revocations": LogAsk(actions=["revoke"]),

@@ -23,6 +23,9 @@ SPELLINGS = {
     " \"Flask[async] == 3.1.0 ; python_version>'3'\" ": [f"{FLASK}@3.1.0"],
     "flask 3.1.0": [f"{FLASK}@3.1.0"],
     "flask>=3,<4": [FLASK, f"{FLASK}-cors"],
+    "flask install express": [],
+    "pip install flask": [],
+    "run express@5.1.0": [],
     "flask==": [FLASK, f"{FLASK}-cors"],
     "pypi/flask": [FLASK, f"{FLASK}-cors"],
     "PyPI/Flask_C": [f"{FLASK}-cors"],
@@ -128,13 +131,13 @@ def test_a_revocation_shows_in_results_and_leaves_a_selection_alone(cluster, pag
     signed_in(cluster, page)
     signed_in(cluster, searching := new_page(), view="#q=lib-")
     states = searching.locator("#results .pill")
-    expect(states).to_have_text(["revoked", "allowed", "allowed"])
+    expect(states).to_have_text(["partly stopped", "allowed", "allowed"])
     page.locator("#stops .reason").select_text()
     searching.locator("#results code").last.select_text()
 
     cluster.revoke("pkg:pypi/lib-b@1.0")
     expect(page.locator("#stops .event")).to_have_count(2)
-    expect(states).to_have_text(["revoked", "revoked", "allowed"])
+    expect(states).to_have_text(["partly stopped", "partly stopped", "allowed"])
     assert page.evaluate("String(getSelection())").strip() == "copy me"
     assert searching.evaluate("String(getSelection())").strip() == "pypi/lib-c"
 

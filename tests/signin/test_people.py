@@ -87,7 +87,8 @@ def test_only_signing_in_waits_for_the_provider(company, new_page, tmp_path):
     finally:
         company.provider.stop()
     try:
-        assert "cannot ask" in company.keel("login", "--device", code=1).stderr
+        said = company.keel("login", "--device", code=1).stderr
+        assert "cannot ask" in said and "Connection refused" in said and "SSLContext" not in said
     finally:
         company.provider.start()
     company.job()  # under the provider's new key

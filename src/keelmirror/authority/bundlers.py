@@ -1,17 +1,14 @@
 """Finding the files that carry a copy of a package inside them, by their manifests."""
 
 from collections import defaultdict
-from contextlib import suppress
-from hashlib import sha256
 
 from aiohttp import web
 
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import may_bundle
-from keelmirror.ecosystems.manifest import decode_manifest
-from keelmirror.ecosystems.targets import Target, packages_inside
-from keelmirror.errors import KeelError
+from keelmirror.ecosystems.targets import Target
+from keelmirror.node.bundled import inside
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.time_slices import TimeSlicer
@@ -41,10 +38,10 @@ async def find_bundlers(view: View, store: BlobStore, targets: list[Target]) -> 
             await pace.rest()
     ecosystems = {alias.ecosystem for alias in wanted if alias.project}
     for entry in filter(may_bundle, view.bundlers()):
-        inside = _inside(store, entry)
-        if inside is None and (entry.ecosystem in ecosystems or not ecosystems):
+        copies = inside(store, entry)
+        if copies is None and (entry.ecosystem in ecosystems or not ecosystems):
             unread.append(str(Target.of(entry).release))
-        for copy in inside or ():
+        for copy in copies or ():
             for alias, target in wanted.get(_family(copy), ()):
                 if not (alias.version and copy.version) or alias.prefix == copy.prefix:
                     found[str(target)][str(Target.of(entry).release)] = None
@@ -60,11 +57,3 @@ async def find_bundlers(view: View, store: BlobStore, targets: list[Target]) -> 
 
 def _family(target: Target) -> Target:
     return target.whole if target.project else target
-
-
-def _inside(store: BlobStore, entry: Entry) -> list[Target] | None:
-    with suppress(KeelError):
-        content = entry.bundles and entry.manifest and store.read(entry.manifest.digest)
-        if content and entry.manifest and sha256(content).digest() == entry.manifest.digest:
-            return packages_inside(entry.ecosystem, decode_manifest(bytes(content)))
-    return None

@@ -83,7 +83,7 @@ class Authority:
         self.server.describe = self._describe
         self._add_routes()
         SignInRoutes(self.server, monitor := Monitor(catalog_writer))
-        Dashboard(self.server, monitor)
+        Dashboard(self.server, monitor, self.origin.guarded.store)
         self.notifier = Notifier(
             catalog_writer, monitor, member.signer.stored_keys, lambda: member.sequencer
         )
@@ -106,7 +106,7 @@ class Authority:
         route("POST", messages.WITNESS, "node", self.guard.serve, always=True)
         route("POST", incidents.LOG, "audit", partial(serve_log, catalog_writer))
         route("POST", incidents.BUNDLERS, None, partial(serve_bundlers, self.origin.guarded))
-        route("POST", incidents.STOPS, None, partial(serve_stops, catalog_writer))
+        route("POST", incidents.STOPS, None, partial(serve_stops, self.origin.guarded))
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(
             serve_replicas, catalog_writer, lambda: self.member.signer.key(catalog_writer.root())

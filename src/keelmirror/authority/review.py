@@ -4,17 +4,22 @@ from aiohttp import web
 
 from keelmirror.authority import migration
 from keelmirror.authority.overlay import Overlay
+from keelmirror.node.bundled import as_installed
+from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
-from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.stops import read_stops
+from keelmirror.verify.leaves import State
 from keelmirror.wire.incidents import StopsAsk
 
 
-async def serve_stops(signed_catalog: SignedCatalog, request: web.Request) -> web.Response:
+async def serve_stops(guarded: GuardedBlobStore, request: web.Request) -> web.Response:
     if not {"revoke", "audit"} & set(request[GRANT].scopes):
         raise web.HTTPForbidden(text="this token lacks both the scopes revoke and audit")
     ask = await read_message(request, StopsAsk)
     target = read_targets([ask.target])[0] if ask.target else None
-    if migration.blocks_writes(Overlay(view := signed_catalog.view())):
+    if migration.blocks_writes(Overlay(view := guarded.signed_catalog.view())):
         raise web.HTTPServiceUnavailable(text="the catalog's holds are still being migrated")
-    return reply(await read_stops(view, target, ask.start))
+    page = await read_stops(view, target, ask.start)
+    if target and page.summary and page.summary.state is State.ALLOWED:
+        page.summary = await as_installed(view, guarded.store, target)
+    return reply(page)

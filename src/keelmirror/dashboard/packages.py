@@ -4,10 +4,12 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 
+from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.dashboard.ordering import in_order, target_order
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.node.stops import read_stops, summarize
+from keelmirror.node.bundled import as_installed
+from keelmirror.node.stops import read_stops
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, HoldSource, State
 from keelmirror.wire.incidents import Finding, merged
@@ -19,7 +21,7 @@ _STANDINGS = "revoked", "held", "settled", "overruled"
 Fields = dict[str, object]
 
 
-async def describe_package(view: View, target: Target) -> Fields:
+async def describe_package(view: View, store: BlobStore, target: Target) -> Fields:
     """All its files, the highest version first, and every stop that bears on it."""
     leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
     files: list[tuple[Target, Fields]] = []
@@ -31,15 +33,19 @@ async def describe_package(view: View, target: Target) -> Fields:
             await pace.rest()
     files = await in_order(files, lambda row: target_order(row[0]))
     findings = merged([it async for page in _pages(view, target) for it in page])
+    summary = await as_installed(view, store, target)
+    people = [
+        it for it in findings if it.standing == "held" and it.hold.source is HoldSource.PERSON
+    ]
     return {
         "target": str(target),
         "project": str(target.whole) if target.project else "",
         "version": view.version,
-        "state": (await summarize(view, target)).text,
+        "state": summary.text,
+        "bundles": summary.bundled and {"target": summary.bundled, "reason": summary.reason},
         "stops": await _grouped(findings),
-        "releasable": any(
-            it.standing == "held" and it.hold.source is HoldSource.PERSON for it in findings
-        ),
+        "releasable": any(_is_within(parse_target(it.target), target) for it in people),
+        "held_by_people": bool(people),
         "files": [fields for _, fields in reversed(files)],
     }
 
@@ -58,6 +64,11 @@ async def awaiting_review(view: View) -> Fields:
         "admitted": admitted,
         "holds": [stop_fields(it) | {"admitted": it.admitted} for it in first],
     }
+
+
+def _is_within(held: Target, target: Target) -> bool:
+    """Whether a release of the target ends a hold. One on bytes is not within any name."""
+    return held.prefix.startswith(target.prefix)
 
 
 def stop_fields(finding: Finding) -> Fields:

@@ -1,5 +1,7 @@
 """Revocations, holds and releases: what each was of, and whether that still stands."""
 
+from itertools import groupby
+
 from keelmirror.catalog.view import View
 from keelmirror.dashboard.ordering import in_order, target_order
 from keelmirror.dashboard.packages import Fields, stop_fields
@@ -7,8 +9,9 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import UsageError
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.stop_log import STOP_ACTIONS, StopEvent, stops_before, stops_from
-from keelmirror.node.stops import read_stops
-from keelmirror.wire.incidents import LogAsk
+from keelmirror.node.stops import read_stops, would_cover
+from keelmirror.verify.leaves import Project, own_key
+from keelmirror.wire.incidents import Event, LogAsk
 
 EVENTS = 12
 SUBJECTS = 5
@@ -41,15 +44,37 @@ async def whole_stop(view: View, position: bytes) -> Fields:
 
 async def history(view: View, target: Target) -> Fields:
     """The latest that bear on a target. `version` is one that has all of them, or 0."""
-    page = await read_log(view, LogAsk([str(target)], list(STOP_ACTIONS), limit=EVENTS, subjects=0))
-    events = [  # the parts of a large one are one line
-        {"time": it.time, "who": it.who, "action": it.action, "reason": it.detail}
-        for it, newer in zip(page.events, [None, *page.events], strict=False)
-        if not newer or (it.who, it.action, it.detail) != (newer.who, newer.action, newer.detail)
-    ]
+    ask = LogAsk([str(target)], list(STOP_ACTIONS), limit=EVENTS, subjects=SUBJECTS)
+    page = await read_log(view, ask)
+    found = [it for it in page.events if not _is_for_other_versions(view, it, target)]
+    events: list[Fields] = []
+    for _, parts in groupby(found, lambda it: (it.who, it.action, it.detail)):
+        first, *rest = parts  # those of a large one are one line
+        subjects = list(dict.fromkeys(name for it in (first, *rest) for name in it.subjects))
+        events.append(
+            {"time": first.time, "who": first.who, "action": first.action, "reason": first.detail}
+            | {
+                "subjects": subjects[:SUBJECTS],
+                "more": len(subjects) > SUBJECTS or first.count > SUBJECTS,
+            }
+        )
     # A search that ran out of time has still ruled out all that is newer than where it stopped.
-    version = page.events[0].version if page.events else int.from_bytes(page.rest[:8])
+    version = found[0].version if found else int.from_bytes(page.rest[:8])
     return {"events": events, "version": version, "older": bool(page.rest)}
+
+
+def _is_for_other_versions(view: View, event: Event, target: Target) -> bool:
+    """The log names only the project of an advisory. Its hold has the versions."""
+    if not target.version or event.subjects != [str(target.whole)]:
+        return False
+    covering = [
+        would_cover(leaf, hold, target)
+        for leaf in view.at(own_key(target.whole.prefix))
+        if type(leaf) is Project
+        for hold in leaf.holds
+        if hold.reason == event.detail
+    ]
+    return bool(covering) and not any(covering)
 
 
 def _order(text: str) -> tuple[object, ...]:

@@ -3,6 +3,7 @@
 Only replicas serve it: its script sees the token that is typed in, and mirrors are not trusted.
 """
 
+import asyncio
 import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -12,7 +13,9 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
+from keelmirror.config import ClientConfig
 from keelmirror.dashboard import holds, packages, recent, session
 from keelmirror.dashboard.packages import Fields
 from keelmirror.dashboard.search import search
@@ -20,13 +23,15 @@ from keelmirror.dashboard.shared_reads import SharedReads
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Damaged, Forbidden, KeelError, UsageError
 from keelmirror.incident.review import read_alerts
-from keelmirror.incident.who import find_fetchers
+from keelmirror.incident.who import FetchReport, find_fetchers
+from keelmirror.node.bundled import as_installed
 from keelmirror.node.health import LATE_PERIODS
-from keelmirror.node.monitor import Monitor
+from keelmirror.node.monitor import SILENT_SECONDS, Monitor
 from keelmirror.node.server import Server
 from keelmirror.node.stop_log import newest_stop
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.beats import lifetime_ms, period
+from keelmirror.verify.leaves import State
 
 PAGE = "/ui"
 WHO_SECONDS = 20
@@ -50,9 +55,9 @@ Answer = Callable[[web.Request], Awaitable[object]]
 
 
 class Dashboard:
-    def __init__(self, server: Server, monitor: Monitor) -> None:
+    def __init__(self, server: Server, monitor: Monitor, store: BlobStore) -> None:
         self._server, self._signed_catalog, self._monitor = server, server.signed_catalog, monitor
-        self._reads = SharedReads()
+        self._store, self._reads = store, SharedReads()
         # Read now, so that an upgrade under a running replica does not mix two releases.
         folder = files(__package__).joinpath("static")
         self._files = {it.name: it.read_text("utf-8") for it in folder.iterdir()}
@@ -136,25 +141,53 @@ class Dashboard:
         return await self._events(request, recent.history, _target(request))
 
     async def _search(self, request: web.Request) -> Fields:
-        return await search(self._signed_catalog.view(), request.query.get("q", "")[:MAX_QUERY])
+        text = request.query.get("q", "")[:MAX_QUERY]
+        return await search(self._signed_catalog.view(), self._store, text)
 
     async def _project(self, request: web.Request) -> Fields:
         view, target = self._signed_catalog.view(), _target(request)
         return await self._reads.get(
-            target, view.record, lambda: packages.describe_package(view, target)
+            target, view.record, lambda: packages.describe_package(view, self._store, target)
         )
 
     async def _who(self, request: web.Request) -> Fields:
         config, target = session.config_of(request, self._signed_catalog), _target(request)
-        nodes = (await self._monitor.health("mirror")).nodes
-        waits = request.query.get("wait")  # for those too that give no status
-        silent = {node.url: node.error for node in nodes if node.error and not waits}
-        report = await find_fetchers(config, [target], 0, WHO_SECONDS, silent)
+        report, silent = await self._fetchers(config, target, bool(request.query.get("wait")))
+        view, stopped = self._signed_catalog.view(), (State.REVOKED, State.HELD)
+        bundlers = [
+            it
+            for each in report.bundlers.found.values()
+            for it in each
+            if (await as_installed(view, self._store, parse_target(it))).state in stopped
+        ]
         return report.fields() | {
+            "stopped_bundlers": bundlers,
             "doubt": report.doubt,
             "now": time.time(),
             "skipped": list(silent),
         }
+
+    async def _fetchers(
+        self, config: ClientConfig, target: Target, patient: bool
+    ) -> tuple[FetchReport, dict[str, str]]:
+        """Unless `patient`, it leaves out the mirrors that give no status, also from midway on."""
+
+        async def silent() -> dict[str, str]:
+            nodes = () if patient else (await self._monitor.health("mirror")).nodes
+            return {node.url: node.error for node in nodes if node.error}
+
+        left_out = await silent()
+        while True:
+            asking = asyncio.create_task(find_fetchers(config, [target], 0, WHO_SECONDS, left_out))
+            try:
+                while not (await asyncio.wait([asking], timeout=SILENT_SECONDS))[0]:
+                    if (now := await silent()).keys() - left_out.keys():
+                        left_out = left_out | now
+                        break
+                else:
+                    return asking.result(), left_out
+            finally:
+                asking.cancel()
 
     async def _review(self, request: web.Request) -> Fields:
         session.require(request, "revoke", "audit")

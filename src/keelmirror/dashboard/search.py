@@ -7,11 +7,12 @@ from itertools import islice
 from typing import NamedTuple
 from urllib.parse import unquote
 
+from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
-from keelmirror.node.stops import summarize
+from keelmirror.node.bundled import as_installed
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, Project, own_key
 
@@ -25,6 +26,7 @@ _EXTRAS = re.compile(r"\[[^\[\]]*\]")
 _CONSTRAINT = re.compile(r"\s*([<>;,]|[~!]=).*", re.DOTALL)
 _BEFORE_VERSION = re.compile(r"[-_](?=v?\d)")
 _VERSION = re.compile(r"v?\d")
+_AFTER_NAME = re.compile(r"v?\d|\W|$")
 _EXTENSION = re.compile(r"\.[a-z][a-z0-9]*\Z")
 _PUNCTUATION = re.compile(r"[^a-z0-9\n]")
 
@@ -35,17 +37,17 @@ class _Reading(NamedTuple):
     version: str = ""
 
 
-async def search(view: View, text: str) -> dict[str, object]:
+async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
     """What the text names exactly, then names that start with it, then those that contain it."""
-    found = await _targets(view, text.encode(errors="replace").decode().strip().strip("\"'`"))
+    found = await find_targets(view, text.encode(errors="replace").decode().strip().strip("\"'`"))
     results = [
-        {"target": str(target), "state": (await summarize(view, target)).text}
+        {"target": str(target), "state": (await as_installed(view, store, target)).text}
         for target in found[:MAX_RESULTS]
     ]
     return {"results": results, "more": len(found) > MAX_RESULTS}
 
 
-async def _targets(view: View, typed: str) -> list[Target]:
+async def find_targets(view: View, typed: str) -> list[Target]:
     if _DIGEST.fullmatch(typed) or typed.lower().startswith("sha256:"):
         return [parse_target("sha256:" + typed.rpartition(":")[2])]
     if typed.lower().startswith("pkg:"):
@@ -94,6 +96,8 @@ def _readings(kinds: list[Ecosystem], text: str) -> Iterator[_Reading]:
             pieces = text.split(separator, MAX_PIECES)
             for end in range(len(pieces) - 1, 0, -1):
                 rest = [piece.strip(" \"'") for piece in pieces[end:]]
+                if separator == " " and not _AFTER_NAME.match(rest[0]):
+                    continue  # the first word of a command or a sentence names no package
                 version = next(filter(_VERSION.match, rest), rest[0])
                 if name := separator.join(pieces[:end]).strip(" ="):
                     yield _Reading(kind, name, version)

@@ -79,6 +79,8 @@ async def summarize(view: View, target: Target) -> Summary:
         verdict = target.verdict([*files.values()])
     stopped = [is_stopped(file) for file in files.values()] or [verdict.stopped]
     partly = not all(stopped) and (any(stopped) or (stopped_within and not target.version))
+    if target.project and not target.version and any(stopped) and not target.ruling(own).stopped:
+        partly = True  # its next release would install
     return Summary(verdict.state, verdict.reason, partly)
 
 
@@ -95,7 +97,7 @@ def _within(view: View, target: Target, start: bytes = b"") -> Iterator[tuple[by
     return (row for row in rows if target.includes(row[1]))
 
 
-def _would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
+def would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
     """Only a project's hold can be for other versions than the one that is asked about."""
     if type(leaf) is not Project or not asked or not asked.version:
         return True
@@ -132,7 +134,7 @@ class _Reader:
                 continue  # it no longer awaits a second person
             if hold.status is HoldStatus.ACTIVE:
                 held.append(Finding(name, "held", hold))
-            elif hold.source is not HoldSource.PERSON and _would_cover(leaf, hold, asked):
+            elif hold.source is not HoldSource.PERSON and would_cover(leaf, hold, asked):
                 found.append(Finding(name, "overruled", hold))
         if not held:
             return found

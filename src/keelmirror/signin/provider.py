@@ -13,7 +13,7 @@ from joserfc.errors import InvalidKeyIdError, JoseError
 from joserfc.jwk import KeySet
 
 from keelmirror.errors import BadAnswer, Forbidden, KeelError
-from keelmirror.wire.calls import address, describe, tls_context
+from keelmirror.wire.calls import address, cannot_connect, describe, tls_context
 from keelmirror.wire.frames import read_whole
 
 ALGORITHMS = [f"{kind}{bits}" for kind in ("RS", "PS", "ES") for bits in (256, 384, 512)]
@@ -117,6 +117,9 @@ class Provider:
                 ) as response,
             ):
                 body = await read_whole(response.content, MAX_BYTES, PATIENCE)
+        except aiohttp.ClientConnectorError as error:
+            cause = cannot_connect(error.host, error.port, error.os_error)
+            raise KeelError(f"cannot ask {self._issuer}: {cause}") from None
         except (aiohttp.ClientError, OSError) as error:
             raise KeelError(f"cannot ask {self._issuer}: {describe(error)}") from None
         try:

@@ -188,9 +188,12 @@ class Summary(msgspec.Struct):
     state: State
     reason: str
     partly: bool  # some of it is stopped, and some is not
+    bundled: str = ""  # the stopped package in it, if that alone stops it
 
     @property
     def text(self) -> str:
+        if self.bundled:
+            return "refused"
         words = {State.SEEN: "not admitted yet", State.UNLISTED: "not in the catalog"}
         return "partly stopped" if self.partly else words.get(self.state, self.state.name.lower())
 

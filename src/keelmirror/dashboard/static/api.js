@@ -1,7 +1,7 @@
 // Asking the replica, and keeping the answers that the view uses current.
 
-import { credential, INVALID, signOut } from "./session.js";
-import { redraw } from "./state.js";
+import { credential, ENDED, INVALID, signOut } from "./session.js";
+import { redraw, state } from "./state.js";
 
 const PATIENCE_MS = 90_000;
 const RETRY_MS = 2000;
@@ -22,7 +22,7 @@ export async function ask(path, query = {}, { body, signal = AbortSignal.timeout
     throw new Error("This replica does not answer.");
   }
   if (token !== credential()) throw new Error("You have signed out.");
-  if (response.status === 401) signOut(INVALID);
+  if (response.status === 401) signOut(state.cluster ? ENDED : INVALID);
   if (response.status === 503) throw new Error("This replica is catching up, and cannot say yet.");
   if (!response.ok) throw new Error(text, { cause: response.status });
   return JSON.parse(text);

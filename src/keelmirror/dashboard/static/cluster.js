@@ -13,6 +13,9 @@ export const elapsed = () => (performance.now() - state.heard) / 1000;
 
 export const isSilent = () => state.unanswered !== undefined && performance.now() - state.unanswered > SILENT_MS;
 
+/** Also true in a tab that was hidden, and so has not asked. */
+export const isOutdated = () => isSilent() || 1000 * elapsed() > SILENT_MS + POLL_MS;
+
 export const nodesOf = (role) => state.cluster.health.nodes.filter((node) => node.role === role);
 
 export const isFresh = (node) => node.serving && node.beat_age !== null && node.beat_age <= state.cluster.late;

@@ -1,8 +1,9 @@
 // Placing and ending a hold.
 
 import { ask, askAgain } from "./api.js";
+import { isOutdated } from "./cluster.js";
 import { byId, make } from "./dom.js";
-import { readable } from "./format.js";
+import { iso, readable, utc } from "./format.js";
 import { button, remark } from "./parts.js";
 import { may } from "./session.js";
 import { choose, state } from "./state.js";
@@ -18,7 +19,7 @@ export function holdButtons({ target, state: standing, releasable, version }) {
   return may("revoke") && [standing !== "revoked" && opener("hold"), releasable && opener("release")];
 }
 
-export function holdForm({ target, project }) {
+export function holdForm({ target, project, releasable, held_by_people: heldByPeople }) {
   const key = `draft of ${target}`;
   const { action, seen, sending, outcome } = state.choices.get(key) ?? {};
   const close = (said) => {
@@ -32,13 +33,14 @@ export function holdForm({ target, project }) {
     choose(key, { action, seen, sending: true });
     try {
       const { done, result } = await ask("hold", {}, { body });
-      close({ done, text: `${readable(target)}: ${result}.` });
+      close({ done, action, text: `${readable(target)}: ${result}, at ${utc(iso(state.cluster.now))}.` });
     } catch (error) {
       const text = error.cause ? error.message : `${error.message} It may or may not have been saved, and sending it again is safe.`;
       choose(key, { action, seen, outcome: { text } });
     }
     askAgain("project", "history", "search");
   };
+  const stands = (outcome?.action === "hold") === releasable && !isOutdated();
   const effect = action === "release"
     ? "This ends people's holds on it and within it. What advisories hold, and what is revoked, stays stopped."
     : `Installs of ${target === project ? "every version, future ones too," : "it"} are refused until the hold ends. Everyone who is refused sees the reason.`;
@@ -50,6 +52,7 @@ export function holdForm({ target, project }) {
       remark(effect),
       make("div.actions", make("button.primary", sending ? "Saving…" : LABELS[action]), button("Cancel", () => close())),
     ),
-    make(`p.outcome.${outcome?.done ? "good" : "bad"}`, { role: "status" }, outcome?.text),
+    may("revoke") && heldByPeople && !releasable && remark("To end a hold, open the target that it is on."),
+    make(`p.outcome.${outcome?.done ? (stands ? "good" : "plain") : "bad"}`, { role: "status" }, outcome?.text),
   ];
 }

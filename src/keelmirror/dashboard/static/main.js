@@ -49,6 +49,10 @@ addEventListener("hashchange", () => {
   if (document.activeElement === document.body) byId("board").focus({ preventScroll: true });
   scrollTo(0, 0);
 });
+document.addEventListener("visibilitychange", () => {
+  draw();
+  state.wake?.();
+});
 setInterval(() => document.hidden || draw(), TICK_MS);
 startSearch();
 startSession();

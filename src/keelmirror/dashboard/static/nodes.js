@@ -1,6 +1,6 @@
 // The state of the cluster: four figures, the warnings and the nodes.
 
-import { elapsed, isFresh, isSilent, nodesOf } from "./cluster.js";
+import { elapsed, isFresh, isOutdated, nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { byName, number, seconds } from "./format.js";
 import { button, card, pill, remark, table } from "./parts.js";
@@ -14,32 +14,32 @@ export function tiles() {
   const mirrors = nodesOf("mirror");
   const fresh = mirrors.filter(isFresh).length;
   const age = health.beat_age === null ? null : health.beat_age + elapsed();
-  const known = (text) => (isSilent() ? "unknown" : text);
+  const known = (text) => (isOutdated() ? "unknown" : text);
   const figures = [
     ["Fresh mirrors", known(`${fresh} of ${mirrors.length}`), tone(fresh === mirrors.length)],
-    ["Newest beat", age === null ? "none" : `${seconds(age)} old`, isSilent() || age === null || health.beat_age > late ? "bad" : "good"],
-    ["Leader", known(health.leader ?? "none"), isSilent() ? "plain" : health.leader ? "normal" : "bad"],
-    ["Catalog version", number(health.version), isSilent() ? "plain" : "normal"],
+    ["Newest beat", age === null ? "none" : `${seconds(age)} old`, isOutdated() || age === null || health.beat_age > late ? "bad" : "good"],
+    ["Leader", known(health.leader ?? "none"), isOutdated() ? "plain" : health.leader ? "normal" : "bad"],
+    ["Catalog version", number(health.version), isOutdated() ? "plain" : "normal"],
   ];
   return make("dl", { id: "tiles" }, figures.map(([name, value, kind]) => make("div", make("dt", name), make(`dd.figure.${kind}`, value))));
 }
 
 export function warnings() {
-  const texts = isSilent() ? [] : state.cluster.health.warnings;
+  const texts = isOutdated() ? [] : state.cluster.health.warnings;
   const items = texts.map((text) => make("li", { "data-key": text.replace(/\b\d+ s\b/g, "") }, text));
   return items.length > 0 && make("ul", { id: "warnings", tabindex: items.length > 4 && "0", "aria-label": "Warnings" }, items);
 }
 
 function regionRow([region, mirrors]) {
-  const mark = (node) => make(`span.mark.${node.error && !isSilent() ? "bad" : tone(isFresh(node))}`, { title: `${node.name}: ${node.state}` });
-  const fresh = isSilent() ? "unknown" : `${mirrors.filter(isFresh).length} of ${mirrors.length}`;
+  const mark = (node) => make(`span.mark.${node.error && !isOutdated() ? "bad" : tone(isFresh(node))}`, { title: `${node.name}: ${node.state}` });
+  const fresh = isOutdated() ? "unknown" : `${mirrors.filter(isFresh).length} of ${mirrors.length}`;
   return make("li", { "data-key": region }, make("span", region), make("span.marks", { "aria-hidden": "true" }, mirrors.map(mark)), make("span", fresh));
 }
 
 function nodeRow(node) {
-  const shown = isSilent() ? "unknown" : node.state === "serving" && node.role === "mirror" && !isFresh(node) ? "lagging" : node.state;
-  const age = node.beat_age === null || isSilent() ? "–" : make("span.ticking", `${node.beat_age.toFixed(1)} s`);
-  return [node.url, make("b", node.name), node.region || "–", pill(shown), isSilent() ? "–" : number(node.lag), age];
+  const shown = isOutdated() ? "unknown" : node.state === "serving" && node.role === "mirror" && !isFresh(node) ? "lagging" : node.state;
+  const age = node.beat_age === null || isOutdated() ? "–" : make("span.ticking", `${node.beat_age.toFixed(1)} s`);
+  return [node.url, make("b", node.name), node.region || "–", pill(shown), isOutdated() ? "–" : number(node.lag), age];
 }
 
 export function nodesCard() {
@@ -53,6 +53,6 @@ export function nodesCard() {
     many && button(everyone ? "Show fewer" : `Show all ${all.length}`, () => choose("all nodes", !everyone)),
     many && make("ul.fleet", regions().map(regionRow)),
     table(["Node", "Region", "State", "Versions behind", "Age of beat"], shown.map(nodeRow)),
-    shown.length < all.length && !isSilent() && remark(`The other ${all.length - shown.length} are serving.`),
+    shown.length < all.length && !isOutdated() && remark(`The other ${all.length - shown.length} are serving.`),
   );
 }

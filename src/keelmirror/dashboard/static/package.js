@@ -4,7 +4,7 @@ import { watch } from "./api.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, size } from "./format.js";
 import { holdButtons, holdForm } from "./holds.js";
-import { button, byWhom, card, exportButton, filtered, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
+import { button, byWhom, card, exportButton, filtered, isInForce, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
 import { fullReach } from "./reach.js";
 import { choose, href, state } from "./state.js";
 import { whoCard } from "./who.js";
@@ -32,7 +32,7 @@ export function packageView(target) {
   );
 }
 
-function reasons({ stops }) {
+function reasons({ stops, bundles }) {
   const item = (stop) => {
     const key = `${stop.state} ${stop.scope} ${stop.source} ${stop.reason}`;
     const subject = (target) => make("p.subject", { "data-key": target }, targetLink(target));
@@ -43,8 +43,10 @@ function reasons({ stops }) {
       paged(`targets that are ${key}`, stop.targets, 5, (shown) => shown.map(subject)),
     );
   };
-  if (!stops.length) return remark("It has no revocation or hold.");
-  return [make("h3", "Why it is stopped"), paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
+  const bundled = bundles && [make("h3", "Why it is refused"), reason(bundles.reason), make("p.subject", targetLink(bundles.target))];
+  if (!stops.length) return bundled || remark("It has no revocation or hold.");
+  const heading = stops.some(isInForce) ? "Why it is stopped" : "Holds that no longer stop it";
+  return [bundled, make("h3", heading), paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
 }
 
 function reach(history, found) {
@@ -56,7 +58,8 @@ function reach(history, found) {
 }
 
 function earlier({ events, older }) {
-  const item = (event) => make("li", make("div.line", pill(event.action), byWhom(event)), reason(event.reason));
+  const item = (event) => make("li", make("div.line", pill(event.action), byWhom(event)), subjects(event), reason(event.reason));
+  const subjects = (event) => make("p.subject", event.subjects.map((it, at) => [at > 0 && ", ", targetLink(it)]), event.more && " and more");
   return [
     events.length > 0 && make("h3", "History"),
     paged("history", events, 3, (shown) => make("ol.list", shown.map(item))),

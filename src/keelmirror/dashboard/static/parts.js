@@ -1,5 +1,6 @@
 // The pieces that views share.
 
+import { isOutdated } from "./cluster.js";
 import { download } from "./csv.js";
 import { make } from "./dom.js";
 import { iso, number, readable, utc } from "./format.js";
@@ -7,12 +8,18 @@ import { choose, href, state } from "./state.js";
 
 const TONES = {
   leader: "good", follower: "good", serving: "good", allowed: "good", release: "good",
-  unreachable: "bad", revoked: "bad", revoke: "bad",
+  unreachable: "bad", revoked: "bad", revoke: "bad", refused: "bad",
   unknown: "plain", "not admitted": "plain", "not admitted yet": "plain", "not in the catalog": "plain",
   overruled: "plain", settled: "plain",
 };
 
-export const pill = (text) => make(`span.pill.${TONES[text] ?? "warn"}`, text);
+/** Nothing is green, or called allowed, on an old word. */
+export function pill(text) {
+  if (TONES[text] === "good" && isOutdated()) return make("span.pill.plain", text === "allowed" ? "unknown" : text);
+  return make(`span.pill.${TONES[text] ?? "warn"}`, text);
+}
+
+export const isInForce = (stop) => ["revoked", "held"].includes(stop.state);
 
 export const remark = (...children) => make("p.remark", children);
 

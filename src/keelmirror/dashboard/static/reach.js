@@ -1,6 +1,6 @@
 // How far a version of the catalog has come, by the mirrors' own word.
 
-import { isSilent, nodesOf } from "./cluster.js";
+import { isOutdated, nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { byName, count } from "./format.js";
 import { remark } from "./parts.js";
@@ -10,10 +10,13 @@ const NAMED = 6; // in a line of a list
 
 const has = (version) => (mirror) => state.cluster.versions[mirror.url] >= version;
 
+/** A replica that has restarted knows nothing of a mirror that has not answered since. */
+const lacking = (mirror) => (mirror.error && !state.cluster.versions[mirror.url] ? "No word from " : "Waiting for ");
+
 export const regions = () => [...Map.groupBy(nodesOf("mirror"), (node) => node.region || "no region")].sort(([a], [b]) => byName(a, b));
 
 /** A tone that is green only while the replica still answers. */
-export const tone = (good) => (isSilent() ? "plain" : good ? "good" : "warn");
+export const tone = (good) => (isOutdated() ? "plain" : good ? "good" : "warn");
 
 function byRegion(version) {
   return make("ul.regions", regions().map(([region, mirrors]) => {
@@ -26,9 +29,11 @@ export function briefReach(version) {
   const mirrors = nodesOf("mirror");
   const lagging = mirrors.filter((mirror) => !has(version)(mirror));
   if (!lagging.length) return make("div.reach", make(`p.total.${tone(true)}`, `On all mirrors, ${mirrors.length} of ${mirrors.length}`));
-  const names = lagging.slice(0, NAMED).map((mirror) => mirror.name).join(", ");
-  const rest = lagging.length > NAMED ? ` and ${lagging.length - NAMED} more` : "";
-  const total = `On ${mirrors.length - lagging.length} of ${count(mirrors.length, "mirror")}. Waiting for ${names}${rest}`;
+  const named = ([words, some]) => {
+    const rest = some.length > NAMED ? ` and ${some.length - NAMED} more` : "";
+    return `. ${words}${some.slice(0, NAMED).map((mirror) => mirror.name).join(", ")}${rest}`;
+  };
+  const total = `On ${mirrors.length - lagging.length} of ${count(mirrors.length, "mirror")}${[...Map.groupBy(lagging, lacking)].map(named).join("")}`;
   return make("div.reach", make("p.total.warn", total), byRegion(version));
 }
 
@@ -41,7 +46,7 @@ export function fullReach(version) {
     make(`p.headline.${tone(!lagging.length)}`, `On ${mirrors.length - lagging.length} of ${count(mirrors.length, "mirror")}`),
     byRegion(version),
     lagging.length > 0 && [
-      make("ul.lagging", { tabindex: lagging.length > NAMED && "0" }, lagging.map((mirror) => make("li", { "data-key": mirror.url }, "Waiting for ", make("b", mirror.name), ` (${mirror.region}): ${why(mirror)}`))),
+      make("ul.lagging", { tabindex: lagging.length > NAMED && "0" }, lagging.map((mirror) => make("li", { "data-key": mirror.url }, lacking(mirror), make("b", mirror.name), ` (${mirror.region}): ${why(mirror)}`))),
       remark(`Their machines obey it too, at most ${Math.ceil(state.cluster.max_age)} s after it was saved.`),
     ],
   );

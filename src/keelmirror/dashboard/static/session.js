@@ -5,6 +5,7 @@ import { backFromProvider, endGrantedToken, goToProvider, hasProvider } from "./
 import { redraw, state } from "./state.js";
 
 export const INVALID = "That token is not valid.";
+export const ENDED = "Your token has been withdrawn or has expired. Sign in again.";
 
 export const credential = () => sessionStorage.getItem("token");
 

@@ -4,7 +4,7 @@ import { askAgain, watch } from "./api.js";
 import { nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, utc } from "./format.js";
-import { button, card, exportButton, filtered, loaded, paged, remark, table, targetLink } from "./parts.js";
+import { button, card, exportButton, filtered, isInForce, loaded, paged, remark, table, targetLink } from "./parts.js";
 import { may } from "./session.js";
 import { choose, state } from "./state.js";
 
@@ -12,9 +12,9 @@ const TITLE = "Who already has it?";
 const COLUMNS = ["machine", "address", "token", "package", "sha256", "first", "last", "times", "mirrors", "complete"];
 
 /** Each asking has every mirror search its access log, so that is done unasked only for what is stopped. */
-export function whoCard({ target, stops, files }) {
+export function whoCard({ target, stops, files, bundles }) {
   if (!may("audit")) return card("who", TITLE, null, remark("This takes the scope audit."));
-  const stopped = stops.filter((stop) => ["revoked", "held"].includes(stop.state)).flatMap((stop) => stop.targets).length;
+  const stopped = stops.filter(isInForce).flatMap((stop) => stop.targets).length + Boolean(bundles);
   const wait = state.choices.get(`who of ${target}`);
   const again = (patient) => () => {
     choose(`who of ${target}`, patient);
@@ -39,7 +39,8 @@ const summaries = new WeakMap(); // a fleet's answer is too long to count at eac
 function summarize(report, files) {
   if (summaries.get(report)?.files !== files) {
     const states = new Map(files.map((file) => [file.sha256, file.state]));
-    const isStopped = (fetch) => states.get(fetch.sha256) !== "allowed"; // a file that bundles it is not among them
+    const clean = new Set(Object.values(report.bundled_in).flat()).difference(new Set(report.stopped_bundlers));
+    const isStopped = (fetch) => (states.has(fetch.sha256) ? states.get(fetch.sha256) !== "allowed" : !clean.has(fetch.package.split("?")[0]));
     const machines = (fetches) => new Set(fetches.map((fetch) => `${fetch.machine} ${fetch.address}`)).size;
     const worst = report.fetches.filter(isStopped);
     const fetches = [...worst, ...report.fetches.filter((fetch) => !isStopped(fetch))];
