@@ -102,7 +102,7 @@ def test_a_durable_store_syncs_the_bytes_before_the_index_names_them(tmp_path, m
     digest, data = blob("large", INLINE_LIMIT + 1)
     store.put_many([(digest, data)])
     assert digest.hex() in events[0]
-    assert events[1:3] == ["index", str(store.path(digest).parent)]
+    assert events[1:] == [*map(str, store.path(digest).parents[:3]), "index"]
 
 
 def test_an_erase_also_finds_what_a_killed_writer_left(tmp_path):

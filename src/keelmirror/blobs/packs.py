@@ -61,6 +61,12 @@ class PackFiles:
         except FileNotFoundError:
             return 0
 
+    def has_tail(self, pack: int, length: int) -> bool:
+        """Whether a record begins after the first `length` bytes."""
+        with suppress(FileNotFoundError), open(self._path(pack), "rb", buffering=0) as file:
+            return any(os.pread(file.fileno(), HEADER, length))
+        return False
+
     def written(self, pack: int) -> float:
         """When it last was, in seconds since 1970."""
         return os.stat(self._path(pack)).st_mtime
@@ -109,11 +115,11 @@ class PackFiles:
         return view[start:end]
 
     @contextmanager
-    def _writing(self, pack: int) -> Iterator[int]:
+    def _writing(self, pack: int, *, sync: bool) -> Iterator[int]:
         fd = os.open(self._path(pack), os.O_RDWR | os.O_CREAT, 0o600)
         try:
             yield fd
-            if self._durable:
+            if sync:
                 os.fsync(fd)
         finally:
             os.close(fd)
@@ -122,9 +128,9 @@ class PackFiles:
         """Write records after the `length` bytes that the index knows of."""
         buffers = [part for content in contents for part in (header(len(content)), content)]
         end = length + sum(map(len, buffers))
-        with self._writing(pack) as fd:
-            if os.pread(fd, 1, length).strip(b"\0"):
-                os.ftruncate(fd, length)  # what a failed or killed writer left
+        if self.has_tail(pack, length):
+            self.trim(pack, length)  # what a killed writer left in a cache
+        with self._writing(pack, sync=self._durable) as fd:
             write_all(fd, buffers, length)
             if os.fstat(fd).st_size == end:
                 # A hole to grow into, so that readers map a growing pack only a few times.
@@ -140,17 +146,21 @@ class PackFiles:
                 os.truncate(self._path(pack), length)
 
     def wipe(self, pack: int, places: Iterable[tuple[int, int]]) -> None:
-        """Overwrite records, given by start and size. Every map of the pack sees the zeros."""
+        """Overwrite records, given by start and size. Every map of the pack sees the zeros.
+
+        A cache syncs them too: a power cut could keep the bytes and lose the row that finds them.
+        """
         if length := self.length(pack):
-            with self._writing(pack) as fd:
+            with self._writing(pack, sync=True) as fd:
                 for start, size in (place for place in places if place[0] < length):
                     write_all(fd, [header(size, ERASED), bytes(size)], start)
                     if self._durable:  # its packs are never evicted
                         _release_pages(fd, start + HEADER, start + HEADER + size)
 
     def sync(self, pack: int) -> None:
-        with self._writing(pack):
-            pass
+        if self._durable:
+            sync_folder(Path(self._path(pack)))  # which syncs a file just as well
+            sync_folder(self._folder)
 
     def remove(self, pack: int) -> None:
         with suppress(FileNotFoundError):

@@ -7,24 +7,28 @@ from keelmirror.blobs.index import Index, Pack, Row
 from keelmirror.blobs.packs import BLOB, ERASED, HEADER, INLINE_LIMIT, PackFiles
 
 
-def index_pack(index: Index, packs: PackFiles, pack: int) -> None:
+def index_pack(index: Index, packs: PackFiles, known: Pack) -> None:
+    """Enter the records that follow the `known` part of a pack."""
     rows: dict[bytes, Row] = {}
-    length = 0
-    for start, content in _records(packs.map(pack)):
+    pack, length = known.id, known.length
+    for start, content in _records(packs.map(pack), known.length):
         row = Row(sha256(content).digest(), pack, start, len(content))
         rows.setdefault(row.digest, row)
         length = max(length, start + HEADER + row.size)
-    packs.wipe(pack, _gaps(packs.map(pack), rows.values()))
+    if gaps := list(_gaps(packs.map(pack), known.length, rows.values())):
+        packs.wipe(pack, gaps)
     packs.sync(pack)
     # A crash during eviction leaves two copies, and an erase would find only one.
     for copy in filter(None, index.find(list(rows))):
-        packs.wipe(copy.pack, [(copy.start, copy.size)])
-    index.change(add=list(rows.values()), packs=[Pack(pack, False, length, length)])
+        if (copy.pack, copy.start) != (pack, rows[copy.digest].start):
+            packs.wipe(copy.pack, [(copy.start, copy.size)])
+    grown = known._replace(length=length, weight=known.weight + length - known.length)
+    index.change(add=list(rows.values()), packs=[grown])
+    packs.trim(pack, length)  # all that follows is wiped
 
 
-def _gaps(view: memoryview, rows: Iterable[Row]) -> Iterator[tuple[int, int]]:
+def _gaps(view: memoryview, start: int, rows: Iterable[Row]) -> Iterator[tuple[int, int]]:
     """As records, whatever is in no row and is not blank. No erase would ever find it."""
-    start = 0
     taken = sorted((row.start, row.start + HEADER + row.size) for row in rows)
     for stop, resume in (*taken, (len(view), len(view))):
         for at in range(start, stop, INLINE_LIMIT):
@@ -34,9 +38,8 @@ def _gaps(view: memoryview, rows: Iterable[Row]) -> Iterator[tuple[int, int]]:
         start = max(start, resume)
 
 
-def _records(view: memoryview) -> Iterator[tuple[int, memoryview]]:
+def _records(view: memoryview, start: int) -> Iterator[tuple[int, memoryview]]:
     """The start and the content of each record that is not erased."""
-    start = 0
     while 0 <= start < len(view):
         end = _record_end(view, start)
         if end is not None and view[start] == BLOB:

@@ -3,6 +3,9 @@
 Writers take turns under one file lock and append to a shared pack; readers take no lock. Bytes are
 written before the index names them and wiped before it forgets them, and a blob counts as present
 only if the index and the disk agree. So a crash at any point leaves no false claim.
+
+SQLite takes damage in its log for a torn write, and drops the newer rows in silence. So a durable
+store enters what its packs have beyond the index before it writes to them or cuts them.
 """
 
 import functools
@@ -10,8 +13,8 @@ import hashlib
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Concatenate, NamedTuple, ParamSpec, TypeVar
 
@@ -83,6 +86,7 @@ class BlobStore:
         self._pack_limit = min(PACK_LIMIT, budget // PACKS_PER_BUDGET) if budget else PACK_LIMIT
         self._packs = PackFiles(folder, durable=durable)
         self._state = SharedState(folder, self._packs, self._fill, durable=durable)
+        self._compared: Index | None = None  # the one that has been compared with every pack
 
     def close(self) -> None:
         self._state.close()
@@ -209,12 +213,20 @@ class BlobStore:
 
     # Writing
 
+    @contextmanager
+    def _writing(self) -> Iterator[Index]:
+        with self._state.writing() as index:
+            if self._durable and self._index_packs(index, every=self._compared is not index):
+                self._state.announce()
+            self._compared = index
+            yield index
+
     @_healing
     def put_many(self, items: Sequence[tuple[bytes, Bytes]]) -> None:
         """Store (digest, content) pairs that the caller has hashed."""
         small = {digest: data for digest, data in items if len(data) <= INLINE_LIMIT}
         if small:
-            with self._state.writing() as index:
+            with self._writing() as index:
                 rows = [row for row in self._find(list(small)) if row]
                 for row in rows:
                     if self._present(row):
@@ -246,22 +258,24 @@ class BlobStore:
         target = self._own_file(spool.digest)
         if self._durable:
             os.fsync(spool.fd)
-        with self._state.writing() as index:
+        with self._writing() as index:
             if spool.path.exists():  # not so when this runs again after a rebuild
-                # The row comes first, so that no crash leaves a file outside the budget.
-                if not self._find([spool.digest])[0]:
+                row = self._find([spool.digest])[0]
+                if not (self._durable or row):
+                    # In a cache the row comes first, so no crash leaves a file outside the budget.
                     self._add(index, [(spool.digest, spool.size, None)])
+                elif self._durable and row and not self._present(row):
+                    self._drop(index, [row])  # it would vouch for the new name before its sync
                 target.parent.mkdir(0o700, parents=True, exist_ok=True)
                 os.replace(spool.path, target)
             if self._durable:
-                for folder in target.parents[:3]:
-                    sync_folder(folder)
+                self._index_large(index, [spool.digest])
             self._evict(index)
 
     @_healing
     def set_note(self, content: bytes) -> None:
         """Keep a few bytes in a durable store's index."""
-        with self._state.writing() as index:
+        with self._writing() as index:
             index.set_note(content)
 
     @_healing
@@ -293,10 +307,20 @@ class BlobStore:
         if not self._state.index:
             return
         with self._state.writing() as index:
-            for pack in self._open_packs(index.packs()):
-                self._packs.trim(pack.id, pack.length)  # a killed writer may have left a copy
             with suppress(FileNotFoundError), locked(self.folder / "spool.lock"):
                 remove_abandoned(self.folder / "spool")
+            self._drop(index, [row for row in self._find(digests) if row])
+            # A killed writer may have left a copy that has no row.
+            if self._durable:
+                self._erase_unindexed(digests)
+            for pack in self._open_packs(index.packs()):
+                self._packs.trim(pack.id, pack.length)
+
+    def _erase_unindexed(self, digests: Sequence[bytes]) -> None:
+        for digest in digests:
+            with suppress(FileNotFoundError):
+                os.unlink(self.own_file(digest))
+        with self._writing() as index:
             self._drop(index, [row for row in self._find(digests) if row])
 
     @_healing
@@ -315,7 +339,7 @@ class BlobStore:
         """One step of verifying the whole store, in key order."""
         if self._state.index and not after:
             self._state.index.check()
-            self._check_nothing_is_hidden()
+            self._index_hidden()
         step = []
         for row in self._state.index.after(after, 1000) if self._state.index else []:
             step.append(row.digest)
@@ -324,14 +348,36 @@ class BlobStore:
                 break
         return Scrubbed(self.verify(step), step[-1] if step else b"")
 
-    def _check_nothing_is_hidden(self) -> None:
-        """SQLite takes damage in its log for a torn write, and drops the newer rows in silence."""
+    def _index_hidden(self) -> None:
+        """Enter what is on disk and has no row, after a kill or damage to the index's log."""
         large = [bytes.fromhex(path.name) for path in self.folder.glob(f"large/*/{_HEX_DIGEST}")]
         doubted = [d for d, row in zip(large, self._find(large), strict=True) if not row]
-        with self._state.writing() as index:  # look again: they may have been erased meanwhile
-            packs = set(self._packs.on_disk()) - {pack.id for pack in index.packs()}
-            if packs or any(self.path(d) and not self._find([d])[0] for d in doubted):
-                raise Damaged("the blob index does not know of all that is on disk")
+        with self._state.writing() as index:
+            if self._index_packs(index, every=True):
+                self._state.announce()
+            self._index_large(index, doubted)
+
+    def _index_packs(self, index: Index, *, every: bool) -> bool:
+        """Enter the records that the index lacks, in every pack or the open ones. False if none."""
+        known = {pack.id: pack for pack in index.packs()}
+        if every:
+            packs = [known.get(it) or Pack(it, False, 0, 0) for it in self._packs.on_disk()]
+        else:
+            packs = list(self._open_packs(list(known.values())))
+        behind = [p for p in packs if p.id not in known or self._packs.has_tail(p.id, p.length)]
+        for pack in behind:
+            index_pack(index, self._packs, pack)
+        return bool(behind)
+
+    def _index_large(self, index: Index, digests: Sequence[bytes]) -> None:
+        """Give a row to each of these that has a file and none. Their names are synced first."""
+        files = {digest: path for digest in digests if (path := self.path(digest))}
+        if self._durable:
+            folders = {folder for path in files.values() for folder in path.parents[:3]}
+            for folder in sorted(folders, reverse=True):
+                sync_folder(folder)
+        new = (d for d, row in zip(files, index.find(list(files)), strict=True) if not row)
+        self._add(index, [(digest, files[digest].stat().st_size, None) for digest in new])
 
     def _intact(self, row: Row) -> bool:
         if row.start != OWN_FILE:
@@ -392,7 +438,8 @@ class BlobStore:
             ):
                 if pack:
                     self._packs.trim(pack.id, pack.length)
-                pack = Pack(packs[-1].id + 1 if packs else 1, protected, 0, 0)
+                last = max([0, *(each.id for each in packs), *self._packs.on_disk()])
+                pack = Pack(last + 1, protected, 0, 0)
                 index.change(packs=[pack])
             rows, contents, length, weight = [], [], pack.length, pack.weight
             while pending and weight <= self._pack_limit:
@@ -406,10 +453,10 @@ class BlobStore:
             try:
                 if contents:
                     self._packs.append(pack.id, pack.length, contents)
+                index.change(add=rows, packs=[pack._replace(length=length, weight=weight)])
             except OSError:
                 self._packs.trim(pack.id, pack.length)  # give a full disk its space back
                 raise
-            index.change(add=rows, packs=[pack._replace(length=length, weight=weight)])
 
     def _evict(self, index: Index) -> None:
         """Keep to the budget with two queues of packs, as in S3-FIFO.
@@ -460,10 +507,6 @@ class BlobStore:
 
     def _fill(self, index: Index) -> None:
         """Enter all that is on disk into an empty index."""
-        for pack in self._packs.on_disk():
-            index_pack(index, self._packs, pack)
+        self._index_packs(index, every=True)
         for folder in self.folder.glob("large/*"):
-            large: list[tuple[bytes, int, Bytes | None]] = []
-            for path in folder.glob(_HEX_DIGEST):
-                large.append((bytes.fromhex(path.name), path.stat().st_size, None))
-            self._add(index, large)
+            self._index_large(index, [bytes.fromhex(it.name) for it in folder.glob(_HEX_DIGEST)])
