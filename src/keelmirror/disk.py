@@ -26,10 +26,12 @@ def sync_folder(folder: Path) -> None:
 
 
 def make_folders(folder: Path, mode: int = 0o700) -> None:
-    """Make a folder and any missing ones above it, durably. Only the last gets `mode`."""
-    if folder.is_dir():
-        return
-    make_folders(folder.parent, 0o777)
+    """Make a folder and any missing ones above it, durably. Only the last gets `mode`.
+
+    One that exists is synced too, since whoever made it may not have done so.
+    """
+    if not folder.parent.is_dir():
+        make_folders(folder.parent, 0o777)
     folder.mkdir(mode, exist_ok=True)
     with suppress(PermissionError):  # a parent that may be written and not read cannot be opened
         sync_folder(folder.parent)

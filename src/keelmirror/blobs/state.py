@@ -57,7 +57,7 @@ class SharedState:
                 self._holder = None
 
     def make_folder(self) -> None:
-        if self._durable:
+        if self._durable and not self.index:
             make_folders(self.folder)
         else:
             self.folder.mkdir(0o700, parents=True, exist_ok=True)

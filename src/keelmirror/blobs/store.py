@@ -309,18 +309,14 @@ class BlobStore:
         with self._state.writing() as index:
             with suppress(FileNotFoundError), locked(self.folder / "spool.lock"):
                 remove_abandoned(self.folder / "spool")
-            self._drop(index, [row for row in self._find(digests) if row])
-            # A killed writer may have left a copy that has no row.
-            if self._durable:
-                self._erase_unindexed(digests)
-            for pack in self._open_packs(index.packs()):
-                self._packs.trim(pack.id, pack.length)
-
-    def _erase_unindexed(self, digests: Sequence[bytes]) -> None:
-        for digest in digests:
-            with suppress(FileNotFoundError):
-                os.unlink(self.own_file(digest))
+            if self._durable:  # first what takes no room, since the disk may be full
+                self._drop(index, [row for row in self._find(digests) if row])
+                for digest in digests:  # a killed writer may have left a file without a row
+                    with suppress(FileNotFoundError):
+                        os.unlink(self.own_file(digest))
         with self._writing() as index:
+            for pack in self._open_packs(index.packs()):
+                self._packs.trim(pack.id, pack.length)  # a killed writer may have left a copy
             self._drop(index, [row for row in self._find(digests) if row])
 
     @_healing

@@ -78,8 +78,9 @@ class Trusted(TrustedState):
             self._durable, self.on_disk = state, state.head
 
     def _write(self, state: Saved) -> None:
-        make_folders(self.folder.parent)
-        make_folders(self.folder)
+        if not self.folder.exists():
+            make_folders(self.folder.parent)
+            make_folders(self.folder)
         with locked(self.folder / "lock"):
             try:
                 other = self._read()
