@@ -107,7 +107,7 @@ The first revocation after a quiet spell still meets the busy loop: the slowest 
 
 - Only SeaweedFS was tested, and nothing near 30 TB. At the 30 small files a second of that busy machine,
   2 million files with their attachments would take days. A process of its own for the stores should help.
-- An empty replica counts a file as safe if any one store has it. If it reaches no store, it fetches files
-  through its peers, until it does or its disk is full.
+- An empty replica counted a file as safe if any one store had it: see [two real copies](two-real-copies.md).
+  If it reaches no store, it fetches files through its peers, until it does or its disk is full.
 - Keys are fixed strings. Roles and temporary credentials are not supported.
 - There is no command for the way back. A replica without `stores` fills its disk from its peers.

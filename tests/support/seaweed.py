@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import secrets
 import shutil
 import signal
@@ -148,7 +149,7 @@ class SeaweedBucket:
 
     def keys(self):
         found = self._listed("list_objects_v2", "Contents")
-        return {bytes.fromhex(key[-64:]): key for key in found if not key.endswith("/")}
+        return {bytes.fromhex(key[-64:]): key for key in found if re.search("/[0-9a-f]{64}$", key)}
 
     def traces(self, digest):
         """How many versions, delete markers and unfinished uploads it has of a blob."""

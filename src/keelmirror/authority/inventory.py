@@ -11,6 +11,7 @@ from aiohttp import web
 
 from keelmirror.authority.checkpoint import Mark
 from keelmirror.authority.counting import blobs_named, find_lacking
+from keelmirror.authority.holders import Holders
 from keelmirror.authority.origin import LOOKUP, OriginStore
 from keelmirror.authority.receipts import KEPT_ENTRIES
 from keelmirror.authority.stores.store import BadCopy
@@ -46,13 +47,13 @@ def _is_named(view: View, digest: bytes) -> bool:
 
 
 class BlobInventory:
-    """Fetches every blob that the catalog names, but for the files that a store has."""
+    """Fetches every blob that the catalog names, but for files that have moved to the stores."""
 
     def __init__(
         self, origin: OriginStore, caller: Caller, peers: list[str], others: list[str]
     ) -> None:
         self._origin, self._signed_catalog, self._caller = origin, origin.signed_catalog, caller
-        self._peers = peers
+        self._peers, self._holders = peers, Holders(caller, peers)
         self._others = others  # mirrors, which may still have what every replica has lost
         self._missing: set[Blob] = set()
         self._checked = 0  # the version up to which what is not in `_missing` is here
@@ -144,7 +145,7 @@ class BlobInventory:
                 self._checked = checked
             else:
                 self.start_over()
-        await self._fetch(retries, await self._origin.lacking(retries), others)
+        await self._fetch(retries, await self._lacking(retries), others)
         if self._mark and not await self._mark.write(self._checked, self._missing):
             self.start_over()
 
@@ -202,12 +203,22 @@ class BlobInventory:
 
     async def _check(self, blobs: list[Blob]) -> bool:
         """Fetch those that are not here. False if too much is missing to remember."""
-        lacking = await self._origin.lacking(blobs)
+        lacking = await self._lacking(blobs)
         if len(self._missing) > MOST_REMEMBERED:
             return not lacking
         self._missing.update(lacking)
         await self._fetch(lacking, lacking, [])
         return True
+
+    async def _lacking(self, blobs: list[Blob]) -> list[Blob]:
+        """A file that only one region's store shows is wanted if a peer still keeps it.
+
+        Peers give a file up only when two regions have it. Fetching the others too would bring
+        every file back to this disk whenever a store is down.
+        """
+        found = await self._origin.stores_of_lacking(blobs)
+        kept = await self._holders.kept([blob for blob, stores in found.items() if stores])
+        return [blob for blob, stores in found.items() if not stores] + kept
 
     async def _fetch(self, asked: list[Blob], lacking: list[Blob], others: list[str]) -> None:
         left = await self._copy(lacking, others)

@@ -4,9 +4,10 @@ import asyncio
 import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import TypeVar
@@ -15,7 +16,7 @@ from aiohttp import web
 
 from keelmirror.authority.stores.bucket import Read
 from keelmirror.authority.stores.contents import is_offloadable
-from keelmirror.authority.stores.store import AT_ONCE, ObjectStore
+from keelmirror.authority.stores.store import AT_ONCE, ObjectStore, in_two_regions
 from keelmirror.blobs.store import BlobStore, DiskTrouble
 from keelmirror.config import StoreConfig
 from keelmirror.errors import BadAnswer, KeelError
@@ -86,22 +87,28 @@ class OriginStore:
             raise
 
     async def lacking(self, blobs: Sequence[Blob]) -> list[Blob]:
-        """Those that are neither on this disk, nor saved files that a store has."""
-        lacking, stored = await self.not_on_disk(blobs), set[Blob]()
+        """Those that are neither on this disk, nor saved files that two regions' stores have."""
+        return list(await self.stores_of_lacking(blobs))
+
+    async def stores_of_lacking(self, blobs: Sequence[Blob]) -> dict[Blob, list[ObjectStore]]:
+        """The same, each with the stores that do have it."""
+        lacking = {blob: list[ObjectStore]() for blob in await self.not_on_disk(blobs)}
 
         async def look(blob: Blob) -> None:
             if is_offloadable(self.signed_catalog.view(), blob.digest):
                 for store in self.stores:
                     if await store.has(blob):
-                        stored.add(blob)
-                        return
+                        lacking[blob].append(store)
+                    if in_two_regions(lacking[blob]):
+                        del lacking[blob]
+                        break
             if pace.due():
                 await pace.rest()
 
         if self.stores and lacking:
             pace = TimeSlicer()
-            await each(lacking, look, AT_ONCE)
-        return [blob for blob in lacking if blob not in stored]
+            await each(list(lacking), look, AT_ONCE)
+        return lacking
 
     async def not_on_disk(self, blobs: Sequence[Blob]) -> list[Blob]:
         lacking = []
@@ -117,6 +124,18 @@ class OriginStore:
             if self.orphans:
                 self.orphans.difference_update(blob.digest for blob in blobs)
         return await self.not_on_disk(blobs)
+
+    @contextmanager
+    def publishing(self, blobs: Sequence[Blob]) -> Iterator[None]:
+        """Meanwhile, only a tombstone erases these from the stores."""
+        claims = Counter(blob.digest for blob in blobs if self.stores)
+        for store in self.stores:
+            store.claimed.update(claims)
+        try:
+            yield
+        finally:
+            for store in self.stores:
+                store.claimed -= claims
 
     async def upload(
         self, blob: Blob, stores: Sequence[ObjectStore], advanced: Callable[[], None] = lambda: None

@@ -102,7 +102,7 @@ class Copier:
         if own.lacking:
             if await self.origin.lacking(own.lacking):
                 return None
-            blobs = list(set(blobs).difference(own.lacking))  # saved before, and now in the stores
+            blobs = list(set(blobs).difference(own.lacking))  # two regions' stores have them
         backing = Backing(self._status, self._settings.majority)
         backing.receipts[self._settings.me] = [own]
         copy = RegionalCopy(self.origin, [blob for blob in blobs if blob in admitted], advanced)

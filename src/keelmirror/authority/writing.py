@@ -126,10 +126,11 @@ class Writing:
             job.tally = deferral.tally
         if all(map(_is_revocation, write.ops)):
             job.burst = burst
-        while not job.index or not (job.finished or job.problem):
-            if adds and not await self._back(job, adds):
-                return await self._unchanged(Tally(job.tally.changed))
-            await self._sequencer.submit(job)
+        with self._copier.origin.publishing([b for step in adds.values() for b in step.blobs]):
+            while not job.index or not (job.finished or job.problem):
+                if adds and not await self._back(job, adds):
+                    return await self._unchanged(Tally(job.tally.changed))
+                await self._sequencer.submit(job)
         if job.problem:
             return self._outcome(job, Tally(job.tally.changed), [job.problem])
         settled = set() if deferral and deferral.done else job.tally.settled  # those are not in it

@@ -289,9 +289,13 @@ class GuardedBlobStore:
         digests = await asyncio.to_thread(self.store.digests, after)
         view, strays = self.signed_catalog.view(), []
         for digest in takewhile(until.__ge__, digests):
-            found = view.blob(digest)
-            # What no entry names may be an upload on a replica, which collects those itself.
-            if found[0] is State.REVOKED if found else State.HELD not in self._states:
+            if State.HELD in self._states:
+                # A publish under way may hold a receipt for anything else, even for a revoked
+                # file's attachment. Those are left to the replica's collector.
+                stray = bool(view.tombstone(digest))
+            else:
+                stray = not (found := view.blob(digest)) or found[0] is State.REVOKED
+            if stray:
                 strays.append(digest)
         if strays:
             await self.erase(strays)

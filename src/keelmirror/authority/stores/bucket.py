@@ -3,11 +3,15 @@
 import asyncio
 from base64 import b64encode
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from datetime import datetime
 from hashlib import md5
-from typing import Any
+from typing import Any, TypeVar
 
+import msgspec
+
+from keelmirror.authority.stores import answers
+from keelmirror.authority.stores.answers import Answer, Page, StoreError
 from keelmirror.config import StoreConfig
 from keelmirror.errors import KeelError
 from keelmirror.node.lanes import each
@@ -23,14 +27,12 @@ PAGE = 200  # keys; parsing more at once would hold up beats
 CONNECTIONS = 256
 
 Read = Callable[[int, int], bytes]  # as `os.pread`, without the descriptor
+A = TypeVar("A", bound=Answer)
 
 
-class StoreError(ConnectionError):
-    """A request has failed. `status` is 0 if the store gave no answer."""
-
-    def __init__(self, text: str, status: int = 0) -> None:
-        super().__init__(text)
-        self.status = status
+def _body(content: bytes) -> dict[str, Any]:
+    checksum = md5(content, usedforsecurity=False).digest()
+    return {"Body": content, "ContentMD5": b64encode(checksum).decode()}
 
 
 class Bucket:
@@ -74,6 +76,7 @@ class Bucket:
             self._client = await self._stack.enter_async_context(client)
         except (BotoCoreError, OSError, ValueError) as error:
             raise KeelError(f"cannot use the store {config.name}: {error}") from None
+        self._client.meta.events.register_first("before-parse.s3", answers.check_unparsed)
 
     async def __aexit__(self, *_: object) -> None:
         await self._stack.aclose()
@@ -83,35 +86,48 @@ class Bucket:
         """A store's own words are not passed on: they can quote the access key."""
         from aiohttp import ClientError as HttpFailure
         from botocore.exceptions import BotoCoreError, ClientError
-        from botocore.parsers import ResponseParserError
 
         try:
             async with asyncio.timeout(seconds):
                 yield
+        except StoreError:
+            raise
         except ClientError as error:
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
             code = str(error.response.get("Error", {}).get("Code", ""))[:40]
-            raise StoreError(
-                f"it answers {status} {code * code.isalpha()}".strip(), status
-            ) from None
-        except ResponseParserError:
-            raise StoreError("its answer is not S3's") from None
+            text = f"it answers {status} {code * code.isalpha()}".strip()
+            raise StoreError(text, status, code) from None
         except (BotoCoreError, HttpFailure, OSError) as error:
             cause = error.__context__ if isinstance(error, BotoCoreError) else None
             raise StoreError(describe(cause or error).split("\n")[0][:200]) from None
+        except Exception:  # the parsers raise whatever odd input leads to
+            raise StoreError("its answer is not S3's") from None
 
-    async def _call(self, action: str, seconds: float = SLOW_PATIENCE, **fields: Any) -> Any:
+    async def _call(
+        self, action: str, kind: type[A], seconds: float = SLOW_PATIENCE, **fields: Any
+    ) -> A:
         async with self._within(seconds):
-            return await getattr(self._client, action)(Bucket=self._config.bucket, **fields)
+            found = await getattr(self._client, action)(Bucket=self._config.bucket, **fields)
+            return msgspec.convert(found, kind)
 
-    async def _unless(self, status: int, action: str, *seconds: float, **fields: Any) -> Any:
-        """An empty answer in place of that status."""
+    async def _unless(
+        self, status: int, action: str, kind: type[A], *seconds: float, **fields: Any
+    ) -> A | None:
+        """None in place of that status."""
         try:
-            return await self._call(action, *seconds, **fields)
+            return await self._call(action, kind, *seconds, **fields)
         except StoreError as error:
             if error.status != status:
                 raise
-        return {}
+        return None
+
+    async def _remove(self, action: str, **fields: Any) -> None:
+        """It may have gone already, but a proxy's 404 does not show that."""
+        try:
+            await self._call(action, Answer, **fields)
+        except StoreError as error:
+            if error.code not in ("NoSuchKey", "NoSuchVersion", "NoSuchUpload"):
+                raise
 
     def _key(self, digest: bytes) -> str:
         return self._prefix + digest.hex()
@@ -126,19 +142,24 @@ class Bucket:
     # Reading
 
     async def probe(self) -> None:
-        await self._call("list_objects_v2", PATIENCE, Prefix=self._prefix, MaxKeys=1)
+        await self._call("list_objects_v2", Page, PATIENCE, Prefix=self._prefix, MaxKeys=1)
 
     async def size(self, digest: bytes) -> int | None:
-        found = await self._unless(404, "head_object", PATIENCE, Key=self._key(digest))
-        return int(found["ContentLength"]) if found else None
+        found = await self._unless(
+            404, "head_object", answers.Head, PATIENCE, Key=self._key(digest)
+        )
+        return found.content_length if found else None
 
-    async def get(self, digest: bytes, start: int = 0) -> AsyncGenerator[bytes]:
+    def get(self, digest: bytes, start: int = 0) -> AsyncGenerator[bytes]:
         """Raises KeyError if there is no such object."""
+        return self._get(self._key(digest), start)
+
+    async def _get(self, key: str, start: int = 0) -> AsyncGenerator[bytes]:
         part = {"Range": f"bytes={start}-"} if start else {}
-        found = await self._unless(404, "get_object", PATIENCE, Key=self._key(digest), **part)
+        found = await self._unless(404, "get_object", answers.Download, PATIENCE, Key=key, **part)
         if not found:
-            raise KeyError(digest)
-        async with (body := found["Body"]):
+            raise KeyError(key)
+        async with (body := found.body):
             while True:
                 async with self._within(PATIENCE):
                     chunk = await body.read(CHUNK_BYTES)
@@ -148,61 +169,81 @@ class Bucket:
 
     async def has_versions(self) -> bool:
         """Suspended versioning keeps the old ones. Some stores do not know of versions at all."""
-        return "Status" in await self._unless(501, "get_bucket_versioning")
+        found = await self._unless(501, "get_bucket_versioning", answers.Versioning)
+        return bool(found and found.status)
 
-    async def _pages(self, action: str, prefix: str, *markers: str) -> AsyncGenerator[Any]:
+    async def _pages(self, action: str, prefix: str) -> AsyncGenerator[Page]:
         fields: dict[str, Any] = {"MaxUploads" if "uploads" in action else "MaxKeys": PAGE}
+        asked = {str(fields)}
         while True:
-            yield (page := await self._call(action, Prefix=prefix, **fields))
-            if not page.get("IsTruncated"):
+            yield (page := await self._call(action, Page, Prefix=prefix, **fields))
+            if not page.is_truncated:
                 return
-            fields |= {name: page[f"Next{name}"] for name in markers if page.get(f"Next{name}")}
-
-    def _versions(self, prefix: str) -> AsyncGenerator[Any]:
-        return self._pages("list_object_versions", prefix, "KeyMarker", "VersionIdMarker")
+            fields |= page.markers()
+            if str(fields) in asked:
+                raise StoreError("its listing is cut short, and leads to no next page", 200)
+            asked.add(str(fields))
 
     async def listing(self) -> AsyncGenerator[dict[bytes, int | None]]:
         """Sizes by digest, in pages of rising digests. None where only old versions are left."""
-        pages = self._pages("list_objects_v2", self._prefix, "ContinuationToken")
-        async for page in self._versions(self._prefix) if await self.has_versions() else pages:
-            found = [*page.get("Contents", ()), *page.get("Versions", ())]
-            sizes: dict[bytes, int | None] = {self._digest(it["Key"]): None for it in found}
-            sizes |= {self._digest(it["Key"]): it["Size"] for it in found if it.get("IsLatest", 1)}
-            sizes.pop(b"", None)
-            yield sizes
+        action = "list_object_versions" if await self.has_versions() else "list_objects_v2"
+        async for page in self._pages(action, self._prefix):
+            sizes: dict[str, int | None] = {it.key: None for it in page.versions}
+            sizes |= {it.key: it.size for it in page.contents}
+            sizes |= {it.key: it.size for it in page.versions if it.is_latest}
+            # Some stores call both a delete marker and the version under it the latest.
+            sizes |= {
+                it.key: None for it in page.delete_markers if it.is_latest and it.key in sizes
+            }
+            yield {digest: size for key, size in sizes.items() if (digest := self._digest(key))}
+
+    # A replica's probe object, by which it tells buckets apart
+
+    async def put_probe(self, replica: str, value: bytes) -> None:
+        await self._call("put_object", Answer, Key=self._probe_key(replica), **_body(value))
+
+    async def get_probe(self, replica: str) -> bytes:
+        value = b""
+        with suppress(KeyError):
+            async with aclosing(self._get(self._probe_key(replica))) as chunks:
+                async for chunk in chunks:
+                    if len(value := value + chunk) > CHUNK_BYTES:
+                        break
+        return value
+
+    def _probe_key(self, replica: str) -> str:
+        return f"{self._prefix}probe-{replica}"
 
     # Writing
 
     async def put(self, digest: bytes, size: int, read: Read, sent: Callable[[], None]) -> None:
-        def body(start: int) -> dict[str, object]:
-            part = read(PART_BYTES, start)
-            checksum = md5(part, usedforsecurity=False).digest()
-            return {"Body": part, "ContentMD5": b64encode(checksum).decode()}
-
-        async def send(action: str, start: int, **fields: Any) -> Any:
+        async def send(action: str, kind: type[A], start: int, **fields: Any) -> A:
             seconds = SLOW_PATIENCE + min(size, PART_BYTES) / SLOWEST_BYTES
             async with self._parts if size > PART_BYTES // 8 else AsyncExitStack():
-                fields |= await asyncio.to_thread(body, start)
-                answer = await self._call(action, seconds, Key=key, **fields)
+                fields |= await asyncio.to_thread(lambda: _body(read(PART_BYTES, start)))
+                answer = await self._call(action, kind, seconds, Key=key, **fields)
             sent()
             return answer
 
         async def send_part(start: int) -> None:
             number = start // PART_BYTES + 1
-            answer = await send("upload_part", start, UploadId=upload, PartNumber=number)
-            tags[number] = answer["ETag"]
+            part = await send(
+                "upload_part", answers.Part, start, UploadId=upload, PartNumber=number
+            )
+            tags[number] = part.e_tag
 
         key, tags = self._key(digest), dict[int, str]()
         if size <= PART_BYTES:
-            await send("put_object", 0)
+            await send("put_object", Answer, 0)
             return
-        upload = (await self._call("create_multipart_upload", Key=key))["UploadId"]
+        upload = (await self._call("create_multipart_upload", answers.Upload, Key=key)).upload_id
         try:
             await each(range(0, size, PART_BYTES), send_part, PARTS_AT_ONCE)
             parts = {"Parts": [{"PartNumber": n, "ETag": tags[n]} for n in sorted(tags)]}
             seconds = SLOW_PATIENCE + size / PART_BYTES
             await self._call(
                 "complete_multipart_upload",
+                Answer,
                 seconds,
                 Key=key,
                 UploadId=upload,
@@ -210,24 +251,25 @@ class Bucket:
             )
         except StoreError:
             with suppress(StoreError):
-                await self._call("abort_multipart_upload", PATIENCE, Key=key, UploadId=upload)
+                await self._call(
+                    "abort_multipart_upload", Answer, PATIENCE, Key=key, UploadId=upload
+                )
             raise
 
     async def erase(self, digest: bytes, has_versions: bool) -> None:
         """With versions, a plain delete would only hide the bytes."""
         key = self._key(digest)
         if not has_versions:
-            await self._unless(404, "delete_object", Key=key)
+            await self._remove("delete_object", Key=key)
             return
-        for page in [page async for page in self._versions(key)]:
-            for it in (*page.get("Versions", ()), *page.get("DeleteMarkers", ())):
-                await self._unless(404, "delete_object", Key=it["Key"], VersionId=it["VersionId"])
+        for page in [page async for page in self._pages("list_object_versions", key)]:
+            for it in (*page.versions, *page.delete_markers):
+                if it.key == key:
+                    await self._remove("delete_object", Key=key, VersionId=it.version_id)
 
     async def abort_uploads(self, unwanted: Callable[[bytes, datetime | None], bool]) -> None:
         """The parts of an unfinished upload are in no listing of objects."""
-        markers = "KeyMarker", "UploadIdMarker"
-        async for page in self._pages("list_multipart_uploads", self._prefix, *markers):
-            for it in page.get("Uploads", ()):
-                if (digest := self._digest(it["Key"])) and unwanted(digest, it.get("Initiated")):
-                    fields = {"Key": it["Key"], "UploadId": it["UploadId"]}
-                    await self._unless(404, "abort_multipart_upload", **fields)
+        async for page in self._pages("list_multipart_uploads", self._prefix):
+            for it in page.uploads:
+                if (digest := self._digest(it.key)) and unwanted(digest, it.initiated):
+                    await self._remove("abort_multipart_upload", Key=it.key, UploadId=it.upload_id)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from keelmirror.authority.inventory import COLLECT_AGES, BlobInventory
 from keelmirror.authority.origin import LOOKUP, OriginStore
 from keelmirror.authority.stores.contents import is_offloadable, stored_as
-from keelmirror.authority.stores.store import ObjectStore, regions
+from keelmirror.authority.stores.store import ObjectStore, in_two_regions
 from keelmirror.authority.stores.throttle import Throttle
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.node.time_slices import TimeSlicer
@@ -140,18 +140,18 @@ class Offloader:
             if len(holders) == len(origin.stores):
                 self._doubted.discard(digest)
             done = all(store in holders or not store.usable for store in stores)
-        elif len(regions(stores)) < 2:
+        elif not in_two_regions(stores):
             return True
         else:
             holders = await self._confirm(blob, stores)
-            done = len(regions(holders)) > 1
-        if stored.is_file and len(regions(holders)) > 1:
+            done = in_two_regions(holders)
+        if stored.is_file and in_two_regions(holders):
             self._spare.append(digest)
         return done
 
     async def _confirm(self, blob: Blob, stores: list[ObjectStore]) -> list[ObjectStore]:
         holders = [store for store in stores if await store.has(blob)]
-        if len(regions(holders)) > 1 and not await holders[0].is_sound(blob):
+        if in_two_regions(holders) and not await holders[0].is_sound(blob):
             self._doubted.add(blob.digest)
             return []
         return holders

@@ -21,10 +21,11 @@ class RegionalCopy:
         self._taken: dict[ObjectStore, set[Blob]] = {store: set() for store in origin.stores}
 
     def _regions(self, replicas: Collection[int]) -> set[str]:
-        """A replica that names no region could be in any."""
+        """A replica that names no region could be in any, and so could a bucket with aliases."""
         peers = self._origin.signed_catalog.config.authorities
         whole = (store for store, blobs in self._taken.items() if len(blobs) == len(self._blobs))
-        return {*(peers[it].region for it in replicas), *(it.config.region for it in whole)} - {""}
+        stored = (store.config.region for store in whole if not store.aliases)
+        return {*(peers[it].region for it in replicas), *stored} - {""}
 
     def is_apart(self, replicas: Collection[int]) -> bool:
         """Whether some copy would outlast any one region, given that these replicas have one."""
@@ -53,7 +54,9 @@ class RegionalCopy:
 
         async def put(blob: Blob) -> None:
             nonlocal moved
-            if not store.down and await self._origin.upload(blob, [store], self._advanced):
+            if store.down or blob.digest in store.erasing:  # the delete could come after the copy
+                return
+            if await self._origin.upload(blob, [store], self._advanced):
                 taken.add(blob)
                 moved = time.monotonic()
 

@@ -3,11 +3,12 @@
 import asyncio
 import logging
 import time
-from collections import deque
-from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
+from collections import Counter, deque
+from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 from contextlib import aclosing, suppress
 
-from keelmirror.authority.stores.bucket import PART_BYTES, Bucket, Read, StoreError
+from keelmirror.authority.stores.answers import StoreError
+from keelmirror.authority.stores.bucket import PART_BYTES, Bucket, Read
 from keelmirror.config import StoreConfig
 from keelmirror.errors import BadAnswer
 from keelmirror.verify.digests import RunningCheck
@@ -24,8 +25,8 @@ class BadCopy(BadAnswer):
     """A store's object is not the blob that its name says."""
 
 
-def regions(stores: Iterable["ObjectStore"]) -> set[str]:
-    return {store.config.region for store in stores}
+def in_two_regions(stores: Collection["ObjectStore"]) -> bool:
+    return any(not store.apart.isdisjoint(stores) for store in stores)
 
 
 class ObjectStore:
@@ -39,6 +40,11 @@ class ObjectStore:
         self.refusing = ""  # why a write has failed lately; that it answers reads proves nothing
         self.revoked: set[bytes] = set()  # yet to be erased
         self.unerased = ""  # why, if the last attempt has failed
+        self.erasing: set[bytes] = set()  # a delete is on its way
+        self.claimed = Counter[bytes]()  # by the publishes under way
+        # Other regions' stores that have proved to be a different bucket, and the same one.
+        self.apart: set[ObjectStore] = set()
+        self.aliases: set[ObjectStore] = set()
         self._refusing_until = 0.0
         self._corrupt: set[Blob] = set()
         self._failed = asyncio.Event()
@@ -52,6 +58,9 @@ class ObjectStore:
             "is down": self.down,
             "refuses writes": self.refusing,
             "does not erase revoked bytes": self.unerased,
+            "is no copy in another region": ", ".join(
+                sorted(f"{it.config.name} is the same bucket" for it in self.aliases)
+            ),
         }
         said = (
             f"the store {self.config.name} {what}: {why}" for what, why in states.items() if why

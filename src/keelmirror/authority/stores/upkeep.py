@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from datetime import datetime
 from itertools import islice
 
-from keelmirror.authority.stores.bucket import StoreError
+from keelmirror.authority.stores.answers import StoreError
 from keelmirror.authority.stores.contents import is_admitted, is_erasable
 from keelmirror.authority.stores.offloading import Offloader
 from keelmirror.authority.stores.store import ObjectStore
@@ -56,10 +56,14 @@ class StoreUpkeep:
             await asyncio.sleep(LOOK_SECONDS)
             if self._leading():
                 await self._note_revoked()
-            if store.revoked and not store.down:
+            if not store.down and not all(map(self._is_claimed, store.revoked)):
                 await self._erase()
                 if store.unerased:
                     await asyncio.sleep(self._max_age / 6)
+
+    def _is_claimed(self, digest: bytes) -> bool:
+        """A publish under way may name a revoked file's attachment again, and needs its copy."""
+        return digest in self._store.claimed and not self._view().tombstone(digest)
 
     async def _note_revoked(self) -> None:
         pace, version = TimeSlicer(), self._view().version
@@ -86,13 +90,18 @@ class StoreUpkeep:
                     store.failed(error)
 
         async def erase(digest: bytes) -> None:
-            if store.down:
+            if not store.down and is_erasable(self._view(), digest):
+                await self._offloader.throttle.wait()
+            if store.down or self._is_claimed(digest):
                 return
             store.revoked.discard(digest)  # first, since a late upload adds it again
             if is_erasable(self._view(), digest):
-                await self._offloader.throttle.wait()
-                with or_later([digest]):
-                    await bucket.erase(digest, has_versions)
+                store.erasing.add(digest)
+                try:
+                    with or_later([digest]):
+                        await bucket.erase(digest, has_versions)
+                finally:
+                    store.erasing.discard(digest)
 
         self._erasing, revoked = True, list(store.revoked)
         try:
@@ -105,7 +114,7 @@ class StoreUpkeep:
 
     def _is_unwanted(self, digest: bytes, begun: datetime | None) -> bool:
         old = begun is not None and begun.timestamp() < time.time() - ABANDONED_SECONDS
-        return old or is_erasable(self._view(), digest)
+        return old or (is_erasable(self._view(), digest) and not self._is_claimed(digest))
 
     async def keep_auditing(self) -> None:
         """On taking the lead, after an outage, and otherwise for a hundredth of the time."""

@@ -1,0 +1,117 @@
+"""Whatever is answered in a store's place costs one request, and passes for nothing."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from keelmirror.authority.stores import main
+from keelmirror.authority.stores.bucket import PART_BYTES, Bucket
+from keelmirror.config import StoreConfig
+from keelmirror.errors import Damaged
+from tests.support.authority import blob, publish, revoke, upload, warnings, write
+from tests.support.cluster import eventually
+from tests.support.gateway import gateway_to
+from tests.support.origin import arrives, buckets_on, leaves, offloaded, settled
+from tests.support.seaweed import SeaweedBucket
+
+NAME, DIGEST = "authority-0", bytes(32)
+PAGE = b"<html><body><p>Back soon.</p></body></html>"
+ODD = {
+    "redirect": (302, {"Location": "/maintenance"}, b""),
+    "page": (200, {"Content-Type": "text/html"}, PAGE),
+    "text": (200, {}, b"back soon"),
+    "empty": (200, {}, b""),
+    "not found": (404, {}, PAGE),
+}
+
+
+async def listed(bucket):
+    return [page async for page in bucket.listing()]
+
+
+CALLS = {
+    "probe": Bucket.probe,
+    "has_versions": Bucket.has_versions,
+    "listing": listed,
+    "erase": lambda bucket: bucket.erase(DIGEST, False),
+    "erase versions": lambda bucket: bucket.erase(DIGEST, True),
+    "abort_uploads": lambda bucket: bucket.abort_uploads(lambda *_: True),
+    "put parts": lambda bucket: bucket.put(DIGEST, PART_BYTES + 1, lambda *_: b"x", lambda: None),
+}
+
+
+@pytest.fixture
+async def behind(server):
+    with gateway_to(SeaweedBucket(server, "eu")) as gateway:
+        async with (bucket := Bucket(msgspec.convert(gateway.table, StoreConfig), "cluster")):
+            yield gateway, bucket
+
+
+@pytest.mark.parametrize("answer", ODD)
+async def test_an_answer_that_is_not_s3s_fails_the_call_at_once(behind, answer):
+    gateway, bucket = behind
+    gateway.instead = lambda *_: ODD[answer]
+    for name, call in CALLS.items():
+        gateway.requests.clear()
+        with pytest.raises(ConnectionError):
+            await call(bucket)
+        assert len(gateway.requests) <= 2, name  # botocore tries once more if it is not XML
+
+
+@pytest.mark.parametrize("length", [None, "many"])
+async def test_a_size_that_cannot_be_read_fails_the_request(behind, length):
+    gateway, bucket = behind
+    gateway.instead = lambda *_: (200, {"Content-Length": length}, b"")
+    with pytest.raises(ConnectionError):
+        await bucket.size(DIGEST)
+
+
+@pytest.mark.parametrize("token", ["", "<NextContinuationToken>same</NextContinuationToken>"])
+async def test_a_listing_that_leads_to_no_next_page_fails(behind, token):
+    gateway, bucket = behind
+    page = f"<ListBucketResult><IsTruncated>true</IsTruncated>{token}</ListBucketResult>".encode()
+    gateway.instead = lambda _, path: (
+        (200, {}, page) if "list-type" in path and len(gateway.requests) < 10 else None
+    )
+    with pytest.raises(ConnectionError, match="no next page"):
+        await listed(bucket)
+
+
+async def test_a_copy_under_a_delete_marker_is_listed_as_lost(behind):
+    gateway, bucket = behind
+    await bucket.put(DIGEST, 1, lambda *_: b"x", lambda: None)
+    gateway.bucket.call("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
+    gateway.bucket.call("delete_object", Key=f"cluster/{DIGEST.hex()}")
+    assert await listed(bucket) == [{DIGEST: None}]
+
+
+@pytest.mark.parametrize("answer", ["redirect", "page"])
+def test_a_replica_outlasts_a_stores_maintenance_and_catches_up(server, cluster_with, answer):
+    near, far = buckets_on([server] * 2)
+    with gateway_to(near) as gateway:
+        cluster = cluster_with([gateway, far])
+        settled(cluster, publish(cluster, [bad := upload("bad")]).version)
+        pid, gateway.instead = cluster.pid(NAME), lambda *_: ODD[answer]
+        publish(cluster, [parts := upload("parts", size=PART_BYTES + 1)], timeout=60)
+        write(cluster, revoke("pkg:pypi/bad@1.0"), timeout=60)
+        eventually(lambda: "region-0 is down" in warnings(cluster, NAME))
+        leaves(far, bad.entry.digest)
+        cluster.keel("status", "--strict", code=1)
+        gateway.instead = lambda *_: None
+        leaves(near, bad.entry.digest)
+        arrives(near, parts)
+        offloaded(cluster, [parts])
+        assert blob(cluster, NAME, parts) == (200, parts.content)
+        assert cluster.pid(NAME) == pid
+
+
+async def test_failed_work_starts_again_but_damage_reaches_the_replica(monkeypatch):
+    monkeypatch.setattr(main, "RESTART_SECONDS", 0)
+    errors = [Damaged("the catalog"), KeyError("a field")]
+
+    async def chore():
+        raise errors.pop()
+
+    with pytest.raises(Damaged):
+        await asyncio.wait_for(main._restarting(chore), 60)
