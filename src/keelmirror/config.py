@@ -53,13 +53,27 @@ class IntakeConfig(Section, frozen=True):
     """What an intake node takes, and from where."""
 
     upstreams: dict[str, str] = {}  # by ECOSYSTEM for the default one, or by ECOSYSTEM:NAME
+    # Holds known malware without a person; the gain was not measured. Off since only the operator
+    # can say whose word may stop installs. Set it with any public upstream. See
+    # journal/acting-on-others-word.md.
     feeds: tuple[str, ...] = ()  # of OSV advisories
+    # Keeps strangers' packages from the company's names before those are published; not measured.
+    # Off since only the operator knows the prefixes. Set it with any public upstream. See
+    # journal/one-source-for-each-project.md.
     reserved: tuple[str, ...] = ()  # `ECOSYSTEM/PREFIX`: never taken from upstream
+    # Gives feeds time to name new malware; how much it catches was not measured. Off since it
+    # delays fixes too, and refuses files with no date. Set it if releases can wait. It has no
+    # journal entry.
     min_age: Annotated[float, msgspec.Meta(ge=0)] = 0  # seconds since a file's upload
     refresh: Annotated[float, msgspec.Meta(ge=0)] = 0  # seconds; 0 means max-age
     authorization: dict[str, str] = {}  # by an upstream's or a feed's URL: that header's value
+    # Lets an upstream keep its files on another private host. Off so that a page cannot point
+    # intake at the company's network. Set it for such a host. Nothing to measure, and no journal
+    # entry.
     internal_hosts: tuple[str, ...] = ()  # that upstreams may link to, although not public
     changes: dict[str, str] = {}  # by upstream: its feed of changes, or "" for none
+    # Sends only intake's outside calls through a proxy. Off since the environment's is usually
+    # right. Set it where it is not. Nothing to measure, and no journal entry.
     proxy: str = ""  # for upstreams and feeds, instead of the environment's
     # Accepted and ignored, so that earlier files still load: a feed holds, and never revokes.
     max_revoked: int = 500
@@ -122,13 +136,28 @@ class ClientConfig(Section, frozen=True):
     mirrors: tuple[Peer, ...]
     max_age: MaxAge = 90
     authorities: tuple[Peer, ...] = ()  # for writes only
+    # Installs go on while no mirror has the bytes; not measured. Off since a third party learns
+    # what is installed, and listings then fall back on manifests, which lack what pnpm's trust
+    # policy reads. Set it, or KEEL_SOURCES, where installs matter more. See
+    # journal/passing-on-what-upstream-said.md.
     sources: tuple[tuple[str, str], ...] = ()  # an ecosystem and a third party's URL, for bytes
+    # Spares a fresh machine its call for the signed time; not measured by itself. Off since a slow
+    # clock then installs revoked files. Set it only where the clock is kept right by other means.
+    # See journal/clocks.md.
     trust_clock: bool = False
+    # Spares the round trip that finds the nearest region. Off since one file serves every machine.
+    # Set it, or KEEL_REGION, behind a proxy that makes all regions seem equally near. See
+    # journal/spreading-over-mirrors.md.
     region: str = ""  # whose mirrors to prefer, instead of the nearest
+    # Gives a fixed choice of mirror. Off since all machines would take the first: 16 machines used
+    # one mirror of four. Set it, or KEEL_MIRRORS, for a machine with a mirror of its own. See
+    # journal/spreading-over-mirrors.md.
     keep_order: bool = False  # ask the mirrors as listed, instead of spreading over a region
     learn_mirrors: bool = True  # follow the catalog's additions and removals
     ca: str = ""  # PEM certificates to trust for nodes, instead of the system's
     cache_bytes: Annotated[int, msgspec.Meta(ge=0)] = CACHE_BYTES  # for all of KEEL_HOME
+    # Lets builds that run as other users share one agent; not measured. Off since they then read
+    # with this user's token. Set it where a build changes user. It has no journal entry.
     agent_users: tuple[int, ...] = ()  # ids of users that the agent serves, besides its own
     upstreams: tuple[str, ...] = ()  # the ecosystems in which an intake node brings what is missing
     intakes: tuple[Peer, ...] = ()  # for `keel status` and `keel review` only
@@ -157,6 +186,9 @@ class NodeConfig(Section, frozen=True):
     authorities: tuple[Peer, ...]  # the same order on every node
     mirrors: tuple[Peer, ...] = ()
     intakes: tuple[Peer, ...] = ()
+    # Without signers, a fresh machine's cold install took 114 ms against a warm one's 9 ms, and is
+    # refused while the replicas are down. A topology has none until it names their machines. Add
+    # them to each region of a fleet. See journal/time-from-nearby.md.
     signers: tuple[Peer, ...] = ()
     region: str = ""
     max_age: MaxAge = 90
@@ -165,7 +197,13 @@ class NodeConfig(Section, frozen=True):
     certificate: str = ""  # a PEM file with this node's TLS certificate and key
     # A replica's, and the first a signer's too:
     keys: str = ""  # a folder of signing keys, each a *.key file with the seed in hex
+    # On a lasting disk it spares `keel vouch` after a power cut; not measured. It is in memory by
+    # default, since a marker that goes back with a snapshot lets an old disk vote. Move it only to
+    # a disk that is never restored. See journal/recovery-without-a-person.md.
     marker_dir: str = "/dev/shm"  # of the evidence that `dir` is current; never restore it
+    # At 30 TB, spares five replicas a disk of 40 TB each. Off since it needs buckets in two
+    # regions. Set it, or `keel up --stores`, when the files outgrow a replica's disk. See
+    # journal/object-stores.md.
     stores: tuple[StoreConfig, ...] = ()  # without any, every replica keeps every file
     # A mirror's:
     workers: int = 0  # 0 means one for each core

@@ -18,6 +18,8 @@ from keelmirror.trust.policy import JobRule, PeopleRule, SignInPolicy
 from keelmirror.wire.calls import is_loopback, tls_context
 
 
+# Replaces lasting tokens by short-lived, named ones; not measured. Off since it needs the company's
+# provider. Set it wherever there is one. See journal/short-lived-tokens.md.
 @click.command("sign-in")
 @click.argument("file", type=FILE, required=False)
 @click.option("--off", is_flag=True, help="Let nobody sign in.")
@@ -34,6 +36,9 @@ def sign_in(file: Path | None, off: bool, **where: Any) -> None:
     say(f"Sign-in has {groups} of people and {count(len(policy.jobs), 'rule')} for jobs.")
 
 
+# Bounds what one stolen or mistaken token can revoke for good; not measured. Off since a lone
+# operator has nobody to confirm, and large revocations get slower. Set it once two people can
+# revoke. See journal/short-lived-tokens.md.
 @click.command("second-person")
 @click.argument("limit", type=click.IntRange(0, 1 << 32), required=False)
 @click.option("--off", is_flag=True, help="Let one token revoke anything.")

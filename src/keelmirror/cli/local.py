@@ -35,6 +35,9 @@ from keelmirror.errors import KeelError, UsageError
 
 @click.command(context_settings={"show_default": True})
 @dir_option
+# Three replicas survive the loss of one, and five of two. One is the default since on a single
+# machine more would share its disk. Use five, on their own machines, for a fleet. See
+# journal/why-several-machines.md.
 @click.option("--authorities", type=click.Choice([1, 3, 5]), default=1, help="Replicas.")
 @click.option("--mirrors", type=click.IntRange(1, 1000), default=2)
 @click.option("--regions", type=click.IntRange(1), default=1)
@@ -61,6 +64,7 @@ from keelmirror.errors import KeelError, UsageError
     help=f"Take what is missing from this registry of {' or '.join(ECOSYSTEM_NAMES)}. Named ones"
     " are asked first, in order, and a project stays with the first that has it.",
 )
+# config.IntakeConfig says why --feed, --reserve and --min-age are off, and when to use them.
 @click.option(
     "--feed", "feeds", multiple=True, metavar="URL", help="Follow OSV malware advisories."
 )
@@ -81,6 +85,9 @@ from keelmirror.errors import KeelError, UsageError
     type=FILE,
     help="A TOML file of [[store]] tables: move files to these S3-compatible stores.",
 )
+# Hides tokens and packages on the wire. Off since these nodes are on loopback, the only place where
+# plain HTTP is allowed. Use it to try a deployment's setting. Its cost is in docs/performance.md;
+# it has no journal entry.
 @click.option("--tls", is_flag=True, help="Use HTTPS, with a private CA.")
 @click.option(
     "--timeout",

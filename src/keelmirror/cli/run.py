@@ -20,6 +20,9 @@ def run(arguments: list[str]) -> int:
     if arguments == ["--start"]:  # for the shims
         start_agent()
         return 0
+    # Isolation also stops a script that clears its environment, for about 110 ms a command. Off
+    # since it cuts off SSH, databases and sudo, and Docker forbids it by default. Use it for builds
+    # that need only packages. See journal/one-mechanism-for-any-command.md.
     how = "isolate" if arguments[:1] == ["--isolate"] else "run"
     arguments = arguments[1:] if how == "isolate" else arguments
     command = arguments[1:] if arguments[:1] == ["--"] else arguments

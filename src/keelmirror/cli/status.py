@@ -14,6 +14,8 @@ from keelmirror.node.health import Health, survey
 
 
 @click.command()
+# Lets a script notice a warning. Off since a cluster with one still serves. Use it in monitoring,
+# and between the steps of an upgrade. Nothing to measure, and no journal entry.
 @click.option("--strict", is_flag=True, help="Exit 1 if there is any warning.")
 @json_option
 @timeout_option

@@ -20,6 +20,8 @@ def webhook() -> None:
     """Add, list and remove webhooks, from the folder that `keel deploy` or `keel up` wrote."""
 
 
+# Tells people of stops and alarms without their looking; not measured. There is none by default,
+# since only the operator has a receiver. Add one to any fleet. See journal/webhooks.md.
 @webhook.command()
 @click.argument("name")
 @click.argument("url")
