@@ -29,6 +29,7 @@ branch of history.
 - **Merging**, which we do: the highest version is the base, leaves that it lacks are added, and the
   stricter state wins. A bulk load carries no records, so an old catalog cannot be told from another
   branch, and a hold that was released comes back. `keel repair` lists those.
+  ([Later](never-lose-by-recovering.md), the audit log came to tell them apart.)
 
 A client may have seen a higher version than any node still has, and a backup may be restored twice.
 So the new version and index are not "the highest found, plus one", but the time in milliseconds.

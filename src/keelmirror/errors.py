@@ -37,6 +37,14 @@ class Damaged(KeelError):
     """Stored data does not match its checksum or its signed root."""
 
 
+class HistoryLost(Damaged):
+    """The log has lost an entry that may have been confirmed, at this index or before."""
+
+    def __init__(self, index: int, message: str) -> None:
+        super().__init__(message)
+        self.index = index
+
+
 class Cause(IntEnum):
     """Why a file is refused. The value is the exit code, and the lowest wins."""
 

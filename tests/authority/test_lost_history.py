@@ -40,7 +40,7 @@ def old_disks(cluster):
     cluster.start(*names)
 
     def go_back(wait=True):
-        cluster.kill(*names)
+        cluster.cut_power(*names)  # or their markers would tell
         for put_back in disks:
             put_back()
         cluster.start(*names, wait=wait)

@@ -65,7 +65,7 @@ def replicas_of_three(make_cluster):
     return make_cluster(authorities=3, mirrors=1)
 
 
-def test_a_lone_replica_on_an_older_disk_starts_and_says_so(make_cluster, tmp_path):
+def test_a_lone_replica_on_an_older_disk_signs_nothing_and_says_so(make_cluster, tmp_path):
     cluster, name = make_cluster(mirrors=1), "authority-0"
     cluster.kill("mirror-0")
     put_back = copy_disk(cluster, name)
@@ -73,8 +73,9 @@ def test_a_lone_replica_on_an_older_disk_starts_and_says_so(make_cluster, tmp_pa
     assert "older" not in warnings(cluster, name)
     cluster.publish(wheel(tmp_path, "lost"))
     put_back()
-    cluster.start(name)
-    assert "it has started on an older disk" in warnings(cluster, name)
+    cluster.start(name, wait=False)
+    eventually(lambda: "it is on an older disk" in warnings(cluster, name))
+    assert "ALARM" in warnings(cluster, name) and cluster.get(name, "/healthz")[0] == 503
 
 
 def test_a_replica_that_cannot_keep_a_marker_runs_and_says_so(replicas_of_three, tmp_path):

@@ -211,7 +211,7 @@ async def test_a_single_replica_that_lost_data_says_so_and_does_not_start(boot, 
     else:
         cluster.catalogs[0].writes.clear()
     cluster.start(0)
-    with pytest.raises(Damaged, match="restore a backup"):
+    with pytest.raises(Damaged, match=r"keel repair.*restore a backup"):
         await cluster.tasks[0]
 
 

@@ -63,7 +63,7 @@ def test_a_single_replicas_damaged_log_is_an_error_and_stays_in_place(path):
     # Every copy: without SQLite's secure_delete, the first may be a leftover that is never read.
     damaged = path.read_bytes().replace(ENTRIES[3].payload[:50], bytes(50))
     path.write_bytes(damaged)
-    with pytest.raises(Damaged, match="restore a backup"):
+    with pytest.raises(Damaged, match=r"keel repair.*restore a backup"):
         load(path, 1)
     assert path.read_bytes() == damaged
 

@@ -88,16 +88,15 @@ def test_a_restore_keeps_what_the_mirrors_have_learned_since(site, backup, mirro
 
     revoked = ("pkg:pypi/large@1.0", "pkg:pypi/bulk7@1.0", "pkg:pypi/partly@1.0")
     held = "pkg:pypi/byversion@2.0", "pkg:pypi/plain@1.0"
-    assert_states(new, PEOPLES | dict.fromkeys(revoked, "revoked") | dict.fromkeys(held, "held"))
+    changes = dict.fromkeys(revoked, "revoked") | dict.fromkeys(held, "held")
+    assert_states(new, PEOPLES | changes | {"pkg:pypi/heldproject@1.0": "allowed"})
     assert_log_after_restore(new, log)
     assert_shut_out(new, "publisher")
     large = next(dist.glob("large-*")).read_bytes()
     eventually(lambda: not on_disk(new.data("authority-0") / "blobs", large))
     write_and_install(new)
-    # The stricter state wins, so the backup's hold is back, as a person's on the whole project.
+    # The hold in the backup was released later, and so covers no new version either.
     new.publish(wheel(dist, "heldproject", "3.0"))
-    assert_states(new, {"pkg:pypi/heldproject@3.0": "held"})
-    new.keel("release", "pkg:pypi/heldproject", code=None)
     assert_states(new, {f"pkg:pypi/heldproject@{it}": "allowed" for it in ("1.0", "3.0")})
 
 

@@ -16,12 +16,18 @@ log = logging.getLogger(__name__)
 
 FORMAT = 1
 REPAIRED = "authority", "repaired"  # the setting that holds the index of the last repair
+RESTORING, REPAIRING = "a restore has not been finished", "a repair has not been finished"
 
 
 class AlarmCause(Packed, frozen=True):
     index: int  # a repair above it settles the matter
     reason: str
     evidence: Beat | None = None
+
+    @property
+    def is_local(self) -> bool:
+        """Whether it says only that this replica's data is half made, and nothing of history."""
+        return self.reason in (RESTORING, REPAIRING)
 
 
 def repaired_at(view: View) -> int:
@@ -44,15 +50,20 @@ class Alarm:
     def warning(self) -> str | None:
         if not self.cause:
             return None
-        return f"ALARM: signing has stopped until `keel repair` is run: {self.cause.reason}"
+        command = "restore" if self.restoring else "repair"
+        return f"ALARM: signing has stopped until `keel {command}` is run: {self.cause.reason}"
 
-    def sound(self, cause: AlarmCause, *, announce: bool = True) -> None:
-        """One that only guards against a repair's being broken off is not announced."""
+    @property
+    def restoring(self) -> bool:
+        return self.cause is not None and self.cause.reason == RESTORING
+
+    def sound(self, cause: AlarmCause) -> None:
+        if self.restoring:  # a repair would lack the backup
+            return
         if not self.cause or cause.index > self.cause.index:
             self.cause, self._stored = cause, False
             self.quiet.clear()
-            if announce:
-                log.critical("%s", self.warning())
+            log.critical("%s", self.warning())
         self.store()
 
     def store(self) -> None:
@@ -63,6 +74,12 @@ class Alarm:
                 self._stored = True
             except OSError as error:
                 log.error("cannot write %s: %s", self._path, error.strerror)
+
+    def guard(self, index: int, reason: str) -> None:
+        """Keep the replica from starting on half-made data. Raises unless that is durable."""
+        cause = AlarmCause(index, reason)
+        replace_file(self._path, seal(FORMAT, encode(cause)))
+        self.cause = cause
 
     def clear(self) -> None:
         self._path.unlink(missing_ok=True)

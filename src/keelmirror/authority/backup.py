@@ -1,31 +1,48 @@
 """Backups of a running authority: one version of the catalog, and every blob that it names."""
 
+import asyncio
 import shutil
 from collections.abc import Collection
-from contextlib import suppress
+from contextlib import closing, suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from keelmirror.authority.alarm import Alarm, AlarmCause
+from keelmirror.authority.alarm import RESTORING, Alarm
+from keelmirror.authority.counting import blobs_named
+from keelmirror.authority.gathering import PATIENCE, Say
 from keelmirror.authority.inventory import BlobInventory
-from keelmirror.authority.origin import OriginStore
-from keelmirror.authority.repair import PATIENCE, Repaired, Say, rebuild, stopped, survey
-from keelmirror.catalog.store import make_current
+from keelmirror.authority.origin import LOOKUP, OriginStore
+from keelmirror.authority.repair import Repaired, rebuild, starting_copy, stopped
+from keelmirror.catalog import store
+from keelmirror.catalog.comparing import count_lacking
+from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
-from keelmirror.disk import locked, replace_file, sync_folder
+from keelmirror.disk import locked, make_folders, replace_file, sync_folder
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
-from keelmirror.node.signed_catalog import CatalogWriter, is_sound
+from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
+from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.verify.roots import Root
-from keelmirror.wire import writes
+from keelmirror.wire import messages, writes
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 
-ATTEMPTS = 3  # a revocation can erase a blob that the version being copied still names
 FORMAT = 3
 LABEL = "keel-backup"
+ORIGIN = "origin.json"
+RETRY_SECONDS = 2
+NAMED = 20
+
+
+class _Origin(msgspec.Struct):
+    """Where the cluster ran that a backup was made of."""
+
+    replicas: list[str]
+    buckets: list[str]
 
 
 class Backup(NamedTuple):
@@ -46,53 +63,103 @@ def _check_label(config: NodeConfig, folder: Path) -> None:
 
 
 async def backup(config: NodeConfig, folder: Path) -> Backup:
-    """Make a backup, or bring one up to date. The old one stays good until the new one is whole.
+    """Make a backup, or bring one up to date. It loses nothing but revoked bytes by that.
 
     `config` is any replica's. Keys and configuration are not part of a backup.
     """
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folders(folder)
     if not any(folder.iterdir()):
         replace_file(folder / LABEL, _label(config))
     _check_label(config, folder)
-    caller, incoming = Caller(config.token, config.ca), folder / "incoming"
-    try:
-        with locked(folder / "lock"):
+    incoming = folder / "incoming"
+    with locked(folder / "lock"):
+        shutil.rmtree(incoming, ignore_errors=True)
+        writer = await CatalogWriter.open(msgspec.structs.replace(config, dir=str(incoming)))
+        caller = writer.caller()
+        try:
+            return await _update(writer, caller, folder)
+        except NODE_FAILURES as error:
+            raise KeelError(f"the backup was broken off: {describe(error)}") from None
+        finally:
+            await caller.close()
             shutil.rmtree(incoming, ignore_errors=True)
-            catalog_writer = await CatalogWriter.open(
-                msgspec.structs.replace(config, dir=str(incoming))
-            )
-            origin = OriginStore(catalog_writer, folder)
-            await _copy(origin, catalog_writer, caller)
-            version, source = (
-                catalog_writer.view().version,
-                (catalog_writer.catalog.folder / "current").resolve(),
-            )
-            (folder / "catalog").mkdir(exist_ok=True)
-            tombstones = list(catalog_writer.view().tombstones())
-            catalog_writer.catalog.close()
-            replace_file(folder / LABEL, _label(config))
-            make_current(source.rename(folder / "catalog" / source.name))
-            sync_folder(folder)
-            await origin.guarded.erase(tombstones)
-            shutil.rmtree(incoming)
-            return Backup(version, *origin.store.usage())
-    except NODE_FAILURES as error:
-        raise KeelError(f"the backup was broken off: {describe(error)}") from None
-    finally:
-        await caller.close()
 
 
-async def _copy(origin: OriginStore, catalog_writer: CatalogWriter, caller: Caller) -> None:
-    replicas, resume = [peer.url for peer in catalog_writer.config.authorities], None
+async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup:
+    config, origin, kept = writer.config, OriginStore(writer, folder), folder / "catalog"
+    make_folders(kept)
+    store.relink(kept)
+    if (kept / "current" / "data.mdb").exists() and await is_sound(kept):
+        with closing(store.Catalog(kept)) as earlier:
+            lacking = await _copy(origin, writer, caller, earlier.view())
+    else:
+        store.keep_damaged(kept)
+        lacking = await _copy(origin, writer, caller, None)
+
+    view = writer.view()
+    version, tombstones = view.version, list(view.tombstones())
+    writer.membership.follow(view)
+    replicas = [*writer.membership.moved.values()]
+    source = (writer.catalog.folder / "current").resolve()
+    writer.catalog.close()
+    buckets = [each.bucket for each in config.stores]
+    replace_file(folder / ORIGIN, msgspec.json.encode(_Origin(replicas, buckets)))
+    replace_file(folder / LABEL, _label(config))
+    store.make_current(source.rename(kept / source.name))
+    await origin.guarded.erase(tombstones)
+    if lacking.files:
+        raise KeelError(
+            f"{folder} holds version {version}, but is not whole: no replica sends the bytes of"
+            f" {lacking.files:,} of its files\n" + "\n".join(lacking.first)
+        )
+    return Backup(version, *origin.store.usage())
+
+
+class _Lacking(NamedTuple):
+    files: int
+    first: list[str]  # their names
+
+
+async def _copy(
+    origin: OriginStore, writer: CatalogWriter, caller: Caller, earlier: View | None
+) -> _Lacking:
+    """In rounds, as long as they gain: a revocation can erase a blob that a version names."""
+    replicas, resume = [peer.url for peer in writer.config.authorities], None
     while resume != b"":  # what an earlier backup left may have rotted since
         resume = (await origin.in_thread(origin.store.scrub, resume or b"")).resume
-    for _ in range(ATTEMPTS):
-        await load_catalog(
-            catalog_writer, caller, await _leader(caller, replicas), PATIENCE, signed=False
-        )
-        if not (missing := await BlobInventory(origin, caller, replicas, []).fill()):
-            return
-    raise KeelError(f"no backup was made: no replica sends {missing:,} of the blobs")
+    if earlier:
+        writer.membership.follow(earlier)
+    before = None
+    while True:
+        await load_catalog(writer, caller, await _leader(caller, replicas), PATIENCE, signed=False)
+        if earlier and (lost := count_lacking(earlier, writer.view())):
+            raise KeelError(
+                f"the backup was left as it is: the authority lacks {lost:,} of its catalog's"
+                " leaves. Restore the authority from it, or back up into another folder"
+            )
+        await BlobInventory(origin, caller, replicas, []).fill()
+        lacking = await _count(origin, writer.view())
+        if not lacking.files or (before and lacking.files >= before.files):
+            return lacking
+        before = lacking
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+async def _count(origin: OriginStore, view: View) -> _Lacking:
+    """Look for every file on the disk. Not for upstreams' pages, which intake fetches again."""
+
+    def is_wanted(blob: Blob) -> bool:
+        found = view.blob(blob.digest)
+        return found is not None and found[0] is not State.REVOKED
+
+    files, first = 0, list[str]()
+    entries = (leaf for _, leaf in view.leaves() if type(leaf) is Entry)
+    while some := list(islice(entries, LOOKUP)):
+        if absent := set(filter(is_wanted, await origin.not_on_disk(blobs_named(some)))):
+            owners = [entry for entry in some if absent.intersection(blobs_named([entry]))]
+            files += len(owners)
+            first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
+    return _Lacking(files, first)
 
 
 async def _leader(caller: Caller, replicas: list[str]) -> str:
@@ -109,25 +176,60 @@ async def restore(
 ) -> Repaired:
     """Fill a stopped and empty replica from a backup, and add what other nodes still know."""
     _check_label(config, folder)
-    if not (folder / "catalog" / "current").exists():
+    if not (backed_up := folder / "catalog" / "current" / "data.mdb").exists():
         raise KeelError(f"the backup in {folder} was never finished")
-    if not await is_sound(folder / "catalog"):
-        raise Damaged(f"the backup in {folder} is damaged")
-    data = Path(config.dir)
+    data, copy = Path(config.dir), starting_copy(config)
     async with stopped(config) as caller:
+        if Alarm(config).restoring:  # then all that is here comes from a backup
+            for part in ("blobs", "catalog"):
+                shutil.rmtree(data / part, ignore_errors=True)
         if (data / "catalog").exists() or (data / "blobs").exists():
             raise KeelError(f"{data} is not empty: move it away first, or use `keel repair`")
-        offers = await survey(config, caller, without)
-        Alarm(config).sound(AlarmCause(0, "a restore has not been finished"), announce=False)
-        say(f"copying {folder}")
-        for part in ("blobs", "catalog"):
-            if (folder / part).exists():
-                shutil.copytree(folder / part, data / part, symlinks=True, copy_function=_copy_file)
-        for each in data.glob("**/"):
-            sync_folder(each)
-        return await rebuild(config, caller, offers, say)
+        await _require_own_stores(config, caller, folder)
+        # LMDB would write to the backup in opening it.
+        generation = store.new_generation(catalog_folder(copy))
+        shutil.copyfile(backed_up, generation / "data.mdb")
+        store.make_current(generation)
+        if not await is_sound(catalog_folder(copy)):
+            raise Damaged(f"the backup in {folder} is damaged")
+
+        def copy_files() -> None:
+            say(f"copying {folder}")
+            if (folder / "blobs").exists():
+                _copy_tree(folder / "blobs", data / "blobs")
+
+        return await rebuild(
+            config, caller, CatalogWriter(copy), without, say, RESTORING, copy_files
+        )
 
 
-def _copy_file(source: str, target: str) -> None:
-    shutil.copy2(source, target)
-    sync_folder(Path(target))  # which syncs a file just as well
+async def _require_own_stores(config: NodeConfig, caller: Caller, folder: Path) -> None:
+    """A copy has the original's objects in the stores, and would erase those that it revokes."""
+    if not (config.stores and (folder / ORIGIN).exists()):
+        return
+    try:
+        origin = msgspec.json.decode((folder / ORIGIN).read_bytes(), type=_Origin)
+    except msgspec.DecodeError as error:
+        raise Damaged(f"{folder / ORIGIN} is damaged: {error}") from None
+    # By bucket, since one store can have many addresses.
+    if not (shared := [it.name for it in config.stores if it.bucket in origin.buckets]):
+        return
+    for url in set(origin.replicas) - {peer.url for peer in config.authorities}:
+        with suppress(*NODE_FAILURES):
+            await caller.read(url, messages.STATUS, patience=PATIENCE)
+            raise KeelError(
+                f"the cluster of this backup still runs at {url}, and a restored copy would erase"
+                f" its files in the stores {', '.join(shared)}. Give the copy other buckets or none"
+            )
+
+
+def _copy_tree(source: Path, target: Path) -> None:
+    """Without their modes, since a backup may have been made read-only."""
+    make_folders(target)
+    for each in source.iterdir():
+        if each.is_dir():
+            _copy_tree(each, target / each.name)
+        else:
+            shutil.copyfile(each, target / each.name)
+            sync_folder(target / each.name)  # which syncs a file just as well
+    sync_folder(target)

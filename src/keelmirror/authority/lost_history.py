@@ -64,10 +64,10 @@ class HistoryCheck:
     def _counts(self, head: Head) -> bool:
         """Keys that have been replaced prove nothing: they may have been stolen."""
         try:
-            beats.verify(head.beat, self._catalog_writer.root().follow(head.roots), whole=False)
+            newest = self._catalog_writer.root().follow(head.roots)
         except BadAnswer:
             return False
-        return not self._settled(head.beat.says.index)
+        return beats.still_counts(head.beat, newest) and not self._settled(head.beat.says.index)
 
     def _show(self, head: Head) -> None:
         if not self._counts(head) or self._judged(head):
@@ -105,7 +105,8 @@ class HistoryCheck:
             head = self._unjudged
             if member.alarm.cause:
                 member.alarm.store()
-                self._broadcast(encode(HistoryNotice(alarm=member.alarm.cause)))
+                if not member.alarm.cause.is_local:
+                    self._broadcast(encode(HistoryNotice(alarm=member.alarm.cause)))
             elif head and (not self._counts(head) or self._judged(head)):
                 self._keep(None)
             elif head and member.sequencer:

@@ -2,15 +2,19 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 import lmdb
 
+from keelmirror.authority.alarm import repaired_at
 from keelmirror.authority.payload import Payload, position_of
 from keelmirror.authority.signer import Signer
+from keelmirror.catalog.comparing import count_lacking
+from keelmirror.catalog.view import View
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.consensus.messages import LogEntry, Position
 from keelmirror.consensus.settings import ReplicaSettings
-from keelmirror.errors import Damaged, KeelError
+from keelmirror.errors import BadAnswer, Damaged, HistoryLost, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter
 from keelmirror.verify import beats
@@ -34,6 +38,16 @@ def catalog_trouble() -> Iterator[None]:
         yield
     except (Damaged, lmdb.Error, OSError) as error:
         raise CatalogTrouble(error) from error
+
+
+def _require_successor(needed: int, old: View, new: View) -> None:
+    # A log that goes through a restore begins there, and so needs a catalog from there on.
+    if repaired_at(new) > needed:
+        raise BadAnswer("its catalog comes from a restore that the log does not follow")
+    if lacking := count_lacking(old, new):
+        why = f"the catalog of version {new.version} lacks {lacking:,} leaves that a replica has"
+        index = position_of(new).index
+        raise HistoryLost(index, why) if index >= needed else BadAnswer(why)
 
 
 class Machine:
@@ -79,11 +93,18 @@ class Machine:
             try:
                 async with catalog_writer.writing:
                     await load_catalog(
-                        catalog_writer, self._caller, other.url, PATIENCE, signed=False
+                        catalog_writer,
+                        self._caller,
+                        other.url,
+                        PATIENCE,
+                        signed=False,
+                        compare=partial(_require_successor, at_least),
                     )
             except NODE_FAILURES as error:
                 failures.append(f"{other.name}: {describe(error)}")
-            except (lmdb.Error, OSError) as error:
+            except HistoryLost:
+                raise
+            except (Damaged, lmdb.Error, OSError) as error:
                 raise CatalogTrouble(error) from error
             if self.position().index >= at_least:
                 return

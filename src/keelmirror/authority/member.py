@@ -21,7 +21,7 @@ from keelmirror.config import NodeConfig
 from keelmirror.consensus.clocks import Now
 from keelmirror.consensus.driver import LogStatus, ReplicatedLog
 from keelmirror.consensus.settings import ReplicaSettings
-from keelmirror.errors import Damaged, KeelError
+from keelmirror.errors import Damaged, HistoryLost, KeelError
 from keelmirror.node.signed_catalog import CatalogWriter, is_sound
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
@@ -142,10 +142,13 @@ class Member:
                 await self._take_part()
             except _Halt:
                 pass
+            except HistoryLost as error:
+                self.alarm.sound(AlarmCause(error.index, str(error)))
             except Damaged as error:  # the log's own finding
                 if not self.settings.peers:
                     raise
-                self.alarm.sound(AlarmCause(self._machine.applied, str(error)))
+                index = max(self._machine.applied, self._machine.position().index)
+                self.alarm.sound(AlarmCause(index, str(error)))
             except CatalogTrouble as trouble:
                 folder = self.catalog_writer.catalog.folder
                 self.trouble = f"bad disk: its catalog failed ({trouble}) in {folder}"

@@ -2,7 +2,7 @@
 
 import shutil
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -120,8 +120,10 @@ class Loader:
             spill.write(b"".join(rows))
             rows.clear()
 
-    def finish(self, mark: bytes, beat: bytes | None) -> None:
-        """Check the root, and make this the catalog in use."""
+    def finish(
+        self, mark: bytes, beat: bytes | None, check: Callable[[View], None] | None = None
+    ) -> None:
+        """Check the root, and make this the catalog in use, unless `check` raises."""
         if top.updated(top.empty_top(), self._hashes)[1] != self._record.root:
             raise BadAnswer("a peer's catalog does not match its root")
         self._spill()
@@ -134,6 +136,9 @@ class Loader:
             Path(spill.name).unlink()
         with self._env.begin(write=True) as txn:
             put_head(txn, self._tables, self._record, mark, beat)
+        if check:
+            with self._env.begin() as txn:
+                check(View(txn, self._tables))
         self._env.sync(True)
         self._close()
         make_current(self._generation)

@@ -9,6 +9,7 @@ import shutil
 import tempfile
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import contextmanager
 from itertools import groupby, islice, takewhile
 from pathlib import Path
 from typing import Any
@@ -114,10 +115,10 @@ def reset(folder: Path) -> None:
     make_current(generation)
 
 
-def set_aside(folder: Path) -> None:
-    """Start again as `reset` does, but keep the damaged catalog: it may be the last copy.
+def keep_damaged(folder: Path) -> None:
+    """Keep a damaged catalog past the next change of generation: it may be the last copy.
 
-    A bulk load deletes it. Until then only a larger one takes its place.
+    Only a larger one takes its place.
     """
     aside, generation = folder / DAMAGED, (folder / "current").resolve()
     if _size(generation) > _size(aside):
@@ -125,6 +126,10 @@ def set_aside(folder: Path) -> None:
         aside.mkdir()
         os.link(generation / "data.mdb", aside / "data.mdb")
         sync_folder(aside)
+
+
+def set_aside(folder: Path) -> None:
+    keep_damaged(folder)
     reset(folder)
 
 
@@ -189,6 +194,12 @@ class Catalog:
             self._view = View(txn, self._tables, self._view)
             self._txn_id = txn.id()
         return self._view
+
+    @contextmanager
+    def private_view(self) -> Iterator[View]:
+        """For another thread than the one that calls `view`."""
+        with self._env.begin() as txn:
+            yield View(txn, self._tables)
 
     def begin(self) -> "Draft":
         view = self.view()

@@ -35,7 +35,7 @@ without_option = click.option(
     "--without",
     metavar="NAME",
     multiple=True,
-    help="A node that is down. What only it knows, revocations included, is lost.",
+    help="A node that is down. What only it knows, revocations included, is left out.",
 )
 
 
@@ -93,5 +93,7 @@ def _report(config: NodeConfig, result: repairs.Repaired) -> None:
         f"{config.name} has version {result.version}.",
         *(f"held again, as another node had it: {package}" for package in result.held_again),
         *(f"the nodes had different bytes for {package}" for package in result.clashes),
+        *(f"dropped, as its name belongs to another source: {it}" for it in result.dropped),
+        *(f"not merged: {node}" for node in result.unused),
         "Start it, and the other replicas follow. Then run `keel admin resend`.",
     )

@@ -13,11 +13,12 @@ from typing import NamedTuple, Protocol
 from keelmirror.consensus.clocks import Now
 from keelmirror.consensus.marker import Disk
 from keelmirror.consensus.messages import LogEntry, Position, decode, encode
+from keelmirror.consensus.recovery import Recovery
 from keelmirror.consensus.replica import Replica, Role
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.consensus.state import ReplicaState
-from keelmirror.consensus.store import LogStore
-from keelmirror.errors import Damaged, KeelError, UnknownFate
+from keelmirror.consensus.store import ALONE, LogStore
+from keelmirror.errors import Damaged, HistoryLost, KeelError, UnknownFate
 
 TICK_SECONDS = 0.025
 RETRY_SECONDS = 1.0
@@ -86,6 +87,7 @@ class ReplicatedLog:
         self._send = send
         self._now = clocks
         self._replica: Replica | None = None
+        self._recovery: Recovery | None = None  # the latest, also once it has ended
         self._disk_error: str | None = None
         self._history_lost: Damaged | None = None
         self._changed = asyncio.Event()
@@ -185,7 +187,17 @@ class ReplicatedLog:
         self._replica.vouch(self._now())
         self._flush()
 
+    def _check_recovery(self, replica: Replica) -> None:
+        """Stop if every replica has answered, and none has what this one's marker shows it had."""
+        self._recovery, promised = replica.recovery or self._recovery, self._store.promised
+        if self._recovery and (best := self._recovery.unproven) is not None and best < promised:
+            lost = f"its log ended at entry {promised.index}, and the best one left at {best.index}"
+            self._replica = None
+            self._history_lost = HistoryLost(promised.index, f"it is on an older disk: {lost}")
+
     def _flush(self) -> None:
+        if self._replica:
+            self._check_recovery(self._replica)
         if self._replica:
             for peer, message in self._replica.take_messages(self._now()):
                 self._send(peer, encode(message))
@@ -240,9 +252,10 @@ class ReplicatedLog:
         if not self._settings.peers and (state.catalog_needed or state.log.changed):
             raise Damaged(
                 f"{self._path} and the catalog do not fit together: one of them is old or lost."
-                " There is no other replica, so restore a backup of both"
+                f" {ALONE}"
             )
         self._replica = Replica(state, self._application.opening, SystemRandom(), self._now())
+        self._recovery = self._replica.recovery
         return self._replica
 
     async def _keep_applying(self) -> None:
@@ -264,6 +277,8 @@ class ReplicatedLog:
         async with self._catalog_at_rest:
             try:
                 await self._application.load_snapshot(needed)
+            except HistoryLost:
+                raise
             except KeelError as error:
                 logger.warning("no catalog that reaches index %d yet: %s", needed, error)
             state.catalog_loaded(self._application.position())

@@ -34,6 +34,7 @@ class Recovery:
 
     def __init__(self, state: ReplicaState, random: Random, now: Now) -> None:
         self.vouched = state.intact
+        self.unproven: Position | None = None  # the target, if no trusted majority stands for it
         self._state = state
         self._settings = state.settings
         self._random = random
@@ -73,9 +74,10 @@ class Recovery:
         state = self._state
         if self._target is None and self._heard_enough() and not self.ahead:
             logs = self._trusted_logs()
-            if len(logs) < self._settings.majority:
+            if too_few := len(logs) < self._settings.majority:
                 logs = [(answer.last, peer) for peer, answer in self._answers.items()]
             self._target, self._source = max([(state.log.last, self._settings.me), *logs])
+            self.unproven = self._target if too_few else None
             self._fetch_after(state.log.last.index, now)
         if self._target is not None and state.log.last >= self._target:
             state.wanted = 0

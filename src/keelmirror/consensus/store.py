@@ -10,11 +10,12 @@ import msgspec
 from keelmirror.consensus.log import Header, Save
 from keelmirror.consensus.marker import Disk, Marker
 from keelmirror.consensus.marker_file import read_marker, write_marker
-from keelmirror.consensus.messages import LogEntry, Position
+from keelmirror.consensus.messages import START, LogEntry, Position
 from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import Damaged, KeelError
 
 FORMAT = 1
+ALONE = "There is no other replica: run `keel repair`, and restore a backup only if that fails"
 _HEADER_ROW = 0  # every other row's number is its entry's index
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -29,6 +30,7 @@ class LogStore:
         self._marker: Marker | None = None  # unless none can be kept during this start
         self._journal, self._journal_size = Path(f"{path}-wal"), 0
         self.disk = Disk.UNPROVEN  # as `load` found it
+        self.promised = START  # where the marker has the log's end, if this disk falls short
         self.warning: str | None = None
         self._db: sqlite3.Connection | None = None
 
@@ -39,7 +41,7 @@ class LogStore:
         except Damaged as error:
             self.close()
             if replicas == 1:
-                raise Damaged(f"{error}. It has no other replica: restore a backup") from error
+                raise Damaged(f"{error}. {ALONE}") from error
             logger.error("%s. Setting it aside, and recovering from the other replicas", error)
             for suffix in ("-wal", "-shm", ""):
                 if (file := Path(f"{self._path}{suffix}")).exists():
@@ -67,11 +69,9 @@ class LogStore:
             )
         self.disk = marker.judge(header, last)
         if self.disk is not Disk.CURRENT and last < marker.last:
+            self.promised = marker.last
             lost = f"its log ended at entry {marker.last.index}, and now ends at {last.index}"
-            if replicas == 1:
-                self._warn(f"it has started on an older disk, and later writes are lost: {lost}")
-            else:
-                logger.warning("this is an older disk: %s", lost)
+            logger.warning("this is an older disk: %s", lost)
 
     def _warn(self, warning: str) -> None:
         self.warning = warning

@@ -39,11 +39,13 @@ from keelmirror.intake.web import Absent, Web
 from keelmirror.intake.work import ProcessPool
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.sync.following import Follower, outlast_damage
+from keelmirror.node.feed import serve_catalog
 from keelmirror.node.server import Server, read_message, read_targets, reply, start_stream
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
+from keelmirror.verify.beats import Beat
 from keelmirror.verify.leaves import Entry
 from keelmirror.wire.frames import END, frame
-from keelmirror.wire.messages import Status, encode
+from keelmirror.wire.messages import CATALOG, Status, encode
 from keelmirror.wire.queries import QUERY
 from keelmirror.wire.wants import DIGESTS, REVIEW, WANT, Brought, Miss, Review, Want, subject_of
 from keelmirror.wire.writes import OUTCOME, WORKING
@@ -114,6 +116,7 @@ class Intake:
         server.describe = self._describe
         server.route("POST", WANT, "node", self._want)
         server.route("POST", QUERY, "node", QueryServer(self._registries, self._notary).serve)
+        server.route("POST", CATALOG, "node", partial(serve_catalog, catalog_writer), always=True)
         server.route("POST", DIGESTS, "revoke", self._digests)
         server.route("GET", REVIEW, "revoke", self._review)
         server.route("POST", REVIEW, "revoke", self._review)
@@ -137,7 +140,7 @@ class Intake:
             catalog_writer,
             ranks,
             self._caller,
-            catalog_writer.announce,
+            self._on_beat,
             self._suspicious.set,
             partial(self._memory.trouble, "catalog"),
         )
@@ -166,6 +169,10 @@ class Intake:
                 group.create_task(self._refreshers[registry.name].run())
                 if feed := reconciler.config.changes.get(registry.name, registry.changes):
                     group.create_task(follow_changes(upstream, feed, self._memory, self._period))
+
+    def _on_beat(self, beat: Beat) -> None:
+        self._catalog_writer.announce(beat)
+        self._memory.trouble("catalog", "")
 
     async def _catch_up(self) -> None:
         """Reach every write saved so far, since the catalog holds all earlier decisions."""

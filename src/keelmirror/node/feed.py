@@ -9,6 +9,7 @@ from aiohttp import web
 
 from keelmirror.catalog import bulk
 from keelmirror.catalog.store import DAMAGED
+from keelmirror.catalog.view import View
 from keelmirror.errors import BadAnswer
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.metrics import FOLLOWERS
@@ -170,12 +171,25 @@ async def offered_version(
 
 
 async def load_catalog(
-    catalog_writer: CatalogWriter, caller: Caller, url: str, patience: float, *, signed: bool = True
+    catalog_writer: CatalogWriter,
+    caller: Caller,
+    url: str,
+    patience: float,
+    *,
+    signed: bool = True,
+    compare: Callable[[View, View], None] | None = None,
 ) -> Dump:
     """Replace this catalog with another node's, unless that is older. Hold `writing` meanwhile.
 
-    Replicas take each other's word for the root, and so need not have it `signed`.
+    Replicas take each other's word for the root, and so need not have it `signed`. `compare`
+    gets the old and the new catalog, in another thread, and raises to keep the old one.
     """
+
+    def check(new: View) -> None:
+        if compare:
+            with catalog_writer.catalog.private_view() as old:
+                compare(old, new)
+
     loader = None
     try:
         async with caller.open(url, messages.CATALOG, b"", patience=patience) as response:
@@ -193,7 +207,7 @@ async def load_catalog(
         if loader is None:
             raise BadAnswer("a catalog came empty")
         await catalog_writer.in_thread(
-            partial(loader.finish, dump.mark, encode(beat) if beat else None)
+            partial(loader.finish, dump.mark, encode(beat) if beat else None, compare and check)
         )
     except BaseException:
         if loader:

@@ -20,7 +20,7 @@ from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, NodeConfig, Pee
 from keelmirror.disk import locked, make_folders
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, Damaged, KeelError
-from keelmirror.node import metrics
+from keelmirror.node import data_folder, metrics
 from keelmirror.node.acceptor import Acceptor
 from keelmirror.node.connections import ConnectionTable, connection_of
 from keelmirror.node.process import run_until_signal
@@ -340,13 +340,17 @@ async def start_stream(request: web.Request) -> web.StreamResponse:
 
 @contextmanager
 def sole_use(config: NodeConfig, refusal: str) -> Iterator[None]:
-    """Hold a node's data folder, or fail with `refusal` if another process does."""
+    """Hold a node's data folder, or fail with `refusal` if another process does.
+
+    It also fails on another cluster's.
+    """
     make_folders(Path(config.dir))
     with ExitStack() as stack:
         try:
             stack.enter_context(locked(Path(config.dir) / "lock", wait=False))
         except BlockingIOError:
             raise KeelError(refusal) from None
+        data_folder.is_labelled(config)
         yield
 
 

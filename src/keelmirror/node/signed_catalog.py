@@ -18,10 +18,11 @@ from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.node import data_folder
 from keelmirror.node.crashes import CRASHES
 from keelmirror.node.membership import Membership
 from keelmirror.node.watchdog import watch_audit
-from keelmirror.verify.beats import Beat, decode_beat
+from keelmirror.verify.beats import Beat, decode_beat, signers
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.http import Caller
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 AUDIT_FIRST_BYTES = 256 << 20  # a larger catalog is audited while it serves
+UNSIGNED_VERSIONS = 1000  # a replica may be this far past the last beat that it has kept
 
 
 class SignedCatalog:
@@ -77,6 +79,17 @@ class SignedCatalog:
             return self.beat
         kept = view.beat(view.version)
         return decode_beat(kept) if kept else None
+
+    def is_foreign(self) -> bool:
+        """Whether the catalog's roots, or the newest beat kept in it, are another cluster's."""
+        view = self.view()
+        if self.root().cluster != self.root(1).cluster:
+            return True
+        for version in range(view.version, view.version - UNSIGNED_VERSIONS, -1):
+            if version > 0 and (kept := view.beat(version)):
+                beat = decode_beat(kept)
+                return not signers(beat, self.root(beat.says.keys), whole=False)
+        return False
 
     def head(self, beat: Beat, known: Known) -> Head:
         """A beat, with the roots and the records that someone lacks."""
@@ -145,7 +158,13 @@ class CatalogWriter(SignedCatalog):
             await _rewrite(folder)
         if crashed:
             os.truncate(crash, 0)
-        return cls(config)
+        writer = cls(config)
+        if not data_folder.is_labelled(config):
+            if writer.is_foreign():
+                raise data_folder.foreign(config)
+            with suppress(OSError):  # a full disk must not keep it from starting
+                data_folder.label(config)
+        return writer
 
     async def in_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.shield(asyncio.wrap_future(self._thread.submit(work)))

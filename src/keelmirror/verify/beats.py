@@ -115,6 +115,11 @@ def verified_signers(beat: Beat, root: Root, *, whole: bool) -> set[bytes]:
     return keys
 
 
+def still_counts(beat: Beat, newest: Root) -> bool:
+    """Whether a beat under any root has the signatures of a majority of the newest root's keys."""
+    return newest.is_majority(signers(beat, newest, whole=False))
+
+
 def too_old(reads: int, needed: int) -> str:
     return (
         f"this keel is too old for the cluster: it reads format {reads}, and the catalog has"

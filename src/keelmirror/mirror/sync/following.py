@@ -15,6 +15,7 @@ from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion, may_be_
 from keelmirror.config import NodeConfig
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.owners import OWNERS, Owners
+from keelmirror.mirror.sync.replacing import RevokesLess, require_revocations
 from keelmirror.node.chores import outlast_exhaustion
 from keelmirror.node.feed import follow, load_catalog, offered_version, show_beat
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder
@@ -32,6 +33,7 @@ FAR_BEHIND_VERSIONS = 100
 LOAD_PATIENCE = 20
 LOAD_SECONDS = 1800
 PEER_HEAD_START = 1  # a whole catalog is better taken from a peer than from a replica
+REFUSAL_REST = 10  # times as long as it took to copy a catalog that was then refused
 FRUITLESS_SECONDS = 30
 PROBE_SECONDS = 0.5  # between questions to sources that are not being followed
 PROBED_PEERS = 3
@@ -90,6 +92,7 @@ class Follower:
         self._heard = [float("-inf")] * OWNERS  # when each source last showed itself fit
         self._complaints: dict[str, str] = {}
         self._in_use: list[str] = []
+        self._refusal, self._refused_until = "", 0.0
 
     async def run(self) -> None:
         ranks = self._ranks
@@ -166,7 +169,9 @@ class Follower:
                 if self._complaints.get(url) != describe(error):
                     self._complaints[url] = describe(error)
                     log.info("cannot follow %s: %s", url, describe(error))
-                if not isinstance(error, NODE_FAILURES):
+                if isinstance(error, RevokesLess):
+                    self._on_trouble(str(error))
+                elif not isinstance(error, NODE_FAILURES):
                     folder = self._catalog_writer.catalog.folder
                     self._on_trouble(
                         f"bad disk: it cannot store new versions in {folder} ({error})"
@@ -264,8 +269,22 @@ class Follower:
         async with self._catalog_writer.writing:
             if self._catalog_writer.view().version > version:
                 return
+            loop = asyncio.get_running_loop()
+            if (began := loop.time()) < self._refused_until:
+                raise RevokesLess(self._refusal)
             log.info("copying the catalog from %s", url)
-            async with asyncio.timeout(LOAD_SECONDS):
-                dump = await load_catalog(self._catalog_writer, self._caller, url, LOAD_PATIENCE)
+            try:
+                async with asyncio.timeout(LOAD_SECONDS):
+                    dump = await load_catalog(
+                        self._catalog_writer,
+                        self._caller,
+                        url,
+                        LOAD_PATIENCE,
+                        compare=require_revocations,
+                    )
+            except RevokesLess as error:
+                rest = max(self._period, REFUSAL_REST * (loop.time() - began))
+                self._refusal, self._refused_until = str(error), loop.time() + rest
+                raise
             if dump.head:
                 self._got(dump.head.beat)

@@ -1,0 +1,9 @@
+# authority-backup-replaced-by-empty
+
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** A backup of an emptied cluster deleted the only good catalog, and exited 0.
+- **Cause:** Nothing compared the new catalog with the old one.
+- **Fix:** It is refused unless the new catalog has every key of the old one
+  ([design](../never-lose-by-recovering.md)).
+- **Test:** tests/cluster/test_restores.py::test_a_backup_is_not_replaced_by_one_of_an_emptied_cluster
+- **Cost:** An audit of the old catalog, and one pass over it. Not measured.

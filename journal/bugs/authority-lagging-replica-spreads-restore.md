@@ -1,0 +1,11 @@
+# authority-lagging-replica-spreads-restore
+
+- **Found by:** an independent tester
+- **How it showed:** A lagging replica copied the restored one's catalog, won the election, and so undid
+  writes that a majority still had.
+- **Cause:** Any catalog with a high enough index was taken.
+- **Fix:** A catalog from a restore that the log does not follow is refused
+  ([design](../never-lose-by-recovering.md)).
+- **Test:**
+  tests/cluster/test_restores.py::test_a_lagging_replica_does_not_take_a_restore_that_the_majority_passes_over
+- **Cost:** None known.

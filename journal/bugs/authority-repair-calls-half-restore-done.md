@@ -1,0 +1,9 @@
+# authority-repair-calls-half-restore-done
+
+- **Found by:** an independent tester
+- **How it showed:** After a broken-off restore keel advised `keel repair`, which exited 0 without the
+  backup's revocation and most of its files.
+- **Cause:** A repair cleared the mark of the unfinished restore.
+- **Fix:** Only a restore does, and it can be run again as it is ([design](../never-lose-by-recovering.md)).
+- **Test:** tests/cluster/test_restores.py::test_a_restore_that_was_broken_off_is_finished_by_a_restore_only
+- **Cost:** None known.

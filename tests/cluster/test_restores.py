@@ -1,0 +1,331 @@
+"""What a backup, a restore or a repair must not lose, and whose data a node may use."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from keelmirror.authority.member import marker_path
+from keelmirror.wire.writes import Describe
+from tests.support.authority import (
+    blob,
+    copy_disk,
+    healthy,
+    publish,
+    revoke,
+    status,
+    stored,
+    upload,
+    warnings,
+    write,
+)
+from tests.support.cluster import KEEL, eventually, running_cluster
+from tests.support.holds import Holds
+from tests.support.operating import admin
+from tests.support.upstream import running_upstream
+
+A, M = "authority-0", "mirror-0"
+GOOD, BAD, LATER = upload("good"), upload("bad"), upload("later")
+
+
+def on_replica(cluster, *words, **options):
+    return cluster.keel(*words, "--config", cluster.deployment.node_file(A), **options)
+
+
+def fetch(cluster, name, code=0):
+    words = "fetch", f"pkg:pypi/{name}@1.0", "--to", "out"
+    eventually(lambda: cluster.keel(*words, code=None).returncode == code, what=f"{name}: {code}")
+
+
+def revoke_bad(cluster, *followers):
+    version = write(cluster, revoke("pkg:pypi/bad@1.0")).version
+    eventually(lambda: all(status(cluster, it).get("version", 0) >= version for it in followers))
+
+
+def alarmed(cluster):
+    names = cluster.names("authority")
+    eventually(lambda: all("ALARM" in warnings(cluster, name) for name in names), what="alarms")
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return tmp_path / "backup"
+
+
+@pytest.fixture
+def backed_up(make_cluster, backup):
+    def start(**options):
+        cluster = make_cluster(**{"mirrors": 1} | options)
+        publish(cluster, [GOOD, BAD])
+        on_replica(cluster, "backup", backup)
+        return cluster
+
+    return start
+
+
+@pytest.mark.parametrize("writes", [0, 3])
+def test_a_backup_is_not_replaced_by_one_of_an_emptied_cluster(backed_up, backup, writes):
+    cluster = backed_up()
+    cluster.cut_power(A)
+    cluster.wipe(A, M)
+    cluster.up()
+    for number in range(writes):  # which take it past the backup's version
+        publish(cluster, [upload(f"new{number}")])
+    assert "left as it is" in on_replica(cluster, "backup", backup, code=1).stderr
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", backup, "--without", M)
+    cluster.up()
+    fetch(cluster, "good")
+
+
+def test_a_backup_keeps_what_it_can_get_and_names_the_rest(backed_up, backup):
+    cluster = backed_up()
+    healthy(cluster, M, publish(cluster, [LATER]).version)
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup)  # which has the later file's entry, and not its bytes
+    cluster.up()
+    revoke_bad(cluster)
+    assert "pkg:pypi/later@1.0" in on_replica(cluster, "backup", backup, code=1).stderr
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", backup, "--without", M)
+    cluster.up()
+    fetch(cluster, "bad", code=3)
+
+
+def test_a_backup_counts_more_missing_files_than_a_replica_remembers(make_cluster, backup):
+    """The bytes are out of reach for the first pass, which may remember just one."""
+    cluster = make_cluster(mirrors=1)
+    items = [upload(f"p{number}") for number in range(2500)]
+    publish(cluster, items)
+    program = """if True:
+        from keelmirror.authority import inventory
+        import runpy
+        inventory.MOST_REMEMBERED, copy, calls = 1, inventory.copy_blobs, []
+        async def late(*arguments):
+            calls.append(None)
+            if len(calls) == 1:
+                raise ConnectionError
+            await copy(*arguments)
+        inventory.copy_blobs = late
+        runpy.run_module("keelmirror", run_name="__main__")
+    """
+    cluster.program = KEEL[0], "-c", program
+    on_replica(cluster, "backup", backup)
+    cluster.program = KEEL
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup)
+    with stored(cluster, A) as store:
+        assert not store.missing([item.entry.digest for item in items])
+
+
+def test_a_backup_needs_no_page_of_an_upstream(backed_up, backup):
+    cluster, page = backed_up(), upload("page")
+    describe = Describe("pypi", "public", tags={}, document=page.entry.blob)
+    Holds(cluster).write(describe, contents={page.entry.blob: page.content})
+    cluster.kill(A, M)
+    with stored(cluster, A) as store:
+        store.erase([page.entry.digest])
+    cluster.start(A)
+    on_replica(cluster, "backup", backup)
+
+
+@pytest.mark.mounts
+def test_a_backup_may_be_copied_without_its_links_and_made_read_only(backed_up, backup, tmp_path):
+    cluster = backed_up()
+    moved = shutil.copytree(backup, tmp_path / "moved")
+    publish(cluster, [LATER])
+    on_replica(cluster, "backup", moved)
+    cluster.wipe(A, M)
+    subprocess.run(["chmod", "-R", "a-w", moved], check=True)
+    cluster.prefixes["ordinary"] = cluster.prefixes[A] = "unshare", "--map-user=4321"
+    on_replica(cluster, "restore", moved, "--without", M, home="ordinary")
+    subprocess.run(["chmod", "-R", "u+w", moved], check=True)
+    cluster.start(A, M)
+    fetch(cluster, "later")
+    publish(cluster, [upload("new")])
+
+
+def test_a_mirror_that_was_left_out_keeps_its_revocation_and_names_it(backed_up, backup):
+    cluster = backed_up()
+    revoke_bad(cluster, M)
+    cluster.kill(M)
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup, "--without", M)
+    cluster.start(A, M, wait=False)
+    eventually(lambda: "Revoke these again" in warnings(cluster, M), 30)
+    assert blob(cluster, M, BAD)[0] != 200
+    cluster.revoke(*warnings(cluster, M).partition("again: ")[2].split())
+    healthy(cluster, M)
+    fetch(cluster, "good")
+    fetch(cluster, "bad", code=3)
+
+
+def test_a_restore_does_not_displace_a_rebooted_majority(backed_up, backup):
+    cluster = backed_up(authorities=3)
+    names = cluster.names("authority")
+    version = publish(cluster, [LATER]).version
+    for name in names:
+        healthy(cluster, name, version)
+    cluster.cut_power(*names)
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", backup, *(f"--without={it}" for it in (*names[1:], M)))
+    cluster.start(*names, M, wait=False)
+    alarmed(cluster)
+    cluster.stop(A)
+    on_replica(cluster, "repair")
+    cluster.up()
+    fetch(cluster, "later")
+
+
+def test_a_lagging_replica_does_not_take_a_restore_that_the_majority_passes_over(backed_up, backup):
+    cluster = backed_up(authorities=3)
+    _, current, lagging = cluster.names("authority")
+    healthy(cluster, lagging, status(cluster, cluster.leader())["version"])
+    cluster.kill(lagging)
+    filler = cluster.base / "filler"  # more than the log keeps
+    filler.write_text("".join(f"sha256:{os.urandom(32).hex()}\n" for _ in range(70_000)))
+    cluster.revoke("--from", filler, "--timeout", 240, reason="x" * 990)
+    revoke_bad(cluster, current)
+    cluster.kill(current)
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", backup, *(f"--without={it}" for it in (current, lagging, M)))
+    cluster.start(A, wait=False)
+    eventually(lambda: status(cluster, A))
+    cluster.start(current, lagging, M, wait=False)
+    healthy(cluster, lagging)
+    fetch(cluster, "bad", code=3)
+
+
+def test_replicas_whose_markers_prove_a_loss_sign_nothing(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    names = cluster.names("authority")
+    publish(cluster, [BAD])
+    cluster.kill(*names, M)
+    disks = [copy_disk(cluster, name) for name in names]
+    cluster.start(*names)
+    revoke_bad(cluster)
+    cluster.kill(*names)
+    for put_back in disks:
+        put_back()
+    cluster.start(*names, wait=False)
+    alarmed(cluster)
+
+
+def test_a_renewed_root_hides_no_mirrors_revocation(backed_up):
+    cluster = backed_up()
+    put_back = copy_disk(cluster, A)
+    cluster.start(A)
+    revoke_bad(cluster, M)
+    cluster.kill(M)
+    cluster.cut_power(A)
+    put_back()
+    cluster.start(A)
+    admin(cluster, "renew-root")
+    cluster.start(M, wait=False)
+    alarmed(cluster)
+    cluster.stop(A)
+    on_replica(cluster, "repair")
+    cluster.up()
+    fetch(cluster, "bad", code=3)
+
+
+@pytest.mark.parametrize("listed_by", ["the backup", "another mirror"])
+def test_a_restore_asks_a_mirror_that_node_toml_lacks(backed_up, backup, listed_by):
+    cluster = backed_up()
+    first_text = (node_file := cluster.deployment.node_file(A)).read_text()
+    admin(cluster, "add-mirror", "added")
+    cluster.up()
+    healthy(cluster, M, status(cluster, A)["version"])
+    if listed_by == "the backup":
+        on_replica(cluster, "backup", backup)
+    cluster.kill(M)
+    revoke_bad(cluster, "added")
+    cluster.kill("added")
+    cluster.wipe(A)
+    node_file.write_text(first_text)
+    words = "restore", backup, "--without", M
+    if listed_by == "another mirror":
+        words = words[:2]
+        cluster.start(M, wait=False)
+        eventually(lambda: status(cluster, M))
+    assert "added: " in on_replica(cluster, *words, code=1).stderr
+    cluster.kill(M)
+    cluster.start("added", *[M] * (len(words) == 2), wait=False)
+    eventually(lambda: status(cluster, "added") and (len(words) > 2 or status(cluster, M)))
+    on_replica(cluster, *words)
+    cluster.up()
+    fetch(cluster, "bad", code=3)
+
+
+def test_a_restore_needs_no_answer_from_a_mirror_that_was_removed(backed_up, backup):
+    cluster = backed_up()
+    admin(cluster, "add-mirror", "added")
+    on_replica(cluster, "backup", backup)
+    admin(cluster, "remove-mirror", "added")
+    healthy(cluster, M, status(cluster, A)["version"])
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup)
+
+
+def test_a_restore_merges_intakes_catalog_or_says_that_it_did_not(backed_up, backup, tmp_path):
+    with running_upstream(tmp_path / "upstream") as upstream:
+        cluster = backed_up(**upstream.options)
+        [intake] = cluster.names("intake")
+        revoke_bad(cluster, intake)
+        cluster.wipe(A, M)
+        on_replica(cluster, "restore", backup, "--without", M)
+        cluster.up()
+        fetch(cluster, "bad", code=3)
+        cluster.wipe(A, intake)
+        assert f"not merged: {intake}" in on_replica(cluster, "restore", backup).stdout
+
+
+def break_off_a_restore(cluster, backup, *without):
+    """It fails at a named pipe among the files of the backup."""
+    os.mkfifo(pipe := backup / "blobs" / "pipe")
+    words = "restore", backup, *(f"--without={name}" for name in without)
+    on_replica(cluster, *words, code=1)
+    pipe.unlink()
+
+
+def test_a_restore_that_was_broken_off_is_finished_by_a_restore_only(backed_up, backup):
+    cluster = backed_up()
+    cluster.wipe(A)
+    break_off_a_restore(cluster, backup)
+    assert "`keel restore` again" in on_replica(cluster, "repair", code=1).stderr
+    cluster.start(A, wait=False)
+    eventually(lambda: "until `keel restore`" in warnings(cluster, A))
+    cluster.stop(A)
+    on_replica(cluster, "restore", backup)
+    cluster.up()
+    fetch(cluster, "good")
+
+
+def test_a_restore_that_was_broken_off_does_not_stop_the_other_replicas(backed_up, backup):
+    cluster = backed_up(authorities=3)
+    _, *others = names = cluster.names("authority")
+    cluster.kill(*names)
+    cluster.wipe(A)
+    break_off_a_restore(cluster, backup, *others)
+    cluster.start(*names, wait=False)
+    eventually(lambda: "ALARM" in warnings(cluster, A))
+    index = write(cluster).index
+    eventually(lambda: all(status(cluster, name)["index"] > index + 3 for name in others))
+
+
+@pytest.mark.parametrize("labelled", [True, False])
+def test_no_node_starts_on_another_clusters_data(backed_up, tmp_path, labelled):
+    old = backed_up()
+    healthy(old, M, status(old, A)["version"])
+    old.down()
+    with running_cluster(tmp_path / "new", mirrors=1) as new:
+        new.wipe(A, M)
+        marker_path(new.node_config(A)).unlink()
+        for name in (A, M):
+            shutil.copytree(old.data(name), new.data(name), symlinks=True)
+            if not labelled:  # as 0.3 left it
+                (new.data(name) / "cluster").unlink(missing_ok=True)
+            new.start(name, wait=False)
+            eventually(lambda name=name: "data of another cluster" in new.log(name), 30)
+        assert "another cluster" in on_replica(new, "repair", "--without", M, code=1).stderr
