@@ -51,7 +51,14 @@ def test_a_stored_package_gives_its_files_modes_and_hashes(store, tmp_path):
     assert [package.named("b.js"), package.named(".js")] == [["lib/a/b.js"], []]
     assert place(store, package, tmp_path / "new/tree") == FILES
     assert modes(tmp_path / "new/tree") == dict.fromkeys(FILES, 0o644) | {"bin/run": 0o755}
-    assert os.path.samefile(tmp_path / "new/tree/index.js", package.path("index.js"))
+
+
+def test_only_the_install_that_unpacks_a_package_links_its_files(store, tmp_path):
+    place(store, package := add(store, packed(FILES)), tmp_path / "first")
+    assert os.path.samefile(tmp_path / "first/index.js", package.path("index.js"))
+    shutil.rmtree(tmp_path / "first")
+    place(store, store.find([package.digest])[package.digest], tmp_path / "second")
+    assert not os.path.samefile(tmp_path / "second/index.js", package.path("index.js"))
 
 
 def test_a_large_package_is_stored_in_parts(store, tmp_path):
@@ -60,7 +67,7 @@ def test_a_large_package_is_stored_in_parts(store, tmp_path):
     assert len(package.table.parts) > 2
     assert place(store, package, tmp_path / "tree") == MANY
     assert package.read("d1/f1499") == MANY["d1/f1499"]
-    (tmp_path / "tree/d1/f1499").write_bytes(b"9941" * 9)
+    Path(package.path("d1/f1499")).write_bytes(b"9941" * 9)
     assert not store.find([digest])
 
 
@@ -170,7 +177,7 @@ def test_an_attachment_is_checked_and_erased_with_its_package(tmp_path):
         assert place(store, package.attachment("bytecode"), tmp_path / "tree") == {
             "lib/c.pyc": b"one"
         }
-        _same_size_and_time(tmp_path / "tree/lib/c.pyc")
+        _same_size_and_time(Path(package.attachment("bytecode").path("lib/c.pyc")))
         assert not package.attachment("bytecode")
         assert not store.erase([package.digest]) and store.find([package.digest])
     assert store.erase([package.digest, bytes(32)])

@@ -1,8 +1,7 @@
 """When the agent makes spare folders, so that the next install only has to rename them.
 
-A machine that installs once gets none. They are made when an installed tree has been deleted, which
-frees the store's files for links. Once the same packages have been installed twice, they are made
-after each install, as copies.
+A machine that installs once gets none. They are made when an installed tree has been deleted, and
+after each install once the same packages have been installed twice.
 """
 
 import asyncio

@@ -61,6 +61,7 @@ class Package:
     def __init__(self, folder: str, digest: bytes, table: Table) -> None:
         self.folder, self.digest, self.table, self.hashes = folder, digest, table, table.hashes
         self.known_at = time.time_ns()  # its files are checked or written after this
+        self.is_new = False  # this install has written its files
         self.placements: list[Placement] = []  # so far, like the next
         self.paths_read: set[str] = set()
 
@@ -126,7 +127,7 @@ class Package:
                     return other
                 discard(folder)
             return self._move_to(folder)
-        self.folder = folder
+        self.folder, self.is_new = folder, True
         return self
 
     def _folder_of(self, part: int) -> bytes:
@@ -146,8 +147,12 @@ class Package:
         return None
 
     def placings(self, placement: Placement, to: str, mode: int) -> Iterator[Placing]:
-        """`mode` is what the umask leaves now."""
-        action = files.COPY if mode != self.table.mode else files.LINK
+        """`mode` is what the umask leaves now.
+
+        Only a new package is linked. A file that has been in a tree may keep that tree's owner,
+        access lists and open descriptors, which no check of its bytes shows.
+        """
+        action = files.LINK if self.is_new and mode == self.table.mode else files.COPY
         for number, part in enumerate(self.table.parts):
             paths, actions = part.paths, bytearray([action]) * len(part.executable)
             for path in placement.executable:
