@@ -78,9 +78,9 @@ def compare_trees(
         for name, command in (("keel again", keel), (again[0], [*again, *own])):
             before = _inodes(project)
             said = run(*command)
-            faults += [
-                f"{name} replaced {it}" for it in sorted(before.items() - _inodes(project).items())
-            ]
+            if "so running `" not in said:  # what the installer adds or changes is never kept
+                replaced = sorted(before.items() - _inodes(project).items())
+                faults += [f"{name} replaced {it}" for it in replaced]
             changes = differences(found, found := snapshot(project, normalize))
             faults += [f"{name} changed {it}" for it in changes]
         if "up to date" not in said or "Packages: " in said:

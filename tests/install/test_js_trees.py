@@ -112,17 +112,16 @@ def test_commands_run(app):
 
 
 @pytest.mark.parametrize("installer", INSTALLERS)
-def test_scripts_run_by_the_installers_policy_and_only_once(app, installer):
+def test_scripts_run_by_the_installers_policy_and_anew_each_time(app, installer):
     install(app)
     assert not (app.project / "ran").exists()
     app.keel("install")
     assert (app.project / "ran").read_text() == "allowed app "
     assert app.plain(app.project / "node_modules/.bin/allowed").stdout == "allowed 1.0.0\n"
     assert (app.project / "node_modules/denied/index.js").exists()
-    app.keel("install")
-    again = "" if installer == "pnpm" else "app "  # the newest skips it in a tree that is whole
-    assert (app.project / "ran").read_text() == f"allowed app {again}"
     before = (app.project / "node_modules/express/package.json").stat().st_ino
+    app.keel("install")
+    assert (app.project / "ran").read_text() == "allowed app " * 2
     said = app.plain(installer.rstrip("0123456789"), "install", NO_SCRIPTS).output
     assert "up to date" in said and "Packages: " not in said
     assert (app.project / "node_modules/express/package.json").stat().st_ino == before
@@ -141,8 +140,8 @@ def test_the_scripts_of_an_indirect_dependency_run(site, app):
         manifest["dependencies"] = {app.name: "1"}
         del manifest["scripts"]
     lock(app)
-    assert not (found := faults(app)), "\n".join(found)
-    assert (app.folder / "compared/project/ran").read_text() == "allowed "
+    assert [it for it in faults(app) if "keel again changed ran: " not in it] == []
+    assert (app.folder / "compared/project/ran").read_text() == "allowed " * 2  # keel ran twice
 
 
 @pytest.mark.parametrize("installer", NEWEST)
@@ -334,10 +333,11 @@ def test_a_package_that_is_checked_in_below_a_workspace_stays_as_under_pnpm(app)
 
 
 @pytest.mark.parametrize("installer", NEWEST)
-def test_a_linked_node_modules_loses_nothing_of_the_users(app):
+@pytest.mark.parametrize("folder", [".", "packages/lib"])
+def test_a_linked_node_modules_loses_nothing_of_the_users(app, folder):
     (app.user / "thesis").write_text("the only copy")
-    (app.project / "packages/lib/node_modules").symlink_to(app.user)
-    install(app)
+    (app.project / folder / "node_modules").symlink_to(app.user)
+    assert "is a link to" in install(app, code=1).stderr
     assert (app.user / "thesis").exists()
 
 
@@ -436,7 +436,7 @@ def test_only_git_local_and_patched_packages_go_to_the_installer(app, installer,
         with open(app.project / "pnpm-workspace.yaml", "a") as file:
             file.write("patchedDependencies: {host@1.0.0: host.patch}\n")
     lock(app)
-    assert not (found := faults(app, *options)), "\n".join(found)
+    assert [it for it in faults(app, *options) if "keel again changed ran: " not in it] == []
     said = app.keel("install", "--json", *options).json
     assert "pkg:npm/express@5.1.0" in said["added"]
     assert "no plain registry packages" in said["commands"][0]["reason"]

@@ -15,6 +15,7 @@ from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.pypi.layout.interpreters import describe
 from keelmirror.install.store.spares import FEWEST_FILES
 from tests.support.cluster import running_cluster
+from tests.support.installing import DIES_AT_A_RENAME
 from tests.support.packages import sdist, wheel
 from tests.support.python_projects import SITE, PythonProject, publish_wheels
 from tests.support.pythons import sha256
@@ -353,18 +354,6 @@ def test_default_groups_that_changed_since_locking(it):
     manifest = it.project / "pyproject.toml"
     manifest.write_text(manifest.read_text().replace("['lint']", "'all'"))
     same_tree(it, work="again")
-
-
-DIES_AT_A_RENAME = """
-import itertools, os, sys
-from keelmirror.cli import main
-last, counter = int(sys.argv.pop(1)), itertools.count()
-def hook(event, paths):
-    if event == "os.rename" and "/.venv/" in str(paths[0]) and next(counter) == last:
-        os._exit(9)
-sys.addaudithook(hook)
-main()
-"""
 
 
 def test_no_package_of_an_interrupted_upgrade_looks_installed_unless_it_is(it):

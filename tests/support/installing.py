@@ -5,6 +5,17 @@ import json
 import tarfile
 from hashlib import sha512
 
+DIES_AT_A_RENAME = """
+import itertools, os, sys
+from keelmirror.cli import main
+last, counter = int(sys.argv.pop(1)), itertools.count()
+def hook(event, paths):
+    if event == "os.rename" and "/.venv/" in str(paths[0]) and next(counter) == last:
+        os._exit(9)
+sys.addaudithook(hook)
+main()
+"""
+
 
 def lock(project, *tarballs, dev=()):
     """Make a folder a project that depends on exactly these. `dev` has some of their names."""

@@ -12,15 +12,17 @@ A layout may run inside the agent, so it takes the folder and the environment fr
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.verify.leaves import Entry
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Offer
+
+STAGING = ".keel-staging"  # the folder in a tree's root in which its changes are prepared
 
 
 class InstallRequest(NamedTuple):
@@ -40,6 +42,7 @@ class InstallRequest(NamedTuple):
     absent: frozenset[str] = (
         frozenset()
     )  # optional releases that the catalog lacks, as package URLs
+    afresh: bool = False  # no receipt counts, so every package is laid again
 
 
 class InstallerCommand(NamedTuple):
@@ -70,10 +73,11 @@ class LockedArchive(NamedTuple):
     hashes: tuple[tuple[str, bytes], ...] = ()
     url: str = ""  # where the lockfile says that it is
     size: int = 0  # if the lockfile says
-    in_place: bool = False  # it is installed already, so it is only judged
+    only_judged: bool = False  # it is in place, or the installer is to build it
+    laid_from: bytes = b""  # if it is in place, the SHA-256 that its receipt has
     # Picks one of the files that a listing has of the release and of its `+` builds, some of which
     # intake may have yet to download. None leaves the release to the layout's commands.
-    choose: Callable[[Sequence["Offer"]], Entry | None] | None = None
+    choose: Callable[[Sequence["Offer"]], "LockedArchive | None"] | None = None
     optional: bool = False  # the layout can do without it, if the request names it as absent
 
 
@@ -89,6 +93,10 @@ class StoredPackage(Protocol):
     @property
     def digest(self) -> bytes:
         """The archive's SHA-256."""
+
+    @property
+    def hashes(self) -> Mapping[str, bytes]:
+        """The archive's others, as far as a lockfile has asked for them."""
 
     @property
     def files(self) -> Sequence[StoredFile]:
@@ -160,7 +168,7 @@ class StagedTree(Protocol):
 
 
 class TreeChanges(NamedTuple):
-    """How the staged tree goes into place. Folders are merged, and anything else is replaced."""
+    """How the staged tree goes into place. Folders are merged, and files are replaced."""
 
     remove: Sequence[str] = ()  # files or whole folders, which go before anything is added
     markers: Sequence[str] = ()  # say that the tree is whole: removed first, and put in place last
@@ -168,6 +176,7 @@ class TreeChanges(NamedTuple):
     commands: Sequence[InstallerCommand] = ()  # afterwards, in order, until one fails
     after_commands: Callable[[], None] | None = None  # if they all succeed
     warnings: Sequence[str] = ()
+    committing: Callable[[], AbstractContextManager[None]] = nullcontext  # while the tree changes
 
 
 class Layout(ABC):
@@ -179,8 +188,12 @@ class Layout(ABC):
     archives: Sequence[LockedArchive]
 
     @abstractmethod
+    def hand_over(self, reason: str) -> Unsupported:
+        """What to raise to leave the whole install to the installer."""
+
+    @abstractmethod
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
-        """Stage an archive that is not in place. Its target now names the chosen file."""
+        """Stage an archive, unless it is only judged. Its target now names the chosen file."""
 
     @abstractmethod
     def finish(self, tree: StagedTree) -> TreeChanges:

@@ -69,7 +69,7 @@ def _lines(installed: Installed) -> list[str]:
         added, removed = tree.added.values(), tree.changes.removed
         done = [f"installed {_packages(len(added))}"] * bool(added)
         done += [f"removed {_packages(len(removed))}"] * bool(removed)
-        if kept := len(tree.archives) - len(added):
+        if kept := sum(bool(it.laid_from) for it in tree.archives):
             done.append(f"checked {_packages(kept)} in place")
         lines.append(f"{tree.layout.lockfile.name}: {', '.join(done) or 'no packages'}")
         if len(added) + len(removed) <= LISTED:

@@ -16,10 +16,9 @@ from keelmirror.ecosystems.layout import (
     Layout,
     LockedArchive,
 )
-from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
 from keelmirror.install.planning import plan
-from keelmirror.install.stager import Stager, Tree
+from keelmirror.install.stager import OtherArchive, Stager, Tree
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
 from keelmirror.install.store.spares import Spares
@@ -63,10 +62,16 @@ async def install(
     """
     begun, earlier = begun or client.begin(), Installed([], [])
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
-    while (done := await _attempt(client, request, show, begun, spares, unpackers)).absent:
+    while True:
+        try:
+            done = await _attempt(client, request, show, begun, spares, unpackers)
+        except OtherArchive:
+            request, unpackers = request._replace(afresh=True), None
+            continue
+        if not done.absent:
+            return done.counting(earlier)._replace(absent=request.absent)
         request, unpackers = request._replace(absent=request.absent | done.absent), None
         earlier = done.counting(earlier)
-    return done.counting(earlier)._replace(absent=request.absent)
 
 
 async def _attempt(
@@ -180,13 +185,13 @@ async def _chosen(client: Client, archives: Sequence[LockedArchive]) -> list[Loc
 
         found = await offers_of(client, [it.target for it in undecided])
         for archive, offers in zip(undecided, found, strict=True):
-            if archive.choose and (entry := archive.choose(offers)):
-                chosen.append(archive._replace(target=Target.of(entry)))
+            if archive.choose and (file := archive.choose(offers)):
+                chosen.append(file)
     return chosen
 
 
 async def _keep_showing(show: ShowProgress, trees: Sequence[Tree], stager: Stager) -> None:
-    total = sum(not archive.in_place for tree in trees for archive in tree.archives)
+    total = sum(not archive.only_judged for tree in trees for archive in tree.archives)
     while True:
         await asyncio.sleep(PROGRESS_SECONDS)
         show(sum(len(tree.added) for tree in trees), total, stager.downloaded_bytes)

@@ -36,6 +36,10 @@ REUSED_BYTES = 2 << 20
 UNPACKED_BYTES = 256 << 10
 
 
+class OtherArchive(Exception):
+    """A package that was to stay came from other bytes than the catalog's."""
+
+
 @dataclass
 class Tree:
     """One layout's part of an install."""
@@ -55,9 +59,9 @@ class Stager:
         self._trees, self._store = trees, store
         self._archives = [(tree, archive) for tree in trees for archive in tree.archives]
         self.targets = [archive.target for _, archive in self._archives]
-        self._by_project: dict[str, list[int]] = defaultdict(list)  # of those not in place
+        self._by_project: dict[str, list[int]] = defaultdict(list)  # of those to lay
         for position, (_, archive) in enumerate(self._archives):
-            if not archive.in_place:
+            if not archive.only_judged:
                 self._by_project[archive.target.project].append(position)
         self._known: dict[tuple[str, str, str], list[int]] = {}
         self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 2)  # some only wait
@@ -81,7 +85,7 @@ class Stager:
         self.downloaded_bytes += size
 
     def expects(self, position: int) -> bool:
-        return not self._archives[position][1].in_place
+        return not self._archives[position][1].only_judged
 
     async def select(self, entries: Sequence[Entry]) -> list[Entry]:
         answers, entries = [], [it for it in entries if it.project in self._by_project]
@@ -105,7 +109,9 @@ class Stager:
                 raise KeelError(
                     f"the lockfile does not say which file of {archive.target} it means"
                 )
-            if archive.in_place and all(name == "sha256" for name, _ in archive.hashes):
+            if archive.laid_from and archive.laid_from != entries[0].digest:
+                raise OtherArchive
+            if archive.only_judged and all(name == "sha256" for name, _ in archive.hashes):
                 _check_hashes(archive, entries[0], {})
         for job in self._jobs:  # which may add more
             if not job.done():
@@ -123,7 +129,7 @@ class Stager:
     # The rest runs in the threads.
 
     def _positions(self, entry: Entry) -> list[int]:
-        """Of the archives that it is the file of, and that are not in place."""
+        """Of the archives that it is the file of, and that are to be laid."""
         if (
             known := self._known.get(key := (entry.project, entry.version, entry.filename))
         ) is None:
@@ -196,15 +202,16 @@ class Stager:
             self.unpackers.dismiss()
         for tree in self._trees:
             if not tree.instead:
-                if len(tree.added) != sum(not it.in_place for it in tree.archives):
+                if len(tree.added) != sum(not it.only_judged for it in tree.archives):
                     raise KeelError("the catalog changed during the install: try again")
                 try:
                     tree.changes = tree.layout.finish(tree.staging)
-                except Unsupported as unsupported:
-                    tree.instead = unsupported.commands
-                else:
                     self._store.link(tree.staging.take_links())
                     self._store.add_entries(tree.staging.take_entries())
+                    if path := tree.staging.obstacle(tree.changes):
+                        raise tree.layout.hand_over(f"{path} is in a package's way")
+                except Unsupported as unsupported:
+                    tree.instead = unsupported.commands
 
 
 def _parts(entries: Sequence[Entry], most_bytes: int) -> Iterator[list[Entry]]:

@@ -10,12 +10,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from keelmirror.ecosystems.layout import Placement, StoredPackage, TreeChanges
+from keelmirror.ecosystems.layout import STAGING, Placement, StoredPackage, TreeChanges
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Package, files
 from keelmirror.install.store.files import NewEntry
 
-_STAGING = ".keel-staging"
 _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsencode is slow
 
 
@@ -30,7 +29,7 @@ class Staging:
     def __enter__(self) -> Self:
         root = self._root
         # A root that exists may be a mount, or a link to another disk.
-        inside, beside = root / _STAGING, root.parent / f"{_STAGING}-{root.name.lstrip('.')}"
+        inside, beside = root / STAGING, root.parent / f"{STAGING}-{root.name.lstrip('.')}"
         for left_by_a_kill in (inside, beside):
             _remove(str(left_by_a_kill))
         self._folder = str(inside if root.is_dir() else beside)
@@ -79,11 +78,30 @@ class Staging:
     def mkdir(self, path: str) -> None:
         os.makedirs(f"{self._tree}/{_inside(path)}", exist_ok=True)
 
+    def obstacle(self, changes: TreeChanges) -> str | None:
+        """A path that the commit could fill only by deleting, or following, what is not to go."""
+        going, folders = {*changes.remove, *changes.markers}, [""]
+        for folder in folders:
+            for entry in os.scandir(f"{self._tree}/{folder}"):
+                path, is_folder = folder + entry.name, entry.is_dir(follow_symlinks=False)
+                if path in going or not os.path.lexists(real := f"{self._base}/{path}"):
+                    continue
+                if is_folder != _is_folder(real):
+                    return real
+                if is_folder:
+                    folders.append(f"{path}/")
+        return None
+
     def commit(self, changes: TreeChanges) -> None:
         """Whenever this is cut short, the tree has no marker, so no installer takes it as whole."""
+        with changes.committing():
+            self._commit(changes)
+
+    def _commit(self, changes: TreeChanges) -> None:
         markers = [_inside(path) for path in changes.markers]
         for number, path in enumerate(markers):
-            _remove(f"{self._base}/{path}")
+            with suppress(FileNotFoundError, NotADirectoryError):
+                self._discard(f"{self._base}/{path}", f"{self._folder}/old-marker-{number}")
             with suppress(FileNotFoundError):
                 os.rename(f"{self._tree}/{path}", f"{self._folder}/marker-{number}")
         for number, path in enumerate(changes.remove):
@@ -139,5 +157,6 @@ def _merge(source: str, to: str) -> None:
         for name in os.listdir(source):
             _merge(f"{source}/{name}", f"{to}/{name}")
     else:
-        _remove(to)
+        with suppress(FileNotFoundError):
+            os.unlink(to)  # which fails for a folder
         shutil.move(source, to)

@@ -1,149 +1,204 @@
 """What an earlier install left that can stay, and what has to go.
 
-A unit is a folder that is kept or replaced whole: a package with those nested in it. An
-installer's own state cannot vouch for one, since it outlives edits. So each install leaves a
-receipt in KEEL_HOME. Without it, everything is laid out again.
+A unit is a folder that is kept or replaced whole: a package with those nested in it. It stays only
+if it is just as keel laid it, before any script ran. So scripts always start from a fresh tree.
 """
 
 import os
-import time
-from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 
-from keelmirror.ecosystems.layout import StagedTree
-from keelmirror.ecosystems.npm.layout.plans import fingerprint, load_record, save_record
+from keelmirror.ecosystems.layout import STAGING, InstallRequest, LockedArchive, StagedTree
+from keelmirror.ecosystems.npm.layout.plans import PlannedArchive
+from keelmirror.ecosystems.npm.layout.project import NotUnderstood
+from keelmirror.ecosystems.receipts import (
+    fingerprint,
+    load_receipt,
+    save_receipt,
+    stamp_of,
+    stamp_of_folder,
+)
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
 
-RECEIPTS_KEPT = 200
+_INSTALLERS_STATE = {".package-lock.json", ".modules.yaml"}
 
 
 class _Receipt(msgspec.Struct):
-    units: dict[str, bytes] = {}  # each one's fingerprint
-    files: dict[str, bytes] = {}  # likewise, as they were planned: pnpm may write a shim anew
-    scripted: set[str] = set()  # the units that have install scripts
-    ran_scripts: bool = False
-    state: bytes = b""  # the fingerprint of what the installer's state files were made from
-    staged: int = 0  # when its files had all been written, in nanoseconds
-    finished: int = 0  # when its scripts had run
-    inodes: dict[str, int] = {}  # of the folders that hold those: a rename keeps the times below it
+    # The fingerprint of each one's plan, and its stamp, which is empty if it must be laid again.
+    units: dict[str, tuple[bytes, bytes]]
+    files: dict[str, tuple[bytes, bytes]]  # likewise, of links, programs and the installer's state
+    scripted: set[str]  # the units that have install scripts, none of which has run
+    digests: dict[bytes, bytes]  # the archives' SHA-256, by how the lockfile names them
+
+
+def _empty() -> _Receipt:
+    return _Receipt({}, {}, set(), {})
 
 
 class ExistingTree:
-    """Paths are relative to the base."""
+    """Paths are relative to the base. `modules` are the project's own node_modules folders."""
 
-    def __init__(self, home: Path, base: Path, units: dict[str, bytes], runs_scripts: bool) -> None:
-        self._base, self._units, self._runs_scripts = str(base), units, runs_scripts
-        self._path, self._staged = home / "trees" / fingerprint(os.fsencode(base)).hex(), 0
-        self._old = old = _Receipt()
-        self._files, self._state, self._is_changed = dict[str, bytes](), b"", True
-        found = load_record(self._path, _Receipt) if (base / "node_modules").exists() else None
-        if found and self._inodes(found.inodes).items() <= found.inodes.items():
-            self._old = old = found
-        self.kept = set()
-        for unit, known in old.units.items():
-            is_scripted = unit in old.scripted
-            if units.get(unit) == known and (not is_scripted or old.ran_scripts == runs_scripts):
-                written = old.finished if is_scripted else old.staged
-                if _is_unedited(f"{base}/{unit}", written, old.finished):
-                    self.kept.add(unit)
-        self.scripted = old.scripted & self.kept  # a layout adds the other units that have scripts
+    def __init__(
+        self, request: InstallRequest, base: Path, modules: list[str], units: dict[str, bytes]
+    ) -> None:
+        _check_links(base, modules)
+        self._request, self._base, self._modules, self._units = request, base, modules, units
+        self._old = load_receipt(request, base / "node_modules", _Receipt) or _empty()
+        self._new, self._is_changed = _empty(), True
+        self.kept = {
+            unit
+            for unit, (planned, stamp) in self._old.units.items()
+            if stamp and units.get(unit) == planned and stamp == stamp_of_folder(f"{base}/{unit}")
+        }
+        self.scripted = self._new.scripted = self._old.scripted & self.kept  # a layout adds others
+        self._left: set[str] = set()
 
-    def _inodes(self, folders: Iterable[str]) -> dict[str, int]:
-        found = {}
-        for folder in folders:
-            with suppress(OSError):
-                found[folder] = os.stat(f"{self._base}/{folder}").st_ino
+    def leave(self, units: Iterable[str]) -> None:
+        """The installer fills these, wholly or in part. So they stay neither now nor next time."""
+        self._left.update(units)
+        self.kept -= self._left
+
+    def places_to_fill(
+        self, planned: Iterable[PlannedArchive], kept: Collection[str], left: Collection[str]
+    ) -> dict[LockedArchive, list[str]]:
+        """An archive that is `left` to the installer has no place, but is verified all the same."""
+        found: dict[LockedArchive, list[str]] = {}
+        for it in planned:
+            target = Target("npm", it.name, it.version)
+            archive = LockedArchive(target, it.hashes, it.url, optional=it.optional)
+            places = [place for place in it.places if place not in kept]
+            if not places and (digest := self._old.digests.get(_key(archive))):
+                archive = archive._replace(only_judged=True, laid_from=digest)
+                self.note(archive, digest)
+            found.setdefault(archive, []).extend(place for place in places if place not in left)
         return found
 
-    def dropped(self) -> list[str]:
-        return [unit for unit in self._old.units if unit not in self._units]
+    def note(self, archive: LockedArchive, digest: bytes) -> None:
+        self._new.digests[_key(archive)] = digest
 
-    def expect(self, programs: Mapping[str, bytes]) -> None:
-        self._files = {path: fingerprint(content) for path, content in programs.items()}
+    def dropped(self) -> list[str]:
+        gone = (unit for unit in self._old.units if unit not in self._units)
+        return [unit for unit in gone if os.path.lexists(f"{self._base}/{unit}")]
 
     def update(
         self,
         tree: StagedTree,
-        folders: Iterable[str],
         links: Mapping[str, str],
         programs: Mapping[str, bytes],
         state: Collection[str],
-        spares_hidden: bool = False,
+        emptied: tuple[str, ...],
         shared: tuple[str, ...] = (),
     ) -> list[str]:
-        """Stage the links and programs that differ. Returns what else the folders hold.
+        """Stage the links and programs that differ. Returns what is to go.
 
-        The installer's `state` files stay all the same. So may other tools' hidden files, and
-        packages that the user has put below the `shared` paths.
+        All else goes from the folders that the installer has `emptied`, but for its `state` files.
+        Elsewhere what keel has not laid stays if it is hidden or below a `shared` folder, and
+        otherwise only the installer knows what becomes of it.
         """
-        self.expect(programs)
-        stay, remove, hidden = set(self.kept), [], "." if spares_hidden else ".keel-staging"
-        pending = [it for it in folders if os.path.isdir(f"{self._base}/{it}")]
-        parents = _parents([*self._units, *links, *programs, *state]) if pending else set()
-        # A link that came with the project could lead to anything of the user's.
-        real = {it: os.path.realpath(f"{self._base}/{it}") for it in pending}
-        foreign = tuple(f"{it}/" for it in pending if not real[it].endswith("/node_modules"))
+        stay, remove = set(self.kept), []
+        pending = [it for it in self._modules if os.path.isdir(f"{self._base}/{it}")]
+        planned = {*self._units, *links, *programs, *state}
+        parents = _parents(planned) if pending else set()
+        unchanged = {path for path, it in programs.items() if self._expect(path, it)}
+        self._new.files |= dict.fromkeys(links, (b"", b""))
         for folder in pending:
+            is_emptied = f"{folder}/".startswith(emptied)
             for entry in os.scandir(f"{self._base}/{folder}"):
-                path = f"{folder}/{entry.name}"
-                if path in stay or path in state:
+                path, is_folder = f"{folder}/{entry.name}", entry.is_dir(follow_symlinks=False)
+                if path in stay or path in state or entry.name == STAGING:
                     continue
-                if entry.is_symlink():
-                    is_right = links.get(path) == os.readlink(entry)
-                elif entry.is_dir() and path in parents and path not in self._units:
-                    pending.append(path)
-                    continue
-                elif entry.is_dir() and entry.name == "node_modules" and not os.listdir(entry):
-                    continue
-                else:
-                    is_right = self._files.get(path, b"") == self._old.files.get(path)
-                    is_right = is_right and entry.stat().st_ctime_ns <= self._old.finished
-                if is_right:
+                if path in unchanged or (
+                    entry.is_symlink() and links.get(path) == os.readlink(entry)
+                ):
                     stay.add(path)
-                elif path in parents or entry.name == ".bin" or not entry.name.startswith(hidden):
-                    is_ours = path in parents or path in self._units or path in self._old.units
-                    is_users = path.startswith(shared) and _holds_package(entry)
-                    if is_ours or not (is_users or path.startswith(foreign)):
-                        remove.append(path)
+                elif is_folder and path in parents and path not in self._units:
+                    pending.append(path)
+                elif is_folder and entry.name == "node_modules" and not os.listdir(entry):
+                    continue
+                elif is_emptied or self._is_installed(entry, path, planned):
+                    remove.append(path)
+                elif path in planned or path in parents:
+                    raise NotUnderstood(f"keel did not lay {path}, which is in a package's way")
+                elif not (_is_hidden(entry) or path.startswith(shared)):
+                    raise NotUnderstood(f"keel did not lay {path}")
         tree.add(
             {path: it for path, it in links.items() if path not in stay},
             {path: it for path, it in programs.items() if path not in stay},
         )
-        self._staged = time.time_ns()
         self._is_changed = bool(remove) or len(stay) < len(self._units) + len(links) + len(programs)
         return remove
 
+    def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
+        """Whether keel or an installer has made all of it, so that it holds nobody's work."""
+        if entry.is_symlink():
+            return path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry)
+        if entry.is_file():
+            return "/.bin/" in path and _is_shim(entry)
+        if path in self._old.units:
+            return self._old.units[path][1] == stamp_of_folder(entry.path)
+        if _is_hidden(entry) or not entry.is_dir():
+            return False
+        return all(self._is_installed(it, f"{path}/{it.name}", planned) for it in os.scandir(entry))
+
+    def _expect(self, path: str, description: object) -> bool:
+        """Note what a file is made from. Gives whether the one in place was made from the same."""
+        planned = fingerprint(description)
+        self._new.files[path] = planned, b""
+        return self._old.files.get(path) == (planned, stamp_of([f"{self._base}/{path}"]))
+
     def has_state(self, description: object, *markers: str) -> bool:
         """After `update`: whether the installer's state files can stay as they are."""
-        self._state, old = fingerprint([description, self._runs_scripts]), self._old
-        if self._is_changed or self._state != old.state:
-            return False
-        paths = [f"{self._base}/{it}" for it in markers]
-        return all(os.path.isfile(it) and os.stat(it).st_ctime_ns <= old.finished for it in paths)
+        unchanged = [self._expect(path, description) for path in markers]
+        return all(unchanged) and not self._is_changed
 
-    def save(self) -> None:
-        """Call it once the tree is whole."""
-        holding = {it.rpartition("/")[0] for it in (*self._units, *self._files)}
-        receipt = _Receipt(
-            self._units,
-            self._files,
-            self.scripted,
-            self._runs_scripts,
-            self._state,
-            self._staged,
-            time.time_ns(),
-            self._inodes({"node_modules", *holding}),
-        )
-        save_record(self._path, receipt, RECEIPTS_KEPT)
+    @contextmanager
+    def committing(self) -> Iterator[None]:
+        """The receipt is of the tree as keel leaves it, so whatever a script changes then shows."""
+        yield
+        new, base = self._new, self._base
+        for unit, planned in self._units.items():
+            if unit in self.kept:
+                new.units[unit] = self._old.units[unit]
+            else:
+                stamp = b"" if unit in self._left else stamp_of_folder(f"{base}/{unit}")
+                new.units[unit] = planned, stamp
+        for path, (planned, _) in new.files.items():
+            new.files[path] = planned, planned and stamp_of([f"{base}/{path}"])
+        save_receipt(self._request, base / "node_modules", new)
 
 
-def _holds_package(entry: os.DirEntry[str]) -> bool:
-    """Itself, or as a scope. Links to packages do not count."""
-    return entry.is_dir(follow_symlinks=False) and any(
-        it.is_dir(follow_symlinks=False) or it.name == "package.json" for it in os.scandir(entry)
-    )
+def _key(archive: LockedArchive) -> bytes:
+    return fingerprint([archive.target.project, archive.target.version, archive.hashes])
+
+
+def _check_links(base: Path, modules: Iterable[str]) -> None:
+    """A link that came with the project could lead to anything of the user's, which npm empties."""
+    linked = [base / it for it in modules if os.path.islink(base / it)]
+    for link in linked:
+        names = {it.name for it in link.glob("*")}
+        is_modules = link.resolve().name == "node_modules" or names & _INSTALLERS_STATE
+        if link.parent != base or (names and not is_modules):
+            raise KeelError(
+                f"{link} is a link to {os.readlink(link)}, which the install could empty"
+                "\nnext: remove the link"
+            )
+    if linked:
+        raise NotUnderstood("node_modules is a link")
+
+
+def _is_hidden(entry: os.DirEntry[str]) -> bool:
+    """Such as another tool's cache."""
+    return entry.name.startswith(".") and entry.name != ".bin"
+
+
+def _is_shim(file: os.DirEntry[str]) -> bool:
+    """Each of pnpm's, and of keel's, starts by finding its own folder."""
+    with open(file, "rb") as script:
+        return b"basedir=" in script.read(4096)
 
 
 def _parents(paths: Iterable[str]) -> set[str]:
@@ -152,21 +207,3 @@ def _parents(paths: Iterable[str]) -> set[str]:
         while (path := path.rpartition("/")[0]) and path not in found:
             found.add(path)
     return found
-
-
-def _is_unedited(unit: str, written: int, placed: int) -> bool:
-    """A file's ctime says nothing, since it changes with each new link to the file."""
-    folders = [unit]
-    try:
-        for folder in folders:
-            if os.lstat(folder).st_ctime_ns > placed:
-                return False
-            latest = placed if folder.endswith("/.bin") else written  # pnpm writes shims anew
-            for entry in os.scandir(folder):
-                if entry.is_dir(follow_symlinks=False):
-                    folders.append(entry.path)
-                elif not entry.is_symlink() and entry.stat().st_mtime_ns > latest:
-                    return False
-    except OSError:
-        return False
-    return True

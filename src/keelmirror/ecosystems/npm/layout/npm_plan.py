@@ -16,9 +16,10 @@ from keelmirror.ecosystems.npm.layout.npm_graph import (
     NpmGraph,
     split_place,
 )
-from keelmirror.ecosystems.npm.layout.plans import ArchiveCollector, PlannedArchive, fingerprint
+from keelmirror.ecosystems.npm.layout.plans import ArchiveCollector, PlannedArchive
 from keelmirror.ecosystems.npm.layout.project import JsProject, NotUnderstood, listed, table
 from keelmirror.ecosystems.npm.package_lock import PackageLock, parse_package_lock
+from keelmirror.ecosystems.receipts import fingerprint
 from keelmirror.errors import KeelError
 
 _FLAGS = {"dev": DEV, "optional": OPTIONAL, "peer": PEER, "devOptional": DEV_OPTIONAL}
@@ -35,6 +36,7 @@ class NpmPlan(msgspec.Struct):
     scripted: set[str] = set()  # places with install scripts, and those within them
     foreign: set[str] = set()  # likewise, those whose packages come from no registry
     folders: list[str] = []  # the project's own
+    members: list[str] = []  # those of them that are workspaces
     links: dict[str, str] = {}  # from places to such folders
     commands: dict[str, dict[str, str]] = {}  # of each place. The first with a name gets it
     hidden: bytes = b""  # the hidden lockfile's `packages`
@@ -72,6 +74,8 @@ class NpmPlanner:
                 plan.folders.append(place)
                 continue
             folder = str(package.resolved) if package.link else place
+            if package.link and "bin" in table(self._project.manifest(folder).get("directories")):
+                raise NotUnderstood(f"{folder}/package.json has directories.bin")
             if self._packages[folder].bin:
                 commands[place] = self._commands(folder)
             if package.link:
@@ -96,7 +100,7 @@ class NpmPlanner:
         for place, outer in product(plan.inner, (plan.scripted, plan.foreign)):
             if parents[place] in outer:
                 outer.add(place)
-        plan.archives = archives.all()
+        plan.archives, plan.members = archives.all(), [*self._graph.workspaces.values()]
         plan.units = {unit: fingerprint(each) for unit, each in contents.items()}
         in_order = sorted(commands, key=lambda it: (it in plan.links, collated(it)))
         plan.commands = {place: commands[place] for place in in_order}

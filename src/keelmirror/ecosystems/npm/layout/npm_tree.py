@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +27,7 @@ from keelmirror.ecosystems.npm.layout.commands import (
 from keelmirror.ecosystems.npm.layout.existing import ExistingTree
 from keelmirror.ecosystems.npm.layout.npm_graph import split_place
 from keelmirror.ecosystems.npm.layout.npm_plan import NpmPlan, NpmPlanner, omitted_flags
-from keelmirror.ecosystems.npm.layout.plans import kept_plan, places_to_fill
+from keelmirror.ecosystems.npm.layout.plans import kept_plan
 from keelmirror.ecosystems.npm.layout.project import (
     JsProject,
     NotUnderstood,
@@ -70,16 +71,18 @@ class NpmLayout(Layout):
             (settings, omitted_flags(project, settings)),
             lambda: NpmPlanner(project, settings, lockfile.name, as_node_decodes(lock)).plan(),
         )
-        self._existing = existing = ExistingTree(
-            request.home, self.base, plan.units, self._runs_scripts
-        )
-        existing.scripted.update(plan.inner.get(it, it) for it in plan.scripted | plan.foreign)
+        modules = [_modules_of(it) for it in plan.folders if not it.startswith("../")]
+        self._existing = existing = ExistingTree(request, self.base, modules, plan.units)
+        self._unbuilt = plan.scripted if self._runs_scripts else set()
+        self._left_to_npm = self._unbuilt | plan.foreign
+        existing.leave(plan.inner.get(it, it) for it in self._left_to_npm)
+        if self._runs_scripts:
+            existing.kept -= existing.scripted
         self._kept = existing.kept | {
             it for it, unit in plan.inner.items() if unit in existing.kept
         }
-        self._unbuilt = plan.scripted - self._kept if self._runs_scripts else set()
-        self._left_to_npm = self._unbuilt | (plan.foreign - self._kept)
-        self._places = places_to_fill(plan.archives, self._kept | self._left_to_npm)
+        self._check_commands()
+        self._places = existing.places_to_fill(plan.archives, self._kept, self._left_to_npm)
         self.archives = list(self._places)
         self._commands: dict[str, dict[str, str]] = {}  # of the packages that were staged
 
@@ -87,11 +90,28 @@ class NpmLayout(Layout):
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
         return Unsupported(InstallerCommand(("npm", "ci", *_options(request)), reason))
 
+    def hand_over(self, reason: str) -> Unsupported:
+        return self.unsupported(self._project.request, reason)
+
+    def _check_commands(self) -> None:
+        """npm links the commands of what it adds last, so they would win any name."""
+        links = {
+            place: [_command_link(place, it) for it in commands]
+            for place, commands in self._plan.commands.items()
+        }
+        claims = Counter(link for each in links.values() for link in each)
+        for place in sorted(self._left_to_npm & links.keys()):
+            if any(claims[link] > 1 for link in links[place]):
+                raise NotUnderstood(f"another package has a command of {place}")
+
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         plan, name, ignores = self._plan, archive.target.project, package.named(".gitignore")
-        if self._runs_scripts and "binding.gyp" in package and _is_built_unasked(package):
-            raise self.unsupported(self._project.request, f"{name} has a binding.gyp")
+        self._existing.note(archive, package.digest)
         for place in self._places[archive]:
+            if "binding.gyp" in package and _is_built_unasked(package):
+                if self._runs_scripts:
+                    raise self.hand_over(f"{name} has a binding.gyp")
+                self._existing.scripted.add(plan.inner.get(place, place))
             skip, executable = [*ignores], []
             if nested := plan.nested.get(place):  # a tarball may have strays there
                 skip += [it for it in nested if f"{it}package.json" in package]
@@ -101,9 +121,7 @@ class NpmLayout(Layout):
             for inner in (place, *plan.bundled.get(place, ())):
                 start = f"{inner}/"[len(place) + 1 :]
                 if start and f"{start}package.json" not in package:
-                    raise self.unsupported(
-                        self._project.request, f"{name} lacks part of its bundle"
-                    )
+                    raise self.hand_over(f"{name} lacks part of its bundle")
                 if stated := plan.commands.get(inner):
                     found = {key: it for key, it in stated.items() if start + it in package}
                     self._commands[inner] = found
@@ -116,15 +134,17 @@ class NpmLayout(Layout):
 
     def finish(self, tree: StagedTree) -> TreeChanges:
         folders, (links, own_commands) = self._plan.folders, self._links()
-        emptied = [os.path.join(it, "node_modules") for it in folders if not it.startswith("../")]
-        remove = self._existing.update(tree, emptied, links, {}, [HIDDEN_LOCKFILE])
+        emptied = tuple(f"{_modules_of(it)}/" for it in ("", *self._plan.members))
+        try:
+            remove = self._existing.update(tree, links, {}, [HIDDEN_LOCKFILE], emptied)
+        except NotUnderstood as doubt:
+            raise self.hand_over(str(doubt)) from None
         if self._plan.units or self._plan.links:
             tree.write(HIDDEN_LOCKFILE, self._hidden_lockfile())
         scripted, commands = [split_place(it)[1] for it in self._unbuilt], []
         if self._runs_scripts:
             own = (it for it in folders if self._project.has_scripts(it))
             scripted += [folder or "the project" for folder in own]
-        # Foreign packages that stay are judged only as the installer starts.
         foreign = (split_place(it)[1] for it in self._plan.foreign)
         if reason := why_installer_runs(scripted, foreign):
             commands.append(
@@ -134,10 +154,10 @@ class NpmLayout(Layout):
         def settle() -> None:
             for path in own_commands:
                 make_runnable(path)
-            self._existing.save()
 
         dropped = [split_place(it)[1] for it in self._existing.dropped()]
-        return TreeChanges(remove, [HIDDEN_LOCKFILE], dropped, commands, settle)
+        committing = self._existing.committing
+        return TreeChanges(remove, [HIDDEN_LOCKFILE], dropped, commands, settle, (), committing)
 
     def _links(self) -> tuple[dict[str, str], list[Path]]:
         """To folders and to commands. With them, the commands in the project's own folders."""
@@ -157,7 +177,7 @@ class NpmLayout(Layout):
                 own_commands += [files.folder / it for it in commands.values() if place in links]
             name = split_place(place)[1]
             for command, path in commands.items():
-                links.setdefault(f"{place[: -len(name)]}.bin/{command}", f"../{name}/{path}")
+                links.setdefault(_command_link(place, command), f"../{name}/{path}")
         return links, own_commands
 
     def _hidden_lockfile(self) -> bytes:
@@ -172,6 +192,14 @@ class NpmLayout(Layout):
             msgspec.json.encode(head | {"lockfileVersion": 3, "requires": True})
         )
         return b'%b,\n  "packages": %b\n}\n' % (start[:-2], msgspec.json.encode(packages))
+
+
+def _modules_of(folder: str) -> str:
+    return os.path.join(folder, "node_modules")
+
+
+def _command_link(place: str, command: str) -> str:
+    return f"{place.removesuffix(split_place(place)[1])}.bin/{command}"
 
 
 def _check_project(project: JsProject) -> None:

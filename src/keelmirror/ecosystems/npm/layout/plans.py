@@ -1,9 +1,7 @@
 """Plans of trees. Making one takes longer than linking its files, so the last few are kept."""
 
-import hashlib
-import os
 from binascii import a2b_base64
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -11,14 +9,10 @@ from typing import TypeVar
 import msgspec
 
 from keelmirror import __version__
-from keelmirror.disk import replace_file, seal, unseal
-from keelmirror.ecosystems.layout import LockedArchive
 from keelmirror.ecosystems.npm.layout.machine import this_platform
 from keelmirror.ecosystems.npm.layout.project import JsProject, NotUnderstood
-from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.ecosystems.receipts import fingerprint, load_record, save_record
 
-FORMAT = 1
 PLANS_KEPT = 24
 _STRONGEST_FIRST = ("sha512", "sha384", "sha256", "sha1")
 # What another keel planned does not count, whatever its version is called.
@@ -45,10 +39,6 @@ class _SavedPlan(msgspec.Struct):
     plan: msgspec.Raw
 
 
-def fingerprint(description: object) -> bytes:
-    return hashlib.sha256(msgspec.msgpack.encode(description)).digest()[:16]
-
-
 def kept_plan(
     project: JsProject, kind: type[P], lock: bytes, settings: object, make: Callable[[], P]
 ) -> P:
@@ -70,22 +60,6 @@ def kept_plan(
     saved = _SavedPlan(*asked, answers(*asked), msgspec.Raw(msgspec.msgpack.encode(plan)))
     save_record(path, saved, PLANS_KEPT)
     return plan
-
-
-def load_record(path: Path, kind: type[P]) -> P | None:
-    with suppress(OSError, KeelError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(unseal(FORMAT, path.read_bytes(), path), type=kind)
-    return None
-
-
-def save_record(path: Path, record: object, most: int) -> None:
-    """The oldest in its folder makes room. Without it, the next install only takes longer."""
-    with suppress(OSError):
-        path.parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, seal(FORMAT, msgspec.msgpack.encode(record)), sync=False)
-        if len(others := list(os.scandir(path.parent))) > most:
-            for old in sorted(others, key=lambda it: it.stat().st_mtime)[:-most]:
-                os.unlink(old)
 
 
 class ArchiveCollector:
@@ -114,22 +88,3 @@ def _strongest(integrity: str) -> tuple[tuple[str, bytes], ...]:
             if hashes := [(kind, a2b_base64(it)) for kind, _, it in stated if kind == algorithm]:
                 return tuple(hashes)
     return ()
-
-
-def places_to_fill(
-    planned: Iterable[PlannedArchive], spared: Collection[str]
-) -> dict[LockedArchive, list[str]]:
-    """An archive whose places are all spared is only judged."""
-    found: dict[LockedArchive, list[str]] = {}
-    for it in planned:
-        places = [place for place in it.places if place not in spared] if spared else it.places
-        archive = LockedArchive(
-            Target("npm", it.name, it.version),
-            it.hashes,
-            it.url,
-            0,
-            not places,
-            optional=it.optional,
-        )
-        found[archive] = found[archive] + places if archive in found else places
-    return found

@@ -7,7 +7,7 @@ import msgspec
 
 from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.npm.layout.machine import admits, this_platform
-from keelmirror.ecosystems.npm.layout.plans import ArchiveCollector, PlannedArchive, fingerprint
+from keelmirror.ecosystems.npm.layout.plans import ArchiveCollector, PlannedArchive
 from keelmirror.ecosystems.npm.layout.pnpm_graph import (
     LINK,
     Needs,
@@ -18,6 +18,7 @@ from keelmirror.ecosystems.npm.layout.pnpm_graph import (
 from keelmirror.ecosystems.npm.layout.pnpm_project import PnpmProject
 from keelmirror.ecosystems.npm.layout.project import JsProject, NotUnderstood, table
 from keelmirror.ecosystems.npm.pnpm_lock import NEEDS, PnpmPackage
+from keelmirror.ecosystems.receipts import fingerprint
 
 # From version 11 on, pnpm takes these words in an optional package's name for missing fields.
 _PLATFORM_WORDS = {

@@ -26,7 +26,7 @@ from keelmirror.ecosystems.npm.layout.commands import (
     with_unix_shebang,
 )
 from keelmirror.ecosystems.npm.layout.existing import ExistingTree
-from keelmirror.ecosystems.npm.layout.plans import kept_plan, places_to_fill
+from keelmirror.ecosystems.npm.layout.plans import kept_plan
 from keelmirror.ecosystems.npm.layout.pnpm_graph import LINK, VIRTUAL_STORE, Needs
 from keelmirror.ecosystems.npm.layout.pnpm_plan import (
     PnpmPlan,
@@ -39,6 +39,7 @@ from keelmirror.ecosystems.npm.layout.project import (
     INSTALL_SCRIPTS,
     JsProject,
     Manifest,
+    NotUnderstood,
     table,
     why_installer_runs,
 )
@@ -72,24 +73,31 @@ class PnpmLayout(Layout):
         self._slots = plan.slots
         # Some registries' listings lack commands. pnpm finds those of direct dependencies anyway.
         self._direct = {key for needs in plan.importers.values() for key in needs.values()}
-        self._existing = ExistingTree(request.home, self.base, plan.units, self._runs_scripts)
-        kept = {key for key, slot in plan.slots.items() if slot.folder in self._existing.kept}
-        self._existing.scripted.update(plan.slots[key].folder for key in plan.bound)
-        self._keys = places_to_fill(plan.archives, kept | plan.bound)
+        self._modules = [os.path.normpath(f"{it}/node_modules") for it in plan.importers]
+        self._existing = existing = ExistingTree(request, self.base, self._modules, plan.units)
+        existing.leave(plan.slots[key].folder for key in plan.bound)
+        if self._runs_scripts or plan.foreign:
+            existing.kept -= existing.scripted
+        kept = {key for key, slot in plan.slots.items() if slot.folder in existing.kept}
+        self._keys = existing.places_to_fill(plan.archives, kept, plan.bound)
         self.archives = list(self._keys)
         self._commands: dict[str, Offered] = {}  # by key
         self._bundled: dict[str, Offered] = {}
-        self._left_to_pnpm = plan.bound - kept
+        self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
         return Unsupported(InstallerCommand(_frozen_install(request), reason))
 
+    def hand_over(self, reason: str) -> Unsupported:
+        return self.unsupported(self._project.request, reason)
+
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         def listing() -> list[str]:
             return [it.path for it in package.files]
 
+        self._existing.note(archive, package.digest)
         text = package.read("package.json") if "package.json" in package else b""
         scripts = table(_manifest(text).get("scripts")) if b'install"' in text else {}
         has_scripts = any(map(scripts.get, INSTALL_SCRIPTS)) or "binding.gyp" in package
@@ -109,6 +117,7 @@ class PnpmLayout(Layout):
                 self._existing.scripted.add(slot.folder)
             if has_scripts and (self._runs_scripts or self._plan.foreign):
                 self._left_to_pnpm.add(key)
+                self._existing.leave([slot.folder])
                 continue
             mended = files if self._pnpm.major < 12 else []
             fixed = {it: new for it in mended if (new := with_unix_shebang(package.read(it)))}
@@ -164,6 +173,8 @@ class PnpmLayout(Layout):
         found, folder = {}, f"{modules}/.bin"
         for name, (place, command) in chosen.items():
             if command.interpreter is not None:
+                if any(mark in word for word in command.interpreter for mark in "\"'\\$"):
+                    raise self.hand_over(f"the shebang of the command {name} needs a shell")
                 around = _modules_around(place)
                 node_path = [around and f"{place}/node_modules", around, _HOISTED]
                 found[f"{folder}/{name}"] = shim(
@@ -209,20 +220,22 @@ class PnpmLayout(Layout):
                         f"{slot.place}/node_modules", self._bundled.get(key, []), offered
                     )
         public, private = plan.public, plan.private
-        links, emptied = self._links(_HOISTED, private), []
-        for folder, needs in plan.importers.items():
-            emptied.append(modules := os.path.normpath(f"{folder}/node_modules"))
+        links = self._links(_HOISTED, private)
+        for modules, (folder, needs) in zip(self._modules, plan.importers.items(), strict=True):
             links |= self._links(modules, (public if folder == "." else {}) | needs)
         files |= self._shared_shims()
-        members = tuple(f"{it}/" for it in emptied if it != "node_modules")
-        remove = self._existing.update(
-            tree, emptied, links, files, [CURRENT_LOCKFILE], True, members
-        )
+        members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
+        try:
+            remove = self._existing.update(
+                tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
+            )
+        except NotUnderstood as doubt:
+            raise self.hand_over(str(doubt)) from None
         scripted = [
             it for it in plan.importers if self._project.has_scripts(it, self._pnpm.major < 12)
         ]
         state, markers = self._modules_state(public, private, scripted), []
-        described = [self._lock, repr(state | {"pendingBuilds": scripted})]  # pnpm adds to those
+        described = [self._lock, repr(state), self._runs_scripts]
         if not self._existing.has_state(described, MODULES_STATE, CURRENT_LOCKFILE):
             state["prunedAt"] = time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime())
             tree.write(MODULES_STATE, msgspec.json.format(msgspec.json.encode(state)))
@@ -235,31 +248,23 @@ class PnpmLayout(Layout):
         ]
         names += ["the project" if it == "." else it for it in scripted if self._runs_scripts]
         commands = []
-        # pnpm adds what is missing, and runs its scripts and the project's. Foreign packages that
-        # stay are judged only as it starts.
+        # pnpm adds what is missing, and runs its scripts and the project's.
         if reason := why_installer_runs(names, (self._slots[key].name for key in plan.foreign)):
-            argv, env = (
-                _frozen_install(self._project.request),
-                {"pnpm_config_trust_lockfile": "true"},
-            )
-            commands.append(InstallerCommand(argv, reason, env))
+            # Its cache of builds lacks what a script has written outside of its own package.
+            argv = (*_frozen_install(self._project.request), "--config.side-effects-cache=false")
+            commands.append(InstallerCommand(argv, reason, {"pnpm_config_trust_lockfile": "true"}))
 
         def settle() -> None:
             if commands:  # `keel run` has a store of its own, and a plain pnpm would start afresh
                 from keelmirror.ecosystems.npm.installers.pnpm import name_store
 
                 name_store(self.base / MODULES_STATE, os.path.dirname(state["storeDir"]))
-            if plan.bound:  # whose commands are known only now
-                self._commands = {
-                    key: it for key, it in self._commands.items() if key not in plan.bound
-                }
-                self._existing.expect(self._shared_shims())
             for path in self._own_commands:
                 make_runnable(path)
-            self._existing.save()
 
         dropped = [it.rpartition("/")[2].replace("+", "/", 1) for it in self._existing.dropped()]
-        return TreeChanges(remove, markers, dropped, commands, settle)
+        committing = self._existing.committing
+        return TreeChanges(remove, markers, dropped, commands, settle, (), committing)
 
     def _current_lockfile(self) -> bytes:
         text = self._plan.current or self._lock.replace(b"\r\n", b"\n").rpartition(b"\n---\n")[2]
@@ -269,7 +274,6 @@ class PnpmLayout(Layout):
         missing = self._left_to_pnpm
         if self._pnpm.major < 12:  # it builds and patches only what it reaches through new packages
             missing = with_dependents(missing, self._slots)
-            self._existing.scripted.update(self._slots[key].folder for key in missing)
         return current_lockfile(document, document["snapshots"].keys() - missing, NEEDS)
 
     def _modules_state(self, public: Needs, private: Needs, scripted: list[str]) -> Manifest:

@@ -1,17 +1,16 @@
-"""A virtual environment: what it holds, taking packages out of it, and making a new one."""
+"""A virtual environment: what it holds, and making a new one."""
 
 import os
 import re
 import stat
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
-from keelmirror.ecosystems.layout import InstallRequest, StagedTree
+from keelmirror.ecosystems.layout import STAGING, InstallRequest, StagedTree
 from keelmirror.ecosystems.pypi import PyPI
-from keelmirror.ecosystems.pypi.filenames import expand_tags, wheel_tags
 from keelmirror.ecosystems.pypi.layout.interpreters import (
     Interpreter,
     NeedsInstaller,
@@ -24,7 +23,6 @@ from keelmirror.ecosystems.pypi.layout.records import RecordFile
 
 PROMPT = "keel-prompt"  # stands for the prompt in a skeleton, as the next one does for the path
 _PLACE = "keel place"  # with a space, so that it is quoted wherever a path needs to be
-_CACHED = re.compile(r"(.*/)?__pycache__/([^/]*?)\.[^./]+(\.opt-\d)?\.pyc")
 
 # Each path with its mode, and its content or a link's target.
 Skeleton = list[tuple[str, int, bytes]]
@@ -47,14 +45,10 @@ class Distribution(NamedTuple):
         is_direct = os.path.exists(f"{self.folder}/direct_url.json")
         return not is_direct and PyPI().release_id(self.version) == PyPI().release_id(version)
 
-    def may_be_from(self, filenames: Collection[str]) -> list[str]:
-        """Of all the files of its release. Its tags are all that it keeps of its wheel's name."""
-        stated = re.findall(r"(?m)^Tag: *(\S+)", self.read("WHEEL"))
-        tags = frozenset().union(*map(expand_tags, stated))
-        if fitting := [it for it in filenames if wheel_tags(it) & tags]:
-            return [it for it in fitting if wheel_tags(it) == tags] or fitting
-        # Either it was built here, or its wheel states other tags than those in its name.
-        return [*filenames] if all(it.endswith(".whl") for it in filenames) else []
+    def files(self, site: str) -> set[str]:
+        """Those of its RECORD, from the environment's root."""
+        rows = RecordFile(self.read("RECORD")).rows
+        return {os.path.normpath(f"{site}/{it}") if it[:1] != "/" else it for it in rows}
 
 
 def read_settings(root: Path) -> dict[str, str] | None:
@@ -65,13 +59,21 @@ def read_settings(root: Path) -> dict[str, str] | None:
     return None
 
 
+def is_vacant(root: Path) -> bool:
+    """Whether an environment can be made there without the loss of anything."""
+    if not root.is_dir():
+        return not os.path.lexists(root)
+    inner = (it for it in root.iterdir() if it.name != STAGING)
+    return all(not it.is_symlink() and is_vacant(it) for it in inner)
+
+
 def interpreter_in(request: InstallRequest, root: Path) -> Interpreter | None:
     """None unless it is a virtual environment that works."""
     return describe(request, f"{root}/bin/python") if read_settings(root) else None
 
 
 class VirtualEnvironment:
-    """With a `maker`, it is to be made anew, by that command followed by a path."""
+    """With a `maker`, it is yet to be made, by that command followed by a path."""
 
     def __init__(
         self,
@@ -88,30 +90,33 @@ class VirtualEnvironment:
         self._request, self._maker, self._prompt = request, maker, prompt or root.name
         if maker and (re.search(r"""['"\\$`!%\0-\37]""", str(root)) or not self._prompt.isascii()):
             raise NeedsInstaller(f"the path {root} needs quoting in activation scripts")
-        names = self.leftovers()
-        if names and "pyvenv.cfg" not in names and not os.path.isdir(root / ".keel-staging"):
-            raise NeedsInstaller(f"{root} is no virtual environment")
+        if maker and not is_vacant(root):
+            kind = "another environment" if read_settings(root) else "no virtual environment"
+            raise NeedsInstaller(f"{root} is {kind}")
         if not maker and not os.path.isdir(root / self.site):
             raise NeedsInstaller(f"{root} has no {self.site}")
+        folders = "bin", "lib", os.path.dirname(self.site), self.site
+        for folder in filter(os.path.islink, (root / it for it in folders)):
+            raise NeedsInstaller(f"{folder} is a link")
 
-    def leftovers(self) -> list[str]:
-        """What a new one replaces. The packages go first."""
-        with suppress(FileNotFoundError):
-            names = os.listdir(self.root) if self.is_new else []
-            return sorted((it for it in names if it != ".keel-staging"), key="lib".__ne__)
-        return []
+    def distributions(self) -> Iterator[Distribution]:
+        for entry in os.listdir(site := f"{self.root}/{self.site}"):
+            if entry.endswith(".dist-info"):
+                name, _, version = entry.removesuffix(".dist-info").rpartition("-")
+                yield Distribution(normal_name(name), version, f"{site}/{entry}")
 
     @cached_property
     def installed(self) -> dict[str, Distribution]:
+        """Before this install."""
         found: dict[str, Distribution] = {}
-        for entry in () if self.is_new else os.listdir(site := f"{self.root}/{self.site}"):
+        if self.is_new:
+            return found
+        for entry in os.listdir(self.root / self.site):
             if entry.endswith((".egg-info", ".egg-link", ".egg")):
                 raise NeedsInstaller(f"the environment holds {entry}, which is no wheel")
-            if entry.endswith(".dist-info"):
-                name, _, version = entry.removesuffix(".dist-info").rpartition("-")
-                if (name := normal_name(name)) in found or not name[:1].isalnum():
-                    raise NeedsInstaller(f"the environment holds a stray {entry}")
-                found[name] = Distribution(name, version, f"{site}/{entry}")
+        for it in self.distributions():
+            if found.setdefault(it.name, it) is not it or not it.name[:1].isalnum():
+                raise NeedsInstaller(f"the environment holds a stray {os.path.basename(it.folder)}")
         return found
 
     def skeleton(self) -> Skeleton:
@@ -146,40 +151,3 @@ class VirtualEnvironment:
                 content = content.replace(PROMPT.encode(), self._prompt.encode())
                 content = content.replace(_PLACE.encode(), os.fsencode(self.root))
                 tree.write(path, content, bool(mode & 0o111))
-
-    def paths_of(self, distributions: Iterable[Distribution], installer: str) -> list[str]:
-        """What uninstalling them takes: their files, their bytecode and folders left empty."""
-        files: set[str] = set()
-        for each in distributions:
-            if not (record := each.read("RECORD")):
-                raise NeedsInstaller(f"{each.name} is installed without a RECORD")
-            files.update(
-                os.path.normpath(os.path.join(self.site, it)) for it in RecordFile(record).rows
-            )
-        files = {it for it in files if not it.startswith(("/", "../")) and it not in (".", "..")}
-        folders = {""}
-        for path in files:
-            while (path := path.rpartition("/")[0]) not in folders:
-                folders.add(path)
-        return list(self._within("", files, folders, installer == "uv"))
-
-    def _within(
-        self, folder: str, files: set[str], folders: set[str], is_uv: bool
-    ) -> Iterator[str]:
-        """What goes from a folder, or the folder itself if nothing stays. Links are not entered."""
-        going: list[str] = []
-        is_kept = f"{self.site}/".startswith(f"{folder}/") or folder in ("", "bin")
-        is_kept |= is_uv and not folder.startswith(self.site)
-        for entry in os.scandir(self.root / folder):
-            path = f"{folder}/{entry.name}".removeprefix("/")
-            if not entry.is_dir(follow_symlinks=False):
-                cached = _CACHED.fullmatch(path)
-                source = cached and (is_uv or not cached[3]) and f"{cached[1] or ''}{cached[2]}.py"
-                inner = [path] if path in files or source in files else []
-            elif path in folders or entry.name == "__pycache__":
-                inner = list(self._within(path, files, folders, is_uv))
-            else:
-                inner = []
-            going += inner
-            is_kept = is_kept or inner != [path]
-        yield from going if is_kept else [folder]

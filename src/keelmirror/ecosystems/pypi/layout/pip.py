@@ -12,9 +12,9 @@ from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.pypi.layout import interpreters
 from keelmirror.ecosystems.pypi.layout.environments import (
     PROMPT,
-    Distribution,
     VirtualEnvironment,
     interpreter_in,
+    is_vacant,
     read_settings,
 )
 from keelmirror.ecosystems.pypi.layout.interpreters import Interpreter, NeedsInstaller
@@ -23,12 +23,13 @@ from keelmirror.ecosystems.pypi.layout.pip_inputs import (
     PinnedRelease,
     PipInputs,
     parse_dependency,
+    unavoidable_build,
 )
+from keelmirror.ecosystems.pypi.layout.removal import finish_removal
 from keelmirror.ecosystems.pypi.layout.tree import Fallback, PythonLayout
 from keelmirror.ecosystems.pypi.layout.wheels import Style, headers
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.verify.leaves import Entry
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Offer
@@ -43,7 +44,9 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     arguments = ["install", *_requirement_arguments(request, files)]
     arguments += {True: ["--compile"], False: ["--no-compile"], None: []}[request.bytecode]
     arguments += ["--only-binary=:all:"] * request.ignore_scripts
-    fallback = Fallback([*commands, (*pip, *arguments)])
+    builds = partial(unavoidable_build, request, files, root, interpreter)
+    fallback = Fallback([*commands, (*pip, *arguments)], builds if request.ignore_scripts else None)
+    finish_removal(root)
     with fallback.on_doubt():
         maker = (interpreter.executable, "-Im", "venv", "--without-pip", "--prompt", PROMPT)
         environment = VirtualEnvironment(request, root, interpreter, maker if is_new else ())
@@ -75,6 +78,7 @@ def _choose_environment(request: InstallRequest) -> tuple[Path, Interpreter, boo
             return Path(named.executable).parents[1], named, False
     active = request.env.get("VIRTUAL_ENV")
     root = Path(os.path.abspath(request.folder / active)) if active else local
+    finish_removal(root)
     if existing := interpreter_in(request, root):
         is_named = not named or os.path.samefile(named.executable, existing.executable)
         if not is_named or not allows(specifiers or "", existing.release):
@@ -88,6 +92,11 @@ def _choose_environment(request: InstallRequest) -> tuple[Path, Interpreter, boo
     first = Path(found.executable).parents[1]
     if found.is_virtual and not wanted and first != Path(sys.prefix):
         return first, found, False
+    if not is_vacant(local):  # it may be a Python of its own, such as conda's
+        raise KeelError(
+            f"{local} is no virtual environment, and is not empty"
+            "\nnext: activate a virtual environment, or name one with --python"
+        )
     return local, found, True
 
 
@@ -110,24 +119,23 @@ class PipLayout(PythonLayout):
         compiles = inputs.compiles if request.bytecode is None else request.bytecode
         super().__init__(request, files[0], environment, style, fallback, compiles)
         self.left_to_installer.update(inputs.others)
+        self._lacking: set[str] = set()  # pins of which the catalog has no file that will do
         self._versions = {name: pin.version for name, pin in inputs.pins.items()}
         self.archives = [self._archive(name, pin) for name, pin in inputs.pins.items()]
 
     def _archive(self, name: str, pin: PinnedRelease) -> LockedArchive:
+        if file := pin.file:
+            target = Target("pypi", name, pin.version, file.filename)
+            return self.settled(LockedArchive(target, pin.hashes, file.url, file.size or 0))
         old = self.environment.installed.get(name)
-        in_place = bool(old and old.is_release(pin.version))
-        if wheel := pin.wheel:
-            in_place = bool(old and in_place and wheel.filename in old.may_be_from(pin.filenames))
-            target = Target("pypi", name, pin.version, wheel.filename)
-            return LockedArchive(target, pin.hashes, wheel.url, wheel.size or 0, in_place)
         if old and old._replace(version=old.version.partition("+")[0]).is_release(pin.version):
-            pin, in_place = pin._replace(version=old.version), True  # 1.0+local meets ==1.0
-        choose = partial(self._choose, name, pin, old if in_place else None)
-        return LockedArchive(Target("pypi", name, pin.version), pin.hashes, "", 0, in_place, choose)
+            pin = pin._replace(version=old.version)  # 1.0+local meets ==1.0
+        choose = partial(self._choose, name, pin)
+        return LockedArchive(Target("pypi", name, pin.version), pin.hashes, choose=choose)
 
     def _choose(
-        self, name: str, pin: PinnedRelease, old: Distribution | None, offers: Sequence["Offer"]
-    ) -> Entry | None:
+        self, name: str, pin: PinnedRelease, offers: Sequence["Offer"]
+    ) -> LockedArchive | None:
         """As pip ranks files: by hash, by not being yanked, by version, and then wheels first."""
         best_wheel = self.environment.interpreter.best_wheel
         if pin.hashes and all(algorithm == "sha256" for algorithm, _ in pin.hashes):
@@ -135,10 +143,9 @@ class PipLayout(PythonLayout):
             # Without one that fits, the hash of another ends the whole install.
             offers = [it for it in offers if it.entry.digest in digests] or offers
         by_name = {it.entry.filename: it for it in offers}
-        if old:
-            names = old.may_be_from(
-                [it for it in by_name if old.is_release(by_name[it].entry.version)]
-            )
+        installed = old.filename if (old := self.receipt.origin(name)) else None
+        if installed and installed in by_name:
+            names = [installed]
         else:
             builds = not self.request.ignore_scripts
             names = [
@@ -149,19 +156,23 @@ class PipLayout(PythonLayout):
                 order = PyPI().version_order
                 newest = max(filter(None, map(order, versions)), default=None)
                 names = [it for it in names if order(by_name[it].entry.version) == newest]
-        if not (filename := best_wheel(names)):
+        if not (filename := best_wheel(names) or max(names, default="")):
             self.left_to_installer.add(name)
+            self._lacking.add(name)
             return None
         entry = by_name[filename].entry
         self._versions[name] = entry.version
-        if not old and (reason := _yank(by_name[filename])) is not None:
+        if filename != installed and (reason := _yank(by_name[filename])) is not None:
             self.warnings.append(
                 f"{name}=={entry.version} is yanked: {reason or 'no reason given'}"
             )
-        return entry
+        return self.settled(LockedArchive(Target.of(entry), pin.hashes), entry.digest)
 
     def install_order(self) -> list[str]:
         """Dependencies first. It raises NeedsInstaller unless the pins are closed and agree."""
+        lacking = self._lacking & self.environment.installed.keys()
+        if lacking and not self.request.ignore_scripts:
+            raise NeedsInstaller(f"the installed {min(lacking)} is from no file of the catalog")
         needs = self._dependencies()
         order: list[str] = []
         while leaves := [name for name, needed in needs.items() if needed.isdisjoint(needs)]:

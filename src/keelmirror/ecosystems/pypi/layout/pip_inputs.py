@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from configparser import Error as ConfigError
 from configparser import RawConfigParser
 from pathlib import Path
@@ -10,8 +10,9 @@ from typing import NamedTuple
 
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.layout import InstallRequest
+from keelmirror.ecosystems.pins import READ_ERRORS, cause_of
 from keelmirror.ecosystems.pypi.layout.environments import VirtualEnvironment
-from keelmirror.ecosystems.pypi.layout.interpreters import NeedsInstaller
+from keelmirror.ecosystems.pypi.layout.interpreters import Interpreter, NeedsInstaller
 from keelmirror.ecosystems.pypi.layout.markers import allows, holds, normal_name
 from keelmirror.ecosystems.pypi.layout.tree import PUBLIC_INDEXES, checkable
 from keelmirror.ecosystems.pypi.lockfiles import LockedFile, read_lock
@@ -21,7 +22,9 @@ from keelmirror.ecosystems.pypi.requirements import (
     EDITABLES,
     INCLUDES,
     INDEXES,
+    holds_lock,
     local_path,
+    parse_requirement,
     read_requirements,
 )
 
@@ -60,8 +63,7 @@ class PinnedRelease(NamedTuple):
     version: str
     extras: frozenset[str] = frozenset()
     hashes: tuple[tuple[str, bytes], ...] = ()
-    wheel: LockedFile | None = None  # if the file names it
-    filenames: tuple[str, ...] = ()  # and then all that it names
+    file: LockedFile | None = None  # if a pylock.toml names it
 
 
 class PipInputs:
@@ -85,7 +87,7 @@ class PipInputs:
             self._read_requirements(path, constrains=False)
 
     def check(self) -> None:
-        unhashed = {name for name, pin in self.pins.items() if not (pin.hashes or pin.wheel)}
+        unhashed = {name for name, pin in self.pins.items() if not (pin.hashes or pin.file)}
         if self._needs_hashes and (unhashed or self.others):
             raise NeedsInstaller(
                 f"{min([*unhashed, *self.others])} has no hash, though others have"
@@ -137,7 +139,10 @@ class PipInputs:
             elif not (needed := parse_dependency(line.value)):
                 if constrains:
                     raise NeedsInstaller(f"the constraint {line.written[:80]!r} is no version")
-                self.others.append(re.split("[ @]", line.written)[0])
+                asked = parse_requirement(line.value)
+                if (place := local_path(asked.place, self._request.folder)) and not place.exists():
+                    raise NeedsInstaller(f"{line.written[:80]!r} is no requirement, path or URL")
+                self.others.append(asked.project or re.split("[ @]", line.written)[0])
             elif holds(needed.marker, self._values):
                 hashes = checkable(it.partition(":")[::2] for it in line.hashes)
                 if len(hashes) < len(line.hashes) or (constrains and hashes):
@@ -177,15 +182,61 @@ class PipInputs:
                 continue
             if not allows(fields.get("requires-python", ""), python):
                 raise NeedsInstaller(f"{name} is for another Python")
-            wheels = {it.filename: it for it in files if it.url.startswith("http")}
-            if "archive" in fields or not (filename := self._interpreter.best_wheel(wheels)):
-                self.others.append(name)
-            elif hashes := checkable(wheels[filename].hashes.items())[:1]:
-                version, names = version or filename.split("-")[1], [it.filename for it in files]
-                pin = PinnedRelease(version, frozenset(), hashes, wheels[filename], tuple(names))
+            remote = {it.filename: it for it in files if it.url.startswith("http")}
+            sdist = next((it for it in remote if version and not it.endswith(".whl")), None)
+            filename = self._interpreter.best_wheel(it.filename for it in files) or sdist or ""
+            if "archive" in fields or filename not in remote:
+                self.others.append(normal_name(name))
+            elif hashes := checkable(remote[filename].hashes.items())[:1]:
+                version = version or filename.split("-")[1]
+                pin = PinnedRelease(version, frozenset(), hashes, remote[filename])
                 self._pin(normal_name(name), pin)
             else:
                 raise NeedsInstaller(f"{name} has no strong hash")
+
+
+def unavoidable_build(
+    request: InstallRequest, files: Sequence[Path], root: Path, interpreter: Interpreter
+) -> str | None:
+    """What pip could build in spite of --only-binary, which holds only for what it looks up."""
+    try:
+        for key in _settings(request, root).keys() & {"editable", "requirement", "group"}:
+            return f"pip's option --{key} is set"
+        queue = [it.resolve() for it in files]
+        for path in queue:  # which grows meanwhile
+            if holds_lock(path):
+                if name := _locked_source(path, interpreter):
+                    return f"{path.name} has no wheel of {name}"
+                continue
+            for option, value, written, _ in read_requirements(path, request.env):
+                place = local_path(value, path.parent)
+                if option in INCLUDES + CONSTRAINTS and place:
+                    queue += {place.resolve()} - {*queue}
+                elif not _adds_no_source(option, value):
+                    return f"{path.name} has the line {written[:80]!r}"
+    except READ_ERRORS as error:
+        return f"its input cannot be read: {cause_of(error)}"
+    return None
+
+
+def _adds_no_source(option: str, value: str) -> bool:
+    """A wheel on this machine counts as one, since its metadata can require a source tree."""
+    if option in INDEXES:
+        return value.startswith(("https://", "http://"))
+    if option == "--only-binary":
+        return ":none:" not in value
+    if option:
+        return option in ("--no-index", "--require-hashes") or bool(_HARMLESS.fullmatch(option[2:]))
+    return bool(parse_dependency(value))
+
+
+def _locked_source(path: Path, interpreter: Interpreter) -> str | None:
+    interpreter.check_supported()
+    for package in read_lock(path).packages:
+        has_wheel = interpreter.best_wheel(it.filename for it in package.files)
+        if not has_wheel and package.fields.keys() & {"sdist", "archive", "directory", "vcs"}:
+            return package.name
+    return None
 
 
 def _settings(request: InstallRequest, root: Path) -> dict[str, str]:

@@ -2,9 +2,10 @@
 
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -19,8 +20,13 @@ from keelmirror.ecosystems.layout import (
     TreeChanges,
     Unsupported,
 )
-from keelmirror.ecosystems.pypi.layout.environments import VirtualEnvironment
+from keelmirror.ecosystems.pypi.layout.environments import Distribution, VirtualEnvironment
+from keelmirror.ecosystems.pypi.layout.interpreters import NeedsInstaller
+from keelmirror.ecosystems.pypi.layout.receipt import Origin, Receipt
+from keelmirror.ecosystems.pypi.layout.removal import changing, paths_to_remove
 from keelmirror.ecosystems.pypi.layout.wheels import Style, Wheel
+from keelmirror.errors import KeelError
+from keelmirror.verify.digests import is_locked
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.pypi.layout.bytecode import Compiler
@@ -32,8 +38,16 @@ class Fallback(NamedTuple):
     """The installer's own commands for the same install. All but the last make the environment."""
 
     commands: Sequence[tuple[str, ...]]
+    # With --ignore-scripts: what the commands could still build, if anything.
+    unavoidable_build: Callable[[], str | None] | None = None
 
     def because(self, reason: str) -> list[InstallerCommand]:
+        if self.unavoidable_build and (cause := self.unavoidable_build()):
+            raise KeelError(
+                f"{reason}, so the installer has to do the install, and --ignore-scripts cannot"
+                f" keep it from running a build: {cause}"
+                "\nnext: change either of those, or leave out --ignore-scripts"
+            )
         return [InstallerCommand(argv, reason) for argv in self.commands]
 
     @contextmanager
@@ -77,6 +91,9 @@ class PythonLayout(Layout):
         self.extraneous: set[str] = set()
         self.warnings: list[str] = []
         self._style, self._site = style, environment.site
+        self.receipt, self._kept = Receipt(request, environment), set[str]()
+        self._laid: dict[str, Origin] = {}
+        self._built: dict[str, Origin] = {}  # once the installer has run
         self._bytecode: dict[str, Future[StoredPackage]] = {}
         self._compiler: Compiler | None = None
         if compiles:
@@ -94,6 +111,31 @@ class PythonLayout(Layout):
         if self._compiler:
             self._compiler.close()
 
+    def hand_over(self, reason: str) -> Unsupported:
+        return Unsupported(*self.fallback.because(reason))
+
+    def settled(self, archive: LockedArchive, digest: bytes = b"") -> LockedArchive:
+        """Whether one file's package stays, is laid, or is built. `digest` is the catalog's."""
+        name, filename = archive.target.project, archive.target.filename or ""
+        old, is_wheel = self.receipt.origin(name), filename.endswith(".whl")
+        if not is_wheel:
+            self.left_to_installer.add(name)
+        if (
+            old
+            and (old.filename, old.requested) == (filename, self.is_requested(name))
+            and is_locked(archive.hashes, old.hashes)
+            and (old.compiled or not self._compiler)
+        ):
+            self._kept.add(name)
+            return archive._replace(only_judged=True, laid_from=old.hashes["sha256"])
+        if not is_wheel and (digest := digest or dict(archive.hashes).get("sha256", b"")):
+            self._built[name] = self._origin(archive, {"sha256": digest})
+        return archive._replace(only_judged=not is_wheel)
+
+    def _origin(self, archive: LockedArchive, hashes: dict[str, bytes]) -> Origin:
+        is_requested = self.is_requested(archive.target.project)
+        return Origin(archive.target.filename or "", hashes, is_requested, bool(self._compiler))
+
     def is_requested(self, name: str) -> bool:
         """Whether it is asked for, and not only needed by another."""
         return True
@@ -106,6 +148,8 @@ class PythonLayout(Layout):
         with self.fallback.on_doubt():
             wheel = Wheel(archive.target, package, self._style)
             self.wheels[wheel.name] = wheel
+            hashes = {**package.hashes, "sha256": package.digest}
+            self._laid[wheel.name] = self._origin(archive, hashes)
             for placement in wheel.placements:
                 tree.link(package, placement)
             for folder in wheel.empty_folders():
@@ -129,12 +173,12 @@ class PythonLayout(Layout):
         environment = self.environment
         with self.fallback.on_doubt():
             wheels = [self.wheels[name] for name in self.install_order()]
-            environment.stage(self._skeleton.result(), tree)
-            going = self.extraneous | (self.wheels.keys() & environment.installed.keys())
-            old = [environment.installed[name] for name in sorted(going)]
-            remove = (
-                environment.paths_of(old, self._style.installer) if old else environment.leftovers()
-            )
+            # The installer would have left a release in place, so a new one's files win over its.
+            wheels.sort(key=lambda it: not self._is_laid_again(it.name))
+            environment.stage(skeleton := self._skeleton.result(), tree)
+            old = [it for _, it in sorted(environment.installed.items()) if self._goes(it)]
+            old_files = {path for it in old for path in self._files_to_remove(it)}
+            remove = paths_to_remove(self.root, self._site, old_files, self._style.installer)
             overridden = self._settle_shared_files(wheels, tree)
             for wheel in wheels:
                 for path, (content, executable) in wheel.written.items():
@@ -152,13 +196,45 @@ class PythonLayout(Layout):
                 warnings.append(f"{reason}: left out, because of --ignore-scripts")
             else:
                 commands = self.fallback.because(reason)[-1:]
+        markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
         return TreeChanges(
-            remove=[it for it in remove if it != "pyvenv.cfg"],
-            markers=[f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged],
+            remove=remove,
+            markers=["pyvenv.cfg"] * (is_merged and environment.is_new) + markers,
             removed=[f"{it.name}=={it.version}" for it in old],
             commands=commands,
+            after_commands=partial(self.receipt.save, self._built) if commands else None,
             warnings=warnings,
+            committing=partial(self._committing, old_files, [it[0] for it in skeleton]),
         )
+
+    def _goes(self, old: Distribution) -> bool:
+        """An installer keeps a release that it finds, whichever archive that has come from."""
+        if old.name not in self.left_to_installer:
+            return old.name in self.extraneous or old.name in self.wheels
+        if place := old.read("direct_url.json"):  # judged only if the installer runs
+            return self.request.ignore_scripts and '"archive_info"' in place
+        return old.name not in self._kept
+
+    def _is_laid_again(self, name: str) -> bool:
+        old, wheel = self.environment.installed.get(name), self.wheels.get(name)
+        return bool(old and wheel and wheel.info == os.path.basename(old.folder))
+
+    def _files_to_remove(self, old: Distribution) -> set[str]:
+        """A power cut can empty a RECORD. A wheel of the same release then replaces its files."""
+        if not (files := old.files(self._site)) and not self._is_laid_again(old.name):
+            raise NeedsInstaller(f"{old.name} is installed without a RECORD")
+        return files
+
+    @contextmanager
+    def _committing(self, old_files: set[str], skeleton: list[str]) -> Iterator[None]:
+        new_files: set[str] = set()
+        for wheel in self.wheels.values() if self.root.is_dir() else ():
+            new_files.update(wheel.written, (to for _, to in wheel.destinations()))
+        kept = (self.environment.installed[name] for name in self._kept if new_files)
+        overwritten = [it.name for it in kept if not new_files.isdisjoint(it.files(self._site))]
+        with changing(self.root, self._site, old_files | new_files, skeleton):
+            yield
+        self.receipt.save(self._laid, overwritten)
 
     def _settle_shared_files(
         self, wheels: Sequence[Wheel], tree: StagedTree

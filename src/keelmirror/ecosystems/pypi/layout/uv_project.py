@@ -73,6 +73,9 @@ class UvProject:
             if not allows(f"=={needed}" if needed[0].isdigit() else needed, version.split()[1]):
                 raise NeedsInstaller(f"the project needs uv {needed}")
 
+    def has_setting(self, key: str) -> bool:
+        return bool(self._settings.get(key))
+
     def is_set(self, key: str) -> bool:
         return is_true(str(self._settings.get(key)))
 
@@ -102,11 +105,13 @@ class UvProject:
             sorted(map(normal_name, [*request.no_groups, *["dev"] * no_dev])),
         )
 
+    @property
+    def environment_root(self) -> Path:
+        named = self._settings.get("project-environment", ".venv")
+        return Path(os.path.abspath(self._root / named))
+
     def environment(self, locked_python: str) -> VirtualEnvironment:
-        request = self._request
-        root = Path(
-            os.path.abspath(self._root / self._settings.get("project-environment", ".venv"))
-        )
+        request, root = self._request, self.environment_root
         project = table(self._root / "pyproject.toml", "project")
         folders = [self._root] if "requires-python" in project else members(self._root)
         stated = (table(it / "pyproject.toml", "project").get("requires-python") for it in folders)
@@ -119,6 +124,7 @@ class UvProject:
             named = self._found_by_uv(wanted)
         if (existing := interpreter_in(request, root)) and allows(needed, existing.release):
             made_with = (read_settings(root) or {}).get("version_info", "")
+            made_with = made_with.partition(".final")[0]  # as virtualenv writes it
             if named:
                 fits = os.path.samefile(named.executable, existing.executable)
             else:

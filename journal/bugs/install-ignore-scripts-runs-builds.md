@@ -1,0 +1,8 @@
+# install-ignore-scripts-runs-builds
+
+- **Found by:** a trial as a new user would make it, on real projects
+- **How it showed:** With `--ignore-scripts`, a whole hand-over ran the checkout's build backend.
+- **Cause:** `--no-build` and `--only-binary` do not cover editable trees, and a checkout can override them.
+- **Fix:** uv also gets `--no-install-local`. Where an installer could still build, the install is refused with the cause ([design](../what-may-stay-in-a-tree.md#scripts)).
+- **Test:** `tests/install/test_existing_environments.py::test_nothing_is_built_without_scripts_when_the_installer_does_it_all`
+- **Cost:** Unpinned requirements with a path or URL are refused under `--ignore-scripts`. A uv without that option fails there.

@@ -1,0 +1,8 @@
+# install-second-run-erases-generated
+
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** A second run erased a generated client, and never made it again.
+- **Cause:** Its folder went as a stray, while its package stayed as built.
+- **Fix:** Scripts run again, on a fresh tree ([design](../what-may-stay-in-a-tree.md#scripts)).
+- **Test:** `tests/install/test_existing_modules.py::test_what_a_script_generates_is_there_after_every_run`
+- **Cost:** Scripts run again on every install; not measured.
