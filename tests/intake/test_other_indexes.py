@@ -2,11 +2,13 @@
 
 import json
 import os
+from http.server import SimpleHTTPRequestHandler
 
 import pytest
 
 from tests.support import packages
 from tests.support.cluster import eventually
+from tests.support.paths import file_server
 from tests.support.tools import VENV
 from tests.support.upstream import Said
 
@@ -60,11 +62,52 @@ def test_a_proxy_gives_what_it_lists(site, upstream, team, hashed):
     assert len(site.listing(name)) == 2
 
 
-def test_a_default_index_may_lack_the_name_or_be_down(site, upstream, team):
-    upstream.add_python("public", "1")
-    assert files(ask(site, team, "public")) == ["1"]
+OUTAGES = {
+    "503": Said(503),
+    "403": Said(403),
+    "401": Said(401),
+    "login": Said(200, b"<html><form></form></html>"),
+}
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_an_index_that_lacks_the_name_or_fails_gives_no_public_project(
+    site, upstream, team, outage
+):
+    filename = upstream.add_python(name := f"public{outage}", "1")["filename"]
+
+    def statuses():
+        file = site.agent.get(f"{team.url}/files/{filename}", Authorization="old")
+        return ask(site, team, name, Authorization="old").status, file.status
+
+    assert statuses() == (404, 404)
+    team.twists[".*"] = lambda _: OUTAGES[outage]
+    assert statuses() == (403, 403)
+
+
+def test_an_index_that_is_down_gives_only_what_it_was_seen_to_agree_on(site, upstream, team):
+    for name in ("agreed", "dropped"):
+        upstream.add_python(name, "1")
+        proxy(team, upstream, name)
+        upstream.add_python(name, "2")
+        assert files(ask(site, team, name)) == ["1"]
+    del team.pypi["dropped"]
+    assert ask(site, team, "dropped").status == 404
     team.twists[".*"] = lambda _: Said(502)
-    assert files(ask(site, team, "public")) == ["1"]
+    assert files(ask(site, team, "agreed")) == ["1"]
+    assert ask(site, team, "dropped").status == 403
+
+
+def test_a_file_is_compared_with_the_signature_in_its_address(site, upstream, tmp_path):
+    filename = upstream.add_python("signed", "1")["filename"]
+
+    class Signed(SimpleHTTPRequestHandler):
+        def do_GET(self):
+            allowed = self.path.endswith("?key=a%2Fb") and self.headers["Job-Token"] == "7"
+            super().do_GET() if allowed else self.send_error(404)
+
+    with file_server(upstream.folder, Signed) as url:
+        assert site.agent.get(f"{url}/{filename}?key=a%2Fb", Job_Token="7").status == 200
 
 
 def test_an_index_is_asked_with_the_installers_login(site, upstream, team):
@@ -132,23 +175,25 @@ def test_a_file_that_is_named_by_its_address_alone_is_no_namesake(site, upstream
         team.add_python(name, "1.0", files={"ours": ""})
     elif way == "passes it on":
         proxy(team, upstream, name)
-    refused = way == "has its own"
+    refused = way != "passes it on"
     folder = site.python("pip", f"{name} @ {team.url}/files/{filename}", code=int(refused))
     assert (folder / f"{name}-1.0.dist-info").is_dir() != refused
 
 
 @pytest.mark.parametrize("way", ["has it", "lacks it", "is down"])
-def test_a_scope_that_is_pinned_to_a_registry_gets_no_public_package(site, upstream, team, way):
-    name, folder = f"@team/{way.replace(' ', '-')}", site.folder()
+@pytest.mark.parametrize("where", ["file", "option"])
+def test_a_scope_that_is_pinned_to_a_registry_gets_no_public_package(
+    site, upstream, team, way, where
+):
+    name, folder = f"@team/{way.replace(' ', '-')}-{where}", site.folder()
     upstream.add_npm(name, "1.9.9")
     if way != "lacks it":
         team.add_npm(name, "1.0.0")
     if way == "is down":
         team.twists[".*"] = lambda _: Said(503)
     (folder / "package.json").write_text(json.dumps({"dependencies": {name: "^1.0.0"}}))
-    (folder / ".npmrc").write_text(
-        f"registry={upstream.url}/npm/\n@team:registry={team.url}/npm/\n"
-    )
-    said = site.npm(folder, "install", code=1).output
+    pin, in_file = f"@team:registry={team.url}/npm/", where == "file"
+    (folder / ".npmrc").write_text(f"registry={upstream.url}/npm/\n{pin * in_file}\n")
+    said = site.npm(folder, "install", *[f"--{pin}"] * (not in_file), code=1).output
     assert ("E404" if way == "lacks it" else "--upstream npm:NAME=") in said
     assert not (folder / "node_modules" / name).exists()

@@ -129,8 +129,7 @@ def test_a_saved_file_is_refused_only_as_stale_and_never_as_unlisted(make_cluste
         *(wheel(tmp_path, *it) for it in (("old", "2.0"), ("new", "1.0"))),
         *(npm_tarball(tmp_path, *it) for it in (("old", "2.0.0"), ("new", "1.0.0"))),
     )
-    listings = dict.fromkeys(["/pypi/simple/new/", "/npm/new"], 404)  # a fresh beat is enough
-    assert outcomes() == ({4}, dict.fromkeys(paths, 412) | listings)
+    assert outcomes() == ({4}, dict.fromkeys(paths, 412))
     fetch(cluster, [cluster.url(M0)], ["pkg:pypi/old@1.0"], tmp_path)  # the beat is still fresh
 
     link.holds = None

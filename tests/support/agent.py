@@ -20,15 +20,15 @@ class Answer(NamedTuple):
 class RunningAgent:
     """Started by `keel run`, and stopped with the cluster."""
 
-    def __init__(self, cluster, home=None):
-        self.cluster, self.home = cluster, home
+    def __init__(self, cluster, home=None, env=None):
+        self.cluster, self.home, self.env = cluster, home, env
         self.port = cluster.agent_port(home)
         self.url = f"http://127.0.0.1:{self.port}"
         self.catch_up()
 
     def catch_up(self):
         """Return once the agent knows of every saved write."""
-        self.cluster.keel("run", "--", "true", home=self.home)
+        self.cluster.keel("run", "--", "true", home=self.home, env=self.env)
 
     def publish(self, *arguments):
         self.cluster.publish(*arguments)

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from keelmirror.agent.indexes import NotAtIndex
 from keelmirror.ecosystems.registry import Problem
 from keelmirror.errors import Cause, Forbidden, KeelError, Refused, Rejected, UsageError
 from keelmirror.run.installers import TOOLCHAINS
@@ -22,7 +23,7 @@ def status_of(error: KeelError) -> int:
         return _STATUS[error.cause]
     if isinstance(error, Problem):
         return error.status
-    kinds = {Forbidden: 403, Rejected: 400, UsageError: 400}
+    kinds = {Forbidden: 403, Rejected: 400, UsageError: 400, NotAtIndex: 404}
     return next((status for kind, status in kinds.items() if isinstance(error, kind)), 500)
 
 

@@ -123,13 +123,13 @@ class ProxyCaller:
         return self.env.get(COMMAND) or (str(self.process.pid) if self.process else "")
 
     @cached_property
-    def indexes(self) -> dict[str, bool]:
-        """The sources that it names, and for each whether it is pinned and no mere default."""
+    def indexes(self) -> list[str]:
+        """The sources that it names."""
         with suppress(OSError):
             if self.process:
                 call = self.process.call
                 return named_sources(call._replace(env=self.env | dict(call.env)))
-        return {}
+        return []
 
     def proxy_for(self, scheme: str, authority: str) -> str:
         """The user's own proxy for `host:port`, or nothing."""

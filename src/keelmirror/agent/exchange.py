@@ -45,6 +45,7 @@ class AgentExchange:
     base: str = "/"
     own: bool = False  # it is addressed to the agent itself
     sure: bool = False
+    guessed: bool = False
 
     def __post_init__(self) -> None:
         self.base = origin_of(self.request) + self.base
@@ -58,9 +59,9 @@ class AgentExchange:
             raise Problem(404, str(error)) from None
 
     async def _offered(self, project: Target) -> frozenset[str] | None:
-        """A route's part `index` is the rest of the index's address, after `base`."""
+        """The part `index` is the rest of the index's address, after `base`."""
         index = "" if self.own else self.base + self.parts.get("index", "")
-        return await self._service.indexes.offered(project, index, self._login)
+        return await self._service.indexes.offered(project, index, self.request.headers)
 
     async def listing(self, project: Target, release: Target | None = None) -> Listing:
         only = await self._offered(project)
@@ -86,10 +87,16 @@ class AgentExchange:
             try:
                 file = target if target.filename else await service.listings.find(target, address)
                 if file:
-                    service.indexes.check(file)
+                    service.indexes.check(file, url)
                     listed = file.digest or service.addresses.file_at(address, Witness.LISTING)
                     if not (self.own or listed):
-                        await service.indexes.check_unlisted(file, url, self._login)
+                        query = self.request.rel_url.raw_query_string  # which may be a signature
+                        await service.indexes.check_unlisted(
+                            file,
+                            f"{url}?{query}" if query else url,
+                            self.request.headers,
+                            guessed=self.guessed,
+                        )
                     return await serve(self, service, file)
             except Refused as error:
                 if error.cause is not Cause.UNLISTED:
@@ -120,7 +127,7 @@ class AgentExchange:
             yield chunk
 
     async def sources(self) -> list[str]:
-        upstreams = await self._service.client.upstream.addresses()
+        upstreams = await self._service.client.upstream.proved_addresses()
         urls = [it.url for it in upstreams if it.ecosystem == self.ecosystem]
         if caller := CALLER.get():
             is_read = "indexes" in vars(caller)

@@ -2,7 +2,8 @@
 
 import asyncio
 import hashlib
-from collections.abc import AsyncIterator
+import re
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from typing import Self
 
@@ -10,10 +11,11 @@ import aiohttp
 from yarl import URL
 
 from keelmirror.agent.callers import ProxyCaller
+from keelmirror.agent.certificates import trusted_by
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.registry import Problem
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import MALFORMED, MAX_PAGE_BYTES, IndexPage
+from keelmirror.ecosystems.upstream import MALFORMED, MAX_PAGE_BYTES, AddressedUpstream, IndexPage
 from keelmirror.errors import KeelError
 from keelmirror.wire.calls import describe
 
@@ -21,24 +23,29 @@ CONNECT_SECONDS = 3.0
 SILENT_SECONDS = 8.0  # well within what installers wait for an answer
 
 
+# The others may hold a login, which each kind of registry has in a header of its own.
+_NOT_PASSED_ON = re.compile(
+    r"(accept|content|if|keel|proxy)\b.*|host|connection|keep-alive|te|transfer-encoding|upgrade"
+    r"|expect|range|user-agent",
+    re.I,
+)
+_ABSENT = (404, 410)
+
+
 class Unreachable(KeelError):
-    """The index would have supplied nothing. With `wholly`, that goes for every project."""
-
-    def __init__(self, why: str, *, wholly: bool = False) -> None:
-        super().__init__(why)
-        self.wholly = wholly
-
-
-class Unverified(Unreachable):
-    """The index might have answered the installer, and does not answer the agent."""
+    """The index has not said what it has."""
 
 
 class IndexProbe:
     """Nothing that it gets is passed on."""
 
-    def __init__(self, index: str, authorization: str, caller: ProxyCaller | None) -> None:
-        self._index, self._authorization, self._caller = index, authorization, caller
-        self._trusted = True
+    def __init__(self, index: str, headers: Mapping[str, str], caller: ProxyCaller | None) -> None:
+        """`headers` are those of the installer's request."""
+        self._index, self._caller, self._trusted = index, caller, True
+        self._login = {
+            name: it for name, it in headers.items() if not _NOT_PASSED_ON.fullmatch(name)
+        }
+        self._logs_in = any(re.search("authorization|token", it, re.I) for it in self._login)
         timeout = aiohttp.ClientTimeout(connect=CONNECT_SECONDS, sock_read=SILENT_SECONDS)
         self._session = aiohttp.ClientSession(timeout=timeout, headers={"User-Agent": "keelmirror"})
 
@@ -48,67 +55,75 @@ class IndexProbe:
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
 
-    async def page(self, project: Target) -> IndexPage:
-        """One with no files if the index lacks the project."""
+    async def page(self, project: Target) -> IndexPage | None:
+        """None if the index lacks the project."""
         protocol, body = ecosystem(project.ecosystem).upstream(), bytearray()
         url = protocol.page_url(self._index, project.project)
-        async with self._get(url, protocol.ACCEPT) as response:
-            if response.status in (404, 410):
-                return IndexPage([])
-            if response.status != 200:
-                kind = Unreachable if self._trusted else Unverified
-                raise kind(f"it answers {response.status}" + _UNTRUSTED * (not self._trusted))
+        async with self._get(URL(url), protocol.ACCEPT) as response:
+            if not self._has(response):
+                return None
             async for chunk in response.content.iter_any():
                 body += chunk
                 if len(body) > MAX_PAGE_BYTES:
-                    raise Unverified("its page is too large")
+                    raise Unreachable("its page is too large")
         try:
             arguments = project.project, str(response.url), bytes(body)
-            return await asyncio.to_thread(protocol.read_page, *arguments)
+            page = await asyncio.to_thread(protocol.read_page, *arguments)
         except MALFORMED as error:
             raise Unreachable(f"its page cannot be read: {str(error)[:200]}") from None
+        if page.files or isinstance(protocol, AddressedUpstream):
+            return page
+        if response.history or b"<form" in body.lower():
+            raise Unreachable("it answers with a page that has no files, such as one to log in")
+        return None
 
     async def text(self, url: str) -> str:
         """The start of a small file, or nothing if it is not there."""
-        async with self._get(url, "*/*") as response:
+        async with self._get(URL(url, encoded=True), "*/*") as response:
             start = await response.content.read(1000) if response.status == 200 else b""
         return start.decode(errors="replace")
 
-    async def digest(self, url: str, algorithm: str) -> str:
+    async def digest(self, url: str, algorithm: str) -> str | None:
+        """None if there is no such file."""
         digest = hashlib.new(algorithm)
-        async with self._get(url, "*/*") as response:
-            response.raise_for_status()
+        async with self._get(URL(url, encoded=True), "*/*") as response:
+            if not self._has(response):
+                return None
             async for chunk in response.content.iter_any():
                 digest.update(chunk)
         return digest.hexdigest()
 
+    def _has(self, response: aiohttp.ClientResponse) -> bool:
+        """An index may hide from a stranger what it would show to the installer."""
+        withheld = self._logs_in and not self._trusted
+        if response.status != 200 and (withheld or response.status not in _ABSENT):
+            raise Unreachable(f"it answers {response.status}" + _UNTRUSTED * (not self._trusted))
+        return response.status == 200
+
     @asynccontextmanager
-    async def _get(self, link: str, accept: str) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _get(self, url: URL, accept: str) -> AsyncIterator[aiohttp.ClientResponse]:
         try:
             try:
-                response = await self._send(URL(link), accept)
+                response = await self._send(url, accept)
             except aiohttp.ClientConnectorCertificateError:
-                # The installer may have a CA of its own. Whatever is said can only cause a refusal.
-                self._trusted = False
-                response = await self._send(URL(link), accept)
+                self._trusted = False  # the installer may have a CA in its own settings
+                response = await self._send(url, accept)
             async with response:
-                if response.status == 401 and self._trusted and not self._authorization:
+                if response.status == 401 and self._trusted and not self._logs_in:
                     challenge = response.headers.get("WWW-Authenticate", "Basic")
                     # Some installers send their credentials only when they are asked for them.
-                    raise Problem(401, f"{link} asks for a login", {"WWW-Authenticate": challenge})
+                    raise Problem(401, f"{url} asks for a login", {"WWW-Authenticate": challenge})
                 yield response
         except (aiohttp.ClientError, OSError, ValueError) as error:
-            wholly = isinstance(
-                error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError
-            )
-            raise Unreachable(f"it cannot be reached: {describe(error)}", wholly=wholly) from None
+            raise Unreachable(f"it cannot be reached: {describe(error)}") from None
 
     async def _send(self, url: URL, accept: str) -> aiohttp.ClientResponse:
         headers = {"Accept": accept}
-        if self._authorization and self._trusted and url.origin() == URL(self._index).origin():
-            headers["Authorization"] = self._authorization
+        if self._trusted and url.origin() == URL(self._index).origin():
+            headers |= self._login
         proxy = self._caller and self._caller.proxy_for(url.scheme, f"{url.host}:{url.port}")
-        return await self._session.get(url, headers=headers, proxy=proxy or None, ssl=self._trusted)
+        trust = self._trusted and await trusted_by(self._caller)
+        return await self._session.get(url, headers=headers, proxy=proxy or None, ssl=trust)
 
 
 _UNTRUSTED = ", and gets no credentials since the agent does not trust its certificate"

@@ -1,56 +1,45 @@
 """Making sure that the catalog's project is the one that an installer's index would have supplied.
 
-The agent answers for every index from the catalog, which has one project of each name. So an index
-that is not the project's source is asked for its listing, and only the two are compared.
+The agent answers for every index from the catalog, which has one project of each name. So in the
+name of an index that is not the project's source, it offers only what that index has vouched for,
+or what the installer has locked by its hash.
 """
 
 import asyncio
-import hashlib
-import json
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from keelmirror.agent.addresses import address_of
 from keelmirror.agent.callers import CALLER, Process
-from keelmirror.agent.listings import Listings, unlisted
+from keelmirror.agent.comparison import difference, known_of, listed_by
+from keelmirror.agent.listings import Listings
+from keelmirror.agent.vouched import Vouched
 from keelmirror.client.client import Client
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.installer import Plan, unsafe
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import (
-    PAGE_URL,
-    AddressedUpstream,
-    IndexPage,
-    Remote,
-    UpstreamProtocol,
-    integrity_hashes,
-    unpack_document,
-)
-from keelmirror.errors import Cause, KeelError, Refused
+from keelmirror.ecosystems.upstream import AddressedUpstream, UpstreamProtocol, plain_address
+from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.verify.leaves import Entry, Leaf, Project
-
-if TYPE_CHECKING:
-    from keelmirror.agent.index_probe import IndexProbe
 
 REMEMBERED = 10_000  # refusals
 REVALIDATED_AT_ONCE = 150  # intake looks at only so many for clients that wait
 INSTALLERS = 256  # whose lockfiles are remembered
-REST_SECONDS = 30.0  # for an index that could not be reached
 MAYBE_ELSEWHERE = "check the name; if only"  # begins the next step for an index that is no upstream
 
+_EVERYWHERE = ("revoked", "held", "unlisted")  # refusals that no index has a part in
 
-class _Known(NamedTuple):
-    """What the catalog's source is known to have."""
+Headers = Mapping[str, str]  # of the installer's request, which has its login
 
-    hashes: dict[str, dict[str, str]]  # by file name; each is in hex, or the start of that
-    releases: set[str]
-    urls: list[str]
+
+class NotAtIndex(KeelError):
+    """The index that was asked lacks it, whatever the catalog has."""
 
 
 class _Installer(NamedTuple):
@@ -63,10 +52,10 @@ class _Installer(NamedTuple):
 
 class Indexes:
     def __init__(self, client: Client, listings: Listings, home: Path) -> None:
-        self._client, self._listings, self._folder = client, listings, home / "namesakes"
-        self._refused: OrderedDict[tuple[str, Target], tuple[str, Refused]] = OrderedDict()
+        self._client, self._listings, self._vouched = client, listings, Vouched(home / "vouched")
+        # By command and project, and then by the address that was refused.
+        self._refused: OrderedDict[tuple[str, Target], dict[str, Sequence[Refusal]]] = OrderedDict()
         self._installers: deque[_Installer] = deque()
-        self._resting: dict[str, float] = {}
         self._batches: dict[Target, tuple[float, asyncio.Task[None]]] = {}  # and when each began
 
     def learn(self, process: Process, plan: Plan, end: Callable[[Refused], None] | None) -> None:
@@ -78,6 +67,8 @@ class Indexes:
             if pin.release and (pin.digests or pin.integrity):
                 hashed.setdefault(pin.release.whole, []).append(pin)
         self._installers = deque((it for it in self._installers if it.process.alive), INSTALLERS)
+        if not self._installers:  # a build's daemon lives on, and must not keep its refusals
+            self._refused.clear()
         self._installers.append(_Installer(process, hashed, plan.settled, time.monotonic(), end))
 
     def _calling(self) -> list[_Installer]:
@@ -124,104 +115,150 @@ class Indexes:
         from keelmirror.agent.index_probe import IndexProbe, Unreachable
 
         index = url.rpartition("/")[0]
-        if time.monotonic() < self._resting.get(index, 0):
-            return
         if await self._source_at(Target(ecosystem_name), index) is None:
-            try:
-                async with IndexProbe(index, "", CALLER.get()) as probe:
+            with suppress(Unreachable):
+                async with IndexProbe(index, {}, CALLER.get()) as probe:
                     await probe.text(url)
-            except Unreachable as error:
-                if error.wholly:
-                    self._resting[index] = time.monotonic() + REST_SECONDS
 
-    def check(self, target: Target, index: str | None = None) -> None:
-        """Some pass over an index that refuses, so a refusal lasts for the rest of a command,
-        unless that index is asked again.
+    def check(self, target: Target, address: str) -> None:
+        """Some pass over an index that refuses. So a refusal holds at every other address for the
+        rest of a command, unless its own is asked again with another result.
         """
         caller = CALLER.get() if self._refused else None
-        if caller and (refused := self._refused.get(key := (caller.command, target.whole))):
-            if refused[0] != index:
-                raise Refused(refused[1].refusals)
-            del self._refused[key]
+        refused = self._refused.get((caller.command, target.whole)) if caller else None
+        if refused and address not in refused:
+            raise Refused(next(iter(refused.values())))
 
-    async def offered(
-        self, project: Target, index: str, authorization: str
-    ) -> frozenset[str] | None:
+    @contextmanager
+    def _lasting(self, project: Target, address: str) -> Iterator[None]:
+        """Keeps the outcome of a comparison for `check`."""
+        key = caller.command if (caller := CALLER.get()) else "", project
+        try:
+            yield
+        except Refused as error:
+            if key[0] and any(it.state not in _EVERYWHERE for it in error.refusals):
+                self._refused.setdefault(key, {})[address] = error.refusals
+                if len(self._refused) > REMEMBERED:
+                    self._refused.popitem(last=False)
+            else:
+                self._refused.get(key, {}).pop(address, None)
+            raise
+        except NotAtIndex:
+            self._refused.get(key, {}).pop(address, None)
+            raise
+        self._refused.get(key, {}).pop(address, None)
+
+    async def offered(self, project: Target, index: str, headers: Headers) -> frozenset[str] | None:
         """The names of the files that may be listed at an index, or None for all of them.
 
         `index` is "" for the agent's own address. An upstream's project is brought up to date.
         """
         self.check(project, index := index.rstrip("/"))
-        if urlsplit(index).hostname in ecosystem(project.ecosystem).public_hosts:
-            index = ""
+        kind = ecosystem(project.ecosystem)
+        foreign = bool(index) and not _is_public(project, index)
         try:
             leaf = _project(project, leaves := await self._listings.leaves(project))
         except Refused as error:
-            if error.cause is not Cause.UNLISTED or not index:
+            if error.cause is not Cause.UNLISTED or not foreign:
                 raise
             if await self._source_at(project, index) is not None:
                 raise
             raise _maybe_at(index, project, error) from None
         if not (leaf and leaf.upstream) or self._is_settled(project, leaves):
             return None
-        source = await self._source_at(project, index) if index else ""
+        source = await self._source_at(project, index) if foreign else ""
         await self._revalidate(leaf, source or "")
-        if source == "":  # the operator has put the named upstreams before the default one
+        # The operator has put the named upstreams before the default one.
+        if source == "" and not (index and kind.names_by_registry):
             return None
-        if isinstance(ecosystem(project.ecosystem).upstream(), AddressedUpstream):
-            return None  # each of its files is compared instead
-        leaves = await self._listings.leaves(project)
-        if not (leaf := _project(project, leaves)) or not leaf.upstream or leaf.source == source:
-            return None
-        try:
-            return await self._compare(leaf, leaves, index, authorization, source)
-        except Refused as error:
-            if files := await self._locked(leaf, leaves):
-                return files
-            if (caller := CALLER.get()) and caller.command and error.cause is Cause.REVOKED:
-                self._refused[caller.command, project] = index, Refused(error.refusals)
-                if len(self._refused) > REMEMBERED:
-                    self._refused.popitem(last=False)
+        with self._lasting(project, index):
+            leaf = _project(project, leaves := await self._listings.leaves(project))
+            if not (leaf and leaf.upstream) or leaf.source == source:
+                return None
+            try:
+                if source == "":
+                    raise _of_another_registry(leaf, index)
+                return await self._compare(leaf, leaves, index, headers, source)
+            except (Refused, NotAtIndex) as error:
+                if pins := self._pins(project):
+                    known = await known_of(self._client, leaf, leaves)
+                    if files := known.locked_by(pins):
+                        return files
                 for installer in self._calling():
-                    if installer.end:
+                    if installer.end and isinstance(error, Refused):
                         installer.end(Refused(error.refusals))
-            raise
+                raise
 
-    async def check_unlisted(self, file: Target, url: str, authorization: str) -> None:
-        """For a file that is asked for at an address which no listing gave."""
+    async def _compare(
+        self, leaf: Project, leaves: list[Leaf], index: str, headers: Headers, source: str | None
+    ) -> frozenset[str]:
         from keelmirror.agent.index_probe import IndexProbe, Unreachable
 
-        project, parts = file.whole, urlsplit(url)
-        origin = f"{parts.scheme}://{parts.netloc}"
-        if (
-            parts.hostname in ecosystem(file.ecosystem).public_hosts
-            or any(
-                pin.release and pin.release.release == file.release for pin in self._pins(project)
-            )
-            or time.monotonic() < self._resting.get(origin, 0)
-        ):
-            return
-        protocol = ecosystem(file.ecosystem).upstream()
-        if not await self._may_differ(file, url, protocol):
-            return
-        ((entry,),) = await self._client.allowed([file])
-        algorithm, _, start = entry.origin.partition(":")
+        project = Target.of(leaf)
+        subject = f"{project} {leaf.source} {index}"
+        step = _how_to_add(project, index) if source is None else _HOW_TO_MOVE
         try:
-            async with IndexProbe(origin, authorization, CALLER.get()) as probe:
-                if (
-                    isinstance(protocol, AddressedUpstream)
-                    and protocol.CHECKSUM == algorithm != ""
-                    and start in (await probe.text(f"{url}.{algorithm}")).lower()
-                ):
-                    return
-                digest = await probe.digest(url, "sha256")
+            async with IndexProbe(index, headers, CALLER.get()) as probe:
+                if (page := await probe.page(project)) is None:
+                    self._vouched.put(subject)
+                    raise NotAtIndex(f"{index} does not have {project}")
+                known = await known_of(self._client, leaf, leaves)
+                why = await difference(leaf, known, page, probe)
         except Unreachable as error:
-            if error.wholly:
-                self._resting[origin] = time.monotonic() + REST_SECONDS
+            if files := self._vouched.get(subject):
+                return files
+            why = f"{index} may have a project of its own by that name, and {error}"
+            step = _WHEN_DOWN + (f", or {step}" if source is None else "")
+            raise unsafe(str(project), why, step) from None
+        if why:
+            self._vouched.put(subject)
+            why = f"the catalog has a namesake of the project at {index}: {why}"
+            raise unsafe(str(project), why, step)
+        self._vouched.put(subject, files := listed_by(leaf, leaves, page))
+        return files
+
+    async def check_unlisted(
+        self, file: Target, url: str, headers: Headers, *, guessed: bool = False
+    ) -> None:
+        """For a file that is asked for at an address which no listing gave. If its name is
+        `guessed` from that address, even one that is published here may be another.
+        """
+        kind = ecosystem(file.ecosystem)
+        locked = (pin.release.release for pin in self._pins(file.whole) if pin.release)
+        if _is_public(file, url) or file.release in locked:
             return
-        if digest != entry.digest.hex():
-            why = f"the catalog has a namesake of the file at {origin}, with other bytes"
-            raise unsafe(str(file), why, _how_to_add(project, "URL"))
+        protocol, address = kind.upstream(), plain_address(url, "")
+        # Only where addresses follow from names does an installer try the next repository.
+        passed_over = isinstance(protocol, AddressedUpstream)
+        with self._lasting(file.whole, address) if passed_over else nullcontext():
+            if await self._may_differ(file, address, protocol) or guessed:
+                ((entry,),) = await self._client.allowed([file])
+                await self._compare_file(entry, url, headers, protocol)
+
+    async def _compare_file(
+        self, entry: Entry, url: str, headers: Headers, protocol: UpstreamProtocol
+    ) -> None:
+        from keelmirror.agent.index_probe import IndexProbe, Unreachable
+
+        file, address, ours = Target.of(entry), plain_address(url, ""), entry.digest.hex()
+        algorithm, _, start = entry.origin.partition(":")
+        beside = isinstance(protocol, AddressedUpstream) and protocol.CHECKSUM == algorithm != ""
+        step = _how_to_add(file.whole, "URL")
+        try:
+            async with IndexProbe(address, headers, CALLER.get()) as probe:
+                stated = beside and start in (await probe.text(f"{address}.{algorithm}")).lower()
+                theirs = ours if stated else await probe.digest(url, "sha256")
+        except Unreachable as error:
+            if ours in self._vouched.get(address):
+                return
+            why = f"{address} may be another file of that name, and {error}"
+            raise unsafe(str(file), why, f"{_WHEN_DOWN}, or {step}") from None
+        self._vouched.put(address, frozenset([ours] if theirs == ours else []))
+        if theirs is None:
+            raise NotAtIndex(f"there is no file at {address}")
+        if theirs != ours:
+            why = f"the catalog has a namesake of the file at {address}, with other bytes"
+            raise unsafe(str(file), why, step)
 
     async def _may_differ(self, file: Target, url: str, protocol: UpstreamProtocol) -> bool:
         """Whether the catalog has a file from an upstream, and from another address than this."""
@@ -231,8 +268,8 @@ class Indexes:
             leaf = _project(project, leaves := await self._listings.leaves(project))
             if not (leaf and leaf.upstream):
                 return False
-            return address not in map(address_of, (await self._known(leaf, leaves)).urls)
-        every = await self._client.upstream.addresses()
+            return address not in map(address_of, (await known_of(self._client, leaf, leaves)).urls)
+        every = await self._client.upstream.proved_addresses()
         upstreams = {it.source: it.url for it in every if it.ecosystem == file.ecosystem}
         at = {
             source
@@ -249,127 +286,37 @@ class Indexes:
             raise _maybe_at(
                 url.removesuffix(protocol.usual_url("", file)), project, error
             ) from None
-        leaf = _project(project, (await self._client.lookup([file]))[0]) if upstreams else None
+        leaf = _project(project, (await self._client.lookup([file]))[0])
         return bool(leaf and leaf.upstream and leaf.source not in at)
-
-    async def _locked(self, leaf: Project, leaves: list[Leaf]) -> frozenset[str]:
-        """The files whose hashes are in the caller's lockfile."""
-        own = self._pins(Target.of(leaf))
-        hashes = (await self._known(leaf, leaves)).hashes if own else {}
-        return frozenset(name for name, it in hashes.items() if _is_locked(it, own))
 
     async def _source_at(self, project: Target, index: str) -> str | None:
         """The name of the upstream at an address, if that is one."""
-        upstreams = (it for it in await self._client.upstream.addresses() if _same(it.url, index))
+        every = await self._client.upstream.proved_addresses()
+        upstreams = (it for it in every if _same(it.url, index))
         return next((it.source for it in upstreams if it.ecosystem == project.ecosystem), None)
 
-    async def _compare(
-        self, leaf: Project, leaves: list[Leaf], index: str, authorization: str, source: str | None
-    ) -> frozenset[str] | None:
-        from keelmirror.agent.index_probe import IndexProbe, Unreachable, Unverified
 
-        project, caller = Target.of(leaf), CALLER.get()
-        pinned = bool(
-            caller and any(pin and _same(it, index) for it, pin in caller.indexes.items())
-        )
-        mark = self._folder / hashlib.sha256(f"{project} {index}".encode()).hexdigest()
-        step = _how_to_add(project, index) if source is None else _HOW_TO_MOVE
-        if not (pinned or mark.exists()) and time.monotonic() < self._resting.get(index, 0):
-            return None
-        try:
-            async with IndexProbe(index, authorization, caller) as probe:
-                page = await probe.page(project)
-                why = await self._difference(leaf, leaves, page, probe) if page.files else ""
-        except Unreachable as error:
-            if pinned or mark.exists() or isinstance(error, Unverified):
-                why = f"{index} may have a project of its own by that name, and {error}"
-                raise unsafe(str(project), why, step) from None
-            if error.wholly:
-                self._resting[index] = time.monotonic() + REST_SECONDS
-            return None
-        with suppress(OSError):
-            if why:
-                self._folder.mkdir(exist_ok=True)
-                mark.touch()  # so that an outage of the index does not let the namesake in
-            else:
-                mark.unlink(missing_ok=True)
-        if why:
-            why = f"the catalog has a namesake of the project at {index}: {why}"
-            raise unsafe(str(project), why, step)
-        if not page.files and pinned:
-            raise unlisted(project)
-        return frozenset(file.filename for file in page.files) or None
-
-    async def _difference(
-        self, leaf: Project, leaves: list[Leaf], page: IndexPage, probe: "IndexProbe"
-    ) -> str:
-        """What shows that an index does more than pass on the catalog's source, if anything."""
-        known, release_id = await self._known(leaf, leaves), ecosystem(leaf.ecosystem).release_id
-        common, proved = [file for file in page.files if file.filename in known.hashes], False
-        for file in page.files:
-            if release_id(file.version) not in known.releases:
-                return f"only that index has version {file.version}"
-        for file in common:
-            ours = known.hashes[file.filename]
-            for name in ours.keys() & file.hashes.keys():
-                if not file.hashes[name].startswith(ours[name]):
-                    return f"their files {file.filename} differ"
-                proved = True
-        if proved:
-            return ""
-        if not common:
-            return "they have no file in common"
-        return await _compare_bytes(common, known, probe)
-
-    async def _known(self, leaf: Project, leaves: list[Leaf]) -> _Known:
-        kind, files = ecosystem(leaf.ecosystem), list[Remote]()
-        if blob := leaf.document:
-            stored = (await self._client.blobs([blob]))[blob.digest]
-            files = (await asyncio.to_thread(_read_stored, leaf, stored)).files
-        entries = [it for it in leaves if type(it) is Entry and not it.dropped]
-        hashes = {file.filename: file.hashes for file in files}
-        for entry in entries:
-            name, _, start = entry.origin.partition(":")
-            own = {key: it for key, it in ((name, start), ("sha256", entry.digest.hex())) if it}
-            hashes[entry.filename] = hashes.get(entry.filename, {}) | own
-        versions = [*(it.version for it in files), *(it.version for it in entries)]
-        return _Known(hashes, set(map(kind.release_id, versions)), [it.url for it in files])
-
-
+_WHEN_DOWN = "try again once it answers, and check its login"
 _HOW_TO_MOVE = (
     "the name has come from another upstream; it moves from the default one once each version"
     " that was admitted from there is revoked"
 )
 
 
-async def _compare_bytes(common: list[Remote], known: _Known, probe: "IndexProbe") -> str:
-    """For an index that states no hash that the catalog has."""
-    from keelmirror.agent.index_probe import Unreachable, Unverified
-
-    for file in reversed(common):
-        for name, start in known.hashes[file.filename].items():
-            try:
-                same = (await probe.digest(file.url, name)).startswith(start)
-            except Unreachable:
-                raise Unverified("it states no hash, and does not send its file") from None
-            return "" if same else f"their files {file.filename} differ"
-    return "neither states a hash by which they could be compared"
-
-
-def _is_locked(hashes: dict[str, str], pins: list[Pin]) -> bool:
-    locked = [("sha256", digest.hex()) for pin in pins for digest in pin.digests]
-    locked += [pair for pin in pins for pair in integrity_hashes(pin.integrity).items()]
-    return any(name in hashes and text.startswith(hashes[name]) for name, text in locked)
-
-
-def _read_stored(leaf: Project, stored: bytes) -> IndexPage:
-    url = (document := unpack_document(stored)).pop(PAGE_URL)
-    protocol = ecosystem(leaf.ecosystem).upstream()
-    return protocol.read_page(leaf.project, url, json.dumps(document).encode())
+def _of_another_registry(leaf: Project, index: str) -> Refused:
+    why = f"the catalog has that name from the upstream `{leaf.source}`, and not from {index}"
+    step = "if you mean that one, name its registry in the dependency; the catalog cannot have both"
+    return unsafe(str(Target.of(leaf)), why, step)
 
 
 def _project(project: Target, leaves: list[Leaf]) -> Project | None:
     return next((it for it in leaves if type(it) is Project and project.concerns(it)), None)
+
+
+def _is_public(target: Target, url: str) -> bool:
+    """The operator's upstreams stand for these, and they must not hear of a private name."""
+    kind = ecosystem(target.ecosystem)
+    return urlsplit(url).hostname in (*kind.public_hosts, *kind.portal_hosts)
 
 
 def _same(one: str, other: str) -> bool:

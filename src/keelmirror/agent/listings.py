@@ -1,6 +1,7 @@
 """A project's listing: proved on every request, rendered only when it has changed."""
 
 import asyncio
+import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -13,7 +14,7 @@ from keelmirror.agent.addresses import Address, Addresses, Given, address_of
 from keelmirror.agent.attachments import attachments
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
-from keelmirror.client.refusals import refusal_of
+from keelmirror.client.refusals import refusal_of, unconfirmed
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import (
     Listing,
@@ -97,11 +98,14 @@ class Listings:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_BATCH_PATIENCE):
                     await arrived.wait()
+        began = time.monotonic()
         (leaves,) = await self.lookup([project])
         if not any(isinstance(it, Entry) for it in leaves):
             verdict = project.verdict(leaves)
             if verdict.stopped and (refusal := refusal_of(project, verdict)):
                 raise Refused([refusal])
+            if self._client.unconfirmed_since(began):  # a 404 would send installers elsewhere
+                raise Refused(map(unconfirmed, unlisted(project).refusals))
             raise unlisted(project)
         if entries := [it for it in leaves if isinstance(it, Entry) and is_stopped(it)]:
             self._withheld.left_out(project, entries)

@@ -69,6 +69,11 @@ class Upstream:
                 self._addresses_due = time.monotonic() + self._seal_ms / 1000
         return self._addresses
 
+    async def proved_addresses(self) -> list[UpstreamAddress]:
+        """As `addresses`, but never none for want of time. Raises Refused instead."""
+        known = await self.addresses()
+        return known or [it for node in await self.announcements() for it in node.upstreams]
+
     async def announcements(self) -> list[Announcement]:
         """The keys and upstreams of the intake nodes. Raises Refused if they cannot be proved."""
         record = self._link.trusted.head.record if self._link.trusted.head else None

@@ -38,6 +38,11 @@ class Ecosystem(ABC):
     # of their version or their project leaves them in use.
     graph_suffixes: tuple[str, ...] = ()
     public_hosts: tuple[str, ...]  # of its public registry
+    # Of public registries that pass on the main one, and whose paths are found as for any host.
+    portal_hosts: tuple[str, ...] = ()
+    names_by_registry = (
+        False  # a dependency says which registry it means, and each has its own names
+    )
     index = ""  # what installers are pointed at, after the registry's own address
     resolves_by_files = False  # so its installers can do without the manifests
     lockfiles: tuple[str, ...] = ()  # the names of those that `keel install` reads

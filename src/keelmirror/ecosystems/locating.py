@@ -14,7 +14,10 @@ Locate = Callable[[Sequence[str]], Target | None]
 
 
 async def subject_of(exchange: Exchange, locate: Locate, start: str = "") -> Target:
-    """What the route's part `path` names. It has `start` before it where the ecosystem is sure."""
+    """What the route's part `path` names. It has `start` before it where the ecosystem is sure.
+
+    What comes before the name is left as the part `index`.
+    """
     path, base = exchange.parts["path"], urlsplit(exchange.base)
     if exchange.sure:
         starts = [start]
@@ -23,16 +26,20 @@ async def subject_of(exchange: Exchange, locate: Locate, start: str = "") -> Tar
         here = (it for it in named if (it.hostname, _port(it)) == (base.hostname, _port(base)))
         starts = [re.sub("/+", "/", f"/{unquote(it.path)}/")[1:] for it in here]
     if starts := [it for it in starts if path.startswith(it)]:
-        if found := locate(path.removeprefix(max(starts, key=len)).split("/")):
+        exchange.parts["index"] = max(starts, key=len)
+        if found := locate(path.removeprefix(exchange.parts["index"]).split("/")):
             return found
     elif not exchange.sure:
         # No upstream may hear of these guesses, one of which may hold a private name.
-        parts = path.split("/")[-_MAX_DEPTH:]
-        guesses = list(filter(None, (locate(parts[at:]) for at in range(len(parts)))))
-        refusals = await exchange.verdicts(guesses)
-        unknown = {guesses[it.position] for it in refusals if it.state == "unlisted"}
-        if found := next((it for it in guesses if it not in unknown), None):
-            return found
+        parts = path.split("/")
+        cuts = range(len(parts))[-_MAX_DEPTH:]
+        guesses = [(at, it) for at in cuts if (it := locate(parts[at:]))]
+        refusals = await exchange.verdicts([it for _, it in guesses])
+        unknown = {it.position for it in refusals if it.state == "unlisted"}
+        for position, (at, found) in enumerate(guesses):
+            if position not in unknown:
+                exchange.parts["index"], exchange.guessed = "/".join(parts[:at]), True
+                return found
     raise Problem(404, f"the catalog has nothing at {path}")
 
 

@@ -55,6 +55,7 @@ class Exchange(Protocol):
     parts: dict[str, str]  # the named groups of the route's pattern
     base: str  # the registry's address as the installer knows it, ending in a slash
     sure: bool  # the address leaves no doubt of the ecosystem
+    guessed: bool  # nothing says where the registry's address ends, and the name begins
 
     def project(self, name: str) -> Target:
         """Raises a 404 for what is no name."""

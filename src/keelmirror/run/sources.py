@@ -18,27 +18,25 @@ from keelmirror.run.installers import INSTALLERS, SOURCE_KEYS
 _URL = re.compile(r"""https?://[^\s"',<>]+""", re.I)
 # What leads up to an address that is a source: a key or an option, or that and further addresses.
 _LEAD = re.compile(
-    rf"""(?P<key>[\w@:.-]*({SOURCE_KEYS})[\w-]*|(?<!\S)-[if])["']?[\s=:]*"""
+    rf"""([\w@:.-]*({SOURCE_KEYS})[\w-]*|(?<!\S)-[if])["']?[\s=:]*"""
     r"""(["']?([\w-]+=)?https?://\S+\s+)*["']?([\w-]+=)?$""",
     re.I,
 )
-_PINNING = re.compile(r"extra|@", re.I)
 _SUFFIXES = "|".join(re.escape(it) for each in ECOSYSTEMS.values() for it in each.suffixes)
 _ARCHIVE = re.compile(rf"({_SUFFIXES})([#?]|$)")
 _LOOK_BACK = 400
 
 
-def named_sources(call: Invocation) -> dict[str, bool]:
-    """Each address, and whether it is pinned rather than a default."""
+def named_sources(call: Invocation) -> list[str]:
     texts = [" ".join(call.arguments), *(f"{name}={it}" for name, it in call.env.items())]
-    found = [pair for text in texts for pair in _in_text(text)]
+    found = {url for text in texts for url in _in_text(text)}
     for path in filter(os.path.isfile, _files(call)):
         with suppress(*READ_ERRORS):  # the installer cannot read it either
-            found += (_read_toml if path.suffix == ".toml" else _read_text)(path)
+            found |= (_read_toml if path.suffix == ".toml" else _read_text)(path)
     for installer in INSTALLERS:
         with suppress(*READ_ERRORS):
-            found += ((url, False) for url in installer.sources(call))
-    return dict(sorted(found))
+            found.update(installer.sources(call))
+    return sorted(found)
 
 
 def _files(call: Invocation) -> Iterator[Path]:
@@ -57,34 +55,30 @@ def _files(call: Invocation) -> Iterator[Path]:
             yield from (folder / pattern for folder in (call.cwd, *call.cwd.parents))
 
 
-def _in_text(text: str) -> set[tuple[str, bool]]:
-    found, origins = set(), set()
+def _in_text(text: str) -> set[str]:
+    found = set()
     for match in _URL.finditer(text):
         url = match[0]
         if _ARCHIVE.search(url) and not re.match(GIT_ARCHIVE, url):
-            origins.add("/".join(url.split("/", 3)[:3]))
+            found.add("/".join(url.split("/", 3)[:3]))
             continue
         before = text[max(0, match.start() - _LOOK_BACK) : match.start()]
-        if re.search(rf"{SOURCE_KEYS}|-[if]\s", before, re.I) and (lead := _LEAD.search(before)):
-            pinned = any(it.pins_source(lead["key"], before) for it in INSTALLERS)
-            found.add((url, pinned or bool(_PINNING.search(lead["key"]))))
-    return found | {(origin, False) for origin in origins}
+        if re.search(rf"{SOURCE_KEYS}|-[if]\s", before, re.I) and _LEAD.search(before):
+            found.add(url)
+    return found
 
 
-def _in_document(value: object, keys: tuple[str, ...] = ()) -> Iterator[tuple[str, bool]]:
+def _in_document(value: object, keys: tuple[str, ...] = ()) -> Iterator[str]:
     if isinstance(value, dict):
-        default = ("default",) if value.get("default") is True else ()
         for key, item in value.items():
-            yield from (
-                _in_document(item, (*keys, *default, key)) if key not in ("urls", "git") else ()
-            )
+            yield from _in_document(item, (*keys, key)) if key not in ("urls", "git") else ()
     elif isinstance(value, list):
         for item in value:
             yield from _in_document(item, keys)
     elif isinstance(value, str):
-        table = {"index", "source", "scopes", "extra-index-url"}.intersection(keys)
+        table = {"source", "scopes"}.intersection(keys)
         if (table or re.search(SOURCE_KEYS, ".".join(keys))) and _URL.fullmatch(value):
-            yield value, bool(table) and "default" not in keys
+            yield value
         else:
             yield from _in_text(value)
 

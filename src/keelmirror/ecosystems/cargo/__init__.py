@@ -31,6 +31,7 @@ class Cargo(Ecosystem):
     pin_separator = "@"
     suffixes = (".crate",)
     public_hosts = ("index.crates.io", "static.crates.io")
+    names_by_registry = True
 
     def normalize(self, project: str) -> str:
         if not re.fullmatch(NAME, project):

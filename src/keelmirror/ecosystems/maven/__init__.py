@@ -35,6 +35,7 @@ class Maven(Ecosystem):
     suffixes = (".pom",)
     zip_suffixes = (".jar", ".war", ".ear", ".aar")
     public_hosts = ("repo.maven.apache.org", "repo1.maven.org")
+    portal_hosts = ("plugins.gradle.org",)
     resolves_by_files = True
 
     def normalize(self, project: str) -> str:

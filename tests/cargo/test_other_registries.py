@@ -1,0 +1,42 @@
+"""Each of Cargo's registries has its own names, and none gets another's crate."""
+
+import pytest
+
+from tests.support import cargo
+from tests.support.cluster import running_cluster
+from tests.support.paths import Trial
+
+
+@pytest.fixture
+def team(tmp_path):
+    with cargo.Index(tmp_path / "team").served() as index:
+        yield index
+
+
+def name_registry(trial, url):
+    with (trial.user / ".cargo/config.toml").open("a") as file:
+        file.write(f'\n[registries.team]\nindex = "sparse+{url}"\n')
+
+
+def test_a_registry_that_fails_gives_no_public_crate(site, trial, name, team):
+    site.index.add(name, "1.9.0"), team.add(name)
+    team.page(name).write_text("<html>down for maintenance</html>\n")
+    name_registry(trial, team.url)
+    cargo.project(trial.project, {name: {"version": "1", "registry": "team"}}, [name])
+    assert "may have a project of its own" in trial.run("cargo", "run", code=101).stderr
+
+
+def test_a_named_upstreams_crate_is_served_in_its_name_alone(tmp_path, team):
+    with cargo.Index(tmp_path / "public").served() as public:
+        public.add("config"), team.add("config", "1.2.0")
+        upstreams = [f"cargo={public.url}", f"cargo:team={team.url}"]
+        with running_cluster(tmp_path, upstream=upstreams, mirrors=1, workers=1) as cluster:
+            trial = Trial(cluster, tmp_path / "machine", "cargo")
+            with trial.stack:
+                cargo.equip(trial, public.url)
+                name_registry(trial, team.url)
+                cargo.project(trial.project, {"config": "1"}, ["config"])
+                assert "from the upstream `team`" in trial.run("cargo", "run", code=101).stderr
+                ours = {"config": {"version": "1", "registry": "team"}}
+                cargo.project(trial.project, ours, ["config"])
+                assert trial.run("cargo", "run").stdout == "got config 1.2.0\n"
