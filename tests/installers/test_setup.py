@@ -1,13 +1,17 @@
 """`keel setup`."""
 
+import os
+import shlex
+import signal
 import sys
 from pathlib import Path
 
 import pytest
 
 import keelmirror.agent
+from keelmirror.agent import control
 from tests.support.paths import REASON
-from tests.support.pythons import Python
+from tests.support.pythons import BIN, Python
 
 
 def test_new_shells_are_protected_until_it_is_undone(trial):
@@ -67,3 +71,82 @@ def test_a_shell_that_the_last_release_set_up_is_still_protected(trial):
     trial.revoke()
     for command in (shim, py.install):
         assert REASON in trial.plain(*command, archive, code=3).stderr
+
+
+def test_a_bash_that_is_no_login_shell_is_protected_in_a_new_home(trial):
+    py = Python(trial, "pip")
+    archive = py.bad_wheel()
+    trial.revoke()
+    said = trial.keel("setup", "--yes", env={"SHELL": "/usr/bin/fish"}).stdout
+    assert "New shells are protected" not in said and "fish" in said
+    assert REASON in trial.plain("bash", "-ic", f"uv pip install {archive}", code=3).stderr
+    trial.keel("setup", "--undo", "--yes")
+    assert not (trial.user / ".bashrc").exists()
+
+
+@pytest.mark.parametrize("deleted", [None, "# >>>", "export", "eval", "# <<<"])
+def test_only_its_own_lines_are_taken_out_wherever_the_user_has_put_others(trial, deleted):
+    (file := trial.user / "rc").write_text("first=1\n")
+    trial.keel("setup", "--yes", "--file", file)
+    first, blank, *ours = file.read_text().splitlines()
+    lines, own = [first, blank], [first]
+    for line in ours:
+        if not (deleted and line.startswith(deleted)):
+            lines.append(line)
+        if not line.startswith("# >>>"):
+            own.append(f"export KEEL_REGION=mine{len(own)}")
+            lines.append(own[-1])
+    file.write_text("\n".join(lines) + "\n")
+    for words in ([], [], ["--undo"]):
+        trial.keel("setup", *words, "--yes", "--file", file)
+        assert [it for it in file.read_text().splitlines() if it in own] == own
+    assert "keel setup" not in file.read_text() and "--env" not in file.read_text()
+    assert [it.name for it in trial.user.glob("rc*")] == ["rc"]
+
+
+def test_a_file_keeps_its_mode_and_its_hard_links(trial):
+    (file := trial.user / ".profile").write_text("a=1\n")
+    file.chmod(0o664)
+    (trial.user / ".bashrc").hardlink_to(file)
+    before = file.stat()
+    for words, blocks in (([], 1), (["--undo"], 0)):
+        trial.keel("setup", *words, "--yes")
+        assert file.stat()[:6] == before[:6] and file.read_text().count("eval") == blocks
+
+
+@pytest.mark.parametrize("fault", ["cannot start", "is paused", "has nowhere to write"])
+def test_a_shell_without_its_agent_starts_and_installs_nothing(trial, fault):
+    py, scratch = Python(trial, "pip"), trial.folder / "scratch"
+    archive = py.bad_wheel()
+    py.use_index(py.index())
+    scratch.mkdir()
+    trial.env["XDG_RUNTIME_DIR"] = str(scratch)
+    trial.keel("setup", "--yes")
+    trial.revoke()
+    installs = [f"uv pip install {py.name}", f".venv/bin/python -m pip install {archive}"]
+    limit = ""
+    if fault == "is paused":
+        trial.start_agent()
+        os.kill(pid := control.find(trial.home).pid, signal.SIGSTOP)
+        trial.stack.callback(os.kill, pid, signal.SIGCONT)
+        installs = [f"{BIN}/uv pip install {py.name}"]  # a shim would wait for the agent
+    elif fault == "cannot start":
+        (trial.home / "agent/log").mkdir(parents=True)
+    else:
+        limit, installs = "ulimit -f 0; trap '' XFSZ; ", installs[:1]
+    start = f"({limit}{shlex.join(trial.cluster.program)} setup --env)" if limit else ""
+    start = f'eval "$( {start})"' if start else ". ~/.profile"
+    result = trial.plain("sh", "-c", f"{start}; echo started; {'; '.join(installs)}", code=None)
+    assert "started" in result.stdout and "Installs and downloads fail" in result.stderr
+    assert result.returncode and not py.has()
+    assert "started" not in trial.plain("sh", "-ec", f"{start}; echo started", code=1).stdout
+
+
+def test_installers_of_a_shell_that_had_no_agent_work_once_it_can_start(trial):
+    py = Python(trial, "pip")
+    py.bad_wheel()
+    trial.env["XDG_RUNTIME_DIR"] = str(trial.dist)
+    trial.keel("setup", "--yes")
+    (obstacle := trial.home / "agent/log").mkdir(parents=True)
+    trial.plain("sh", "-c", f". ~/.profile; rmdir {obstacle}; uv pip install {py.name}")
+    assert py.has()

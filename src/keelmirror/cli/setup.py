@@ -2,8 +2,9 @@
 
 import os
 import shlex
+import signal
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import click
@@ -14,6 +15,12 @@ from keelmirror.cli.run import start_agent
 from keelmirror.config import config_path, home_path, load_client_config
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.run import launcher, profiles
+
+PATIENCE = 15  # seconds, for which the agent may hold up a new shell
+_CLOSED = (
+    "Installs and downloads fail in this shell. Once that is put right, open another, or run"
+    ' `eval "$(keel setup --env)"`.'
+)
 
 
 @click.command()
@@ -27,11 +34,15 @@ def setup(undo: bool, yes: bool, dry_run: bool, files: Sequence[Path], show_env:
     if show_env:
         if undo or dry_run or files:
             raise UsageError("--env changes no file, so it takes no --undo, --dry-run or --file")
-        sys.stdout.buffer.write(os.fsencode(_exports()))
+        _print_environment()
         return
     command = None if undo else _command()
-    edits = [profiles.edit(file, command) for file in files or profiles.usual_files()]
-    if not (edits := [each for each in edits if each.new != each.old]):
+    paths = _distinct(files or profiles.usual_files())
+    planned = [profiles.edit(path, command) for path in paths]
+    for each in planned if undo else ():
+        if profiles.CALL in (each.new or ""):
+            say(f"{each.path} calls keel in a line that was edited. Take that one out yourself.")
+    if not (edits := [each for each in planned if each.new != each.old]):
         say("Nothing to change.")
         return
     for each in edits:
@@ -44,31 +55,71 @@ def setup(undo: bool, yes: bool, dry_run: bool, files: Sequence[Path], show_env:
         raise KeelError("nothing was changed")
     for each in edits:
         each.apply()
-    shells = f"New shells that read {' or '.join(map(str, files))}" if files else "New shells"
-    say(f"Done. {shells} are {'no longer ' if undo else ''}protected.")
-    if not undo:
-        named = "".join(f" --file {shlex.quote(str(file.absolute()))}" for file in files)
-        say(f"`keel setup --undo{named}` takes the lines out again.")
+    if undo:
+        say("Done. The lines that keel wrote are gone.")
+        return
+    named = "".join(f" --file {shlex.quote(str(file.absolute()))}" for file in files)
+    say(
+        f"Done. New shells that read {' or '.join(map(str, paths))} are protected.",
+        "Others are not, such as fish, or `sh -c` from cron or Docker: use `keel run` there.",
+        f"`keel setup --undo{named}` takes the lines out again.",
+    )
+
+
+def _distinct(paths: Sequence[Path]) -> list[Path]:
+    """One start-up file is often a link to another."""
+
+    def identity(path: Path) -> object:
+        return (path.stat().st_dev, path.stat().st_ino) if path.exists() else path.resolve()
+
+    return list({identity(path): path for path in paths}.values())
 
 
 def _command() -> str:
     load_client_config()  # so that a missing one is reported now, and not by every shell
     variables = {"KEEL_CONFIG": str(config_path()), "KEEL_HOME": str(home_path())}
-    for name in ("KEEL_AGENT_PORT", "KEEL_MIRRORS", "KEEL_REGION", "KEEL_SOURCES"):
-        if value := os.environ.get(name):
-            variables[name] = value
-    exports = " ".join(f"{name}={shlex.quote(value)}" for name, value in variables.items())
-    return f'export {exports}\neval "$({shlex.quote(sys.executable)} -Im keelmirror setup --env)"'
+    variables |= {name: it for name in profiles.PASSED_ON if (it := os.environ.get(name))}
+    return profiles.command(variables)
 
 
-def _exports() -> str:
+class _OutOfTime(BaseException):
+    """No Exception, so that nothing on its way tries again."""
+
+
+def _print_environment() -> None:
+    """`eval` ignores this command's exit code, so a failure has to be in what it prints."""
     own = dict(os.environ)
     try:
+        wanted = _from_agent(own)
+    except BaseException as error:
+        from keelmirror.run.without_agent import closed
+
+        sys.stdout.buffer.write(os.fsencode(_changes(own, closed(own)) + "false\n"))
+        raise KeelError(f"{_cause(error)}\n{_CLOSED}") from None
+    sys.stdout.buffer.write(os.fsencode(_changes(own, wanted)))
+
+
+def _from_agent(own: Mapping[str, str]) -> dict[str, str]:
+    def give_up(*_: object) -> None:
+        raise _OutOfTime(f"the agent has not answered in {PATIENCE} s; try `keel agent --stop`")
+
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(PATIENCE)
+    try:
         agent = launcher.Conversation({"how": "setup", "argv": []}, dict(own), start_agent)
-    except launcher.CommandRefused as stop:
-        raise KeelError("\n".join(stop.args[1]).removeprefix("keel: ")) from None
+    finally:
+        signal.alarm(0)
     agent.close()
-    wanted: dict[str, str] = agent.answer["env"]
+    return dict(agent.answer["env"])
+
+
+def _cause(error: BaseException) -> str:
+    if isinstance(error, launcher.CommandRefused):
+        return "\n".join(error.args[1]).removeprefix("keel: ")
+    return str(error) or repr(error)
+
+
+def _changes(own: Mapping[str, str], wanted: Mapping[str, str]) -> str:
     lines = [f"unset {name}" for name in own if name not in wanted and name.isidentifier()]
     lines += [
         f"export {name}={shlex.quote(value)}"

@@ -2,14 +2,32 @@
 
 import os
 import re
+import shlex
+import sys
+from collections.abc import Mapping
 from difflib import unified_diff
 from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.disk import replace_file
+from keelmirror.errors import KeelError
+
+PASSED_ON = ("KEEL_AGENT_PORT", "KEEL_MIRRORS", "KEEL_REGION", "KEEL_SOURCES")
+CALL = "-Im keelmirror setup --env"
 
 _BEGIN, _END, _CREATED = "# >>> keel setup >>>", "# <<< keel setup <<<", " (which made this file)"
-_BLOCK = re.compile(rf"\r?\n{_BEGIN}({re.escape(_CREATED)})?\r?\n.*?{_END}(\r?\n|\Z)", re.DOTALL)
+_WORD = r"""(?:[\w@%+=:,./-]+|'[^'\n]*'(?:"'"'[^'\n]*')*)"""  # as shlex quotes it
+_EXPORT = rf"export KEEL_CONFIG={_WORD} KEEL_HOME={_WORD}(?: (?:{'|'.join(PASSED_ON)})={_WORD})*"
+_EVAL = rf'eval "\$\({_WORD} {CALL}(?: \|\| echo false)?\)"'
+_EOL = r"(?:\r?\n|\Z)"
+# Users delete some of these lines, and put their own between them. An `export` is ours only
+# beside another line of ours.
+_OURS = re.compile(
+    rf"(?:(?:\r?\n|^){_BEGIN}(?:{re.escape(_CREATED)})?{_EOL}(?:{_EXPORT}{_EOL})?"
+    rf"|^(?:{_EXPORT}{_EOL})?{_EVAL}{_EOL}|^{_END}{_EOL})"
+    rf"(?:{_EVAL}{_EOL})?(?:{_END}{_EOL})?",
+    re.MULTILINE,
+)
 
 
 class Edit(NamedTuple):
@@ -22,29 +40,71 @@ class Edit(NamedTuple):
         return list(unified_diff(old, new, str(self.path), str(self.path), n=0, lineterm=""))
 
     def apply(self) -> None:
+        """In place, which keeps the file's owner, mode and links."""
+        if _read(self.path) != self.old:
+            raise KeelError(f"{self.path} has changed meanwhile; run the command again")
         path = self.path.resolve()  # start-up files are often links into a repository
+        old, new = os.fsencode(self.old or ""), os.fsencode(self.new or "")
         if self.new is None:
             path.unlink()
-        else:
-            mode = 0o644 if self.old is None else path.stat().st_mode & 0o777
-            replace_file(path, os.fsencode(self.new), mode=mode)
+        elif new.startswith(old):
+            _write(path, old, new)
+        else:  # a crash halfway would lose lines
+            copy = path.with_name(f"{path.name}.before-keel-{os.urandom(3).hex()}")
+            replace_file(copy, old)
+            try:
+                _write(path, old, new)
+            finally:
+                if path.read_bytes() in (old, new):
+                    copy.unlink()
+
+
+def _write(path: Path, old: bytes, new: bytes) -> None:
+    """It only appends, where that will do. If it fails, as on a full disk, `old` is put back."""
+    start = len(old) if new.startswith(old) else 0
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+
+    def end_as(content: bytes) -> None:
+        at = start
+        while at < len(content):
+            at += os.pwrite(descriptor, content[at:], at)
+        os.ftruncate(descriptor, len(content))
+        os.fsync(descriptor)
+
+    try:
+        end_as(new)
+    except OSError:
+        end_as(old)
+        raise
+    finally:
+        os.close(descriptor)
+
+
+def _read(path: Path) -> str | None:
+    return os.fsdecode(path.read_bytes()) if path.exists() else None
 
 
 def usual_files() -> list[Path]:
-    """Those that exist, and the one that sh reads, and bash if it has no other."""
-    others = (Path.home() / name for name in (".bash_profile", ".bash_login", ".bashrc"))
-    zsh = Path(os.environ.get("ZDOTDIR") or Path.home(), ".zshrc")
+    """Those that sh and bash read. A new .bash_profile would hide .profile from bash."""
+    home = Path.home()
+    logins = filter(Path.exists, (home / ".bash_profile", home / ".bash_login"))
+    zsh = Path(os.environ.get("ZDOTDIR") or home, ".zshrc")
     uses_zsh = zsh.exists() or os.environ.get("SHELL", "").endswith("zsh")
-    return [Path.home() / ".profile", *filter(Path.exists, others), *([zsh] if uses_zsh else [])]
+    return [home / ".profile", *logins, home / ".bashrc", *([zsh] if uses_zsh else [])]
+
+
+def command(variables: Mapping[str, str]) -> str:
+    exports = " ".join(f"{name}={shlex.quote(value)}" for name, value in variables.items())
+    if "\n" in exports:
+        raise KeelError("one of keel's variables has a line break, so it cannot be written down")
+    return f'export {exports}\neval "$({shlex.quote(sys.executable)} {CALL} || echo false)"'
 
 
 def edit(path: Path, command: str | None) -> Edit:
     """The change after which a file ends with this command, or has none of ours."""
-    old = os.fsdecode(path.read_bytes()) if path.exists() else None
-    found = _BLOCK.search(old or "")
-    created = old is None or bool(found and found[1])
-    rest = old or ""
-    if found:
+    rest = (old := _read(path)) or ""
+    created = old is None or _BEGIN + _CREATED in rest
+    for found in reversed(list(_OURS.finditer(rest))):
         before, after = rest[: found.start()], rest[found.end() :]
         rest = before + ("\n" if before and after and not before.endswith("\n") else "") + after
     if command is None:

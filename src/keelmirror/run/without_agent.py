@@ -1,0 +1,41 @@
+"""The environment of a shell whose agent does not start or answer, in which installs fail."""
+
+import shutil
+import tempfile
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.agent.callers import PROXY
+from keelmirror.ecosystems.installer import KEPT, AgentAccess
+from keelmirror.run import environment, launcher
+
+_NO_PROXY = "http://127.0.0.1:1"  # nothing listens there
+_NO_CACHES = Path("/dev/null", launcher.FOLDER, "caches", "none")  # nothing can be made there
+
+
+def closed(env: Mapping[str, str]) -> dict[str, str]:
+    """The baseline with no proxy and empty caches. Its shims and hooks try to reach the agent
+    again, and refuse if they cannot. They are kept outside the home, whose disk may be full.
+    """
+    for place in (env.get("XDG_RUNTIME_DIR"), env.get("TMPDIR") or "/tmp", "/dev/shm"):
+        with suppress(OSError):
+            if place:
+                return _baseline(env, Path(tempfile.mkdtemp(prefix="keel-", dir=place)))
+    changes = environment.cache_settings(_NO_CACHES) | dict.fromkeys(("no_proxy", "NO_PROXY"))
+    changes |= dict.fromkeys(environment.PROXIES, _NO_PROXY)
+    kept = {} if PROXY in env else {name + KEPT: env.get(name) for name in changes}
+    return environment.changed(env, changes | kept | {PROXY: _NO_PROXY})
+
+
+def _baseline(env: Mapping[str, str], temporary: Path) -> dict[str, str]:
+    folder = temporary / launcher.FOLDER
+    try:
+        (ca := folder / "trust" / "none.pem").parent.mkdir(parents=True)
+        ca.touch()
+        (caches := folder / "caches" / "empty").mkdir(parents=True)
+        wanted = environment.baseline(env, AgentAccess(_NO_PROXY, ca, folder), caches)
+    except OSError:
+        shutil.rmtree(temporary, ignore_errors=True)
+        raise
+    return wanted | {"KEEL_HOME": launcher.home_of(dict(env))}
