@@ -4,6 +4,8 @@ The agent answers for every index from one catalog. So a project pinned to a pri
 public package of that name: pip, uv and npm all installed the namesake under keel, and the private
 package without it. `--reserve` prevented that only for operators who knew every private name.
 
+What happens when an index fails or lacks the name has [changed since](vouching-for-namesakes.md).
+
 ## Options
 
 **A catalog keyed by index and name.** It is the faithful model, but every key, proof, stop and

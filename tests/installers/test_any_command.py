@@ -101,19 +101,19 @@ def test_a_running_script_loses_its_caches_when_the_beat_expires(make_cluster, t
         eventually(lambda: run("test -e $XDG_CACHE_HOME/kept -o -e $PIP_CACHE_DIR")[0] == 1)
 
 
-def test_other_hosts_are_reached_as_before_and_sources_never(py, web):
+def test_other_hosts_are_reached_as_before_and_registries_never(py, web):
     py.bad_wheel()
     py.use_index(py.index())
-    (py.other / "secret").write_text("not from the catalog")
-    secret = py.index().replace("simple/", "secret")
+    secret = py.index() + "secret/"
+    (py.other / "simple/secret").mkdir(parents=True)
     with shell(py.trial) as run:
         for options in ([], ["--proxytunnel"]):
             assert run(curl(web, *options)) == (0, "a note\nended 0\n")
-            assert "not a file of the catalog" in run(curl(secret, *options))[1]
+            assert "the catalog does not have it" in run(curl(secret, *options))[1]
         # One connection to the proxy, for two hosts.
         for first, second in ((py.url, web), (web, secret)):
             said = run(curl(second, "-o", os.devnull, first))[1]
-            assert ("a note" if second == web else "not a file of the catalog") in said
+            assert ("a note" if second == web else "the catalog does not have it") in said
 
 
 def test_other_hosts_are_reached_through_the_users_own_proxy(trial, web):
@@ -348,7 +348,8 @@ def test_a_failure_says_so_if_the_catalog_could_not_be_confirmed(make_cluster, t
         py = Python(trial, "uv")
         assert "stale" not in trial.run(*py.install, py.name, code=1).stderr
         trial.cluster.kill(*trial.cluster.names("authority"))
-        said = trial.run(*py.install, py.name, code=1).stderr
+        said = trial.run(*py.install, py.name, code=2).stderr  # uv's code for an index that fails
+        assert f"refused pkg:pypi/{py.name}: stale" in said
         assert said.count(f"may be stale. It is as of {time.gmtime().tm_year}") == 1
 
 

@@ -1,5 +1,7 @@
 """Which file is at which address, as listings and lockfiles have told the agent."""
 
+import re
+from collections import deque
 from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
@@ -24,6 +26,11 @@ def address_of(url: str) -> Address:
         return (parts.hostname or "", parts.port or _PORTS[parts.scheme]), unquote(parts.path)
     except (ValueError, KeyError):
         return ("", 0), ""
+
+
+def is_below(address: Address, url: str) -> bool:
+    host, path = address_of(url)
+    return address[0] == host and re.sub("/+", "/", address[1]).startswith(f"{path.rstrip('/')}/")
 
 
 class Witness(IntEnum):
@@ -51,6 +58,7 @@ class Addresses:
     def __init__(self) -> None:
         self._hosts: set[Host] = set()
         self._files: dict[Address, tuple[Witness, Target]] = {}
+        self.uploads: deque[tuple[int, Address]] = deque(maxlen=1000)  # each with its process
         self._locked: dict[Target, dict[str, None]] = {}
 
     def is_source(self, host: str, port: int) -> bool:

@@ -20,6 +20,7 @@ from keelmirror.run.sources import named_sources
 COMMAND = "KEEL_RUN"  # the same for everything below one `keel run`
 PROXY = "KEEL_PROXY"  # the agent's address, wherever the baseline applies
 
+_SHORT = ("-f", "-i")
 _recent: deque[int] = deque(maxlen=8)
 
 
@@ -91,6 +92,7 @@ class ProxyCaller:
     def __init__(self, peer: Address, own: Address) -> None:
         self._ends = peer, own
         self.reuses = True  # whether the connection may carry another request
+        self.wants_only_packages = True  # so what it reads and the catalog lacks is refused
         self.held_back = False  # whether the answer under way leaves out something that is held
 
     @cached_property
@@ -128,6 +130,12 @@ class ProxyCaller:
         with suppress(OSError):
             if self.process:
                 call = self.process.call
+                if (
+                    not self.process.installer
+                ):  # to others, such as curl, -f and -i mean other things
+                    call = call._replace(
+                        arguments=[it for it in call.arguments if it not in _SHORT]
+                    )
                 return named_sources(call._replace(env=self.env | dict(call.env)))
         return []
 
@@ -139,7 +147,9 @@ class ProxyCaller:
 
         if not (proxy := setting(f"{scheme}_proxy") or setting("all_proxy")):
             return ""
-        return "" if is_exempt(authority, setting("no_proxy")) else proxy
+        if is_exempt(authority, setting("no_proxy")):
+            return ""
+        return proxy if "://" in proxy else f"http://{proxy}"
 
 
 def is_exempt(authority: str, no_proxy: str) -> bool:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from keelmirror.agent.addresses import Witness, address_of
+from keelmirror.agent.addresses import Witness, address_of, is_below
 from keelmirror.agent.callers import CALLER
 from keelmirror.agent.files import read_metadata, serve_file, serve_metadata
 from keelmirror.agent.listings import unlisted
@@ -20,6 +20,7 @@ from keelmirror.ecosystems.registry import REVALIDATE, Problem, Publisher
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
+from keelmirror.run.installers import PUBLIC_REGISTRIES
 from keelmirror.verify.leaves import Entry, Project
 from keelmirror.wire.queries import MAX_SUBJECTS, UpstreamQuery
 
@@ -33,6 +34,12 @@ def origin_of(request: web.Request) -> str:
 def url_of(request: web.Request) -> str:
     """For a file's metadata, that of the file."""
     return origin_of(request) + request.rel_url.raw_path.removesuffix(".metadata")
+
+
+def can_pass_on(request: web.Request) -> bool:
+    """Only for a command under keel, or the agent would be an open proxy."""
+    caller = CALLER.get()
+    return bool(request.url.host not in PUBLIC_REGISTRIES and caller and caller.env)
 
 
 @dataclass
@@ -51,6 +58,20 @@ class AgentExchange:
         self.base = origin_of(self.request) + self.base
         self._service = self.request[SERVICE]
         self._login = self.request.headers.get("Authorization", "")
+
+    @property
+    def can_pass_on(self) -> bool:
+        return not self.own and can_pass_on(self.request)
+
+    def has_uploaded_here(self) -> bool:
+        pid = caller.process.pid if (caller := CALLER.get()) and caller.process else 0
+        folder = url_of(self.request).rpartition("/")[0]
+        return any(by == pid and is_below(it, folder) for by, it in self._service.addresses.uploads)
+
+    async def is_at_upstream(self) -> bool:
+        upstreams = await self._service.client.upstream.addresses()
+        address = address_of(url_of(self.request))
+        return any(it.ecosystem == self.ecosystem and is_below(address, it.url) for it in upstreams)
 
     def project(self, name: str) -> Target:
         try:

@@ -14,7 +14,7 @@ from functools import lru_cache
 from keelmirror.agent.access import is_loopback_host
 from keelmirror.agent.ca import certificate
 from keelmirror.agent.callers import CALLER, ProxyCaller
-from keelmirror.agent.forwarding import ESTABLISHED, forward, is_forwarded
+from keelmirror.agent.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
 from keelmirror.agent.namespaces import accept_each
 from keelmirror.agent.service import Service
 
@@ -27,7 +27,6 @@ _TO_PROXY = re.compile(
 )
 _FROM_INSTALLER = b"\r\nKeel-Installer:"
 _TLS_HANDSHAKE = b"\x16"
-_END_OF_HEAD = b"\r\n\r\n"
 _MAX_HEAD = 64 << 10
 _PATIENCE = 120.0
 
@@ -77,11 +76,11 @@ class ProxyListener:
             if not for_us and await is_forwarded(self._service(), caller, head, host, port):
                 scheme = "https" if asked["tunnel"] else "http"
                 proxy = caller.proxy_for(scheme, f"{host}:{port}")
-                await forward(connection, connection.recv(len(head)), host, port, proxy)
+                await forward(connection, host, port, proxy, self._service().withheld)
                 return
             context = None
             if asked["tunnel"]:
-                connection.recv(head.index(_END_OF_HEAD) + len(_END_OF_HEAD))
+                connection.recv(head.index(END_OF_HEAD) + len(END_OF_HEAD))
                 connection.send(ESTABLISHED)
                 caller.reuses = True
                 if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
@@ -100,7 +99,7 @@ async def _hand_over(
 async def _peek_head(connection: socket.socket) -> bytes:
     """At least a request's head, which stays unread."""
     async with asyncio.timeout(_PATIENCE):
-        while _END_OF_HEAD not in (head := await _peek(connection)) and 0 < len(head) < _MAX_HEAD:
+        while END_OF_HEAD not in (head := await _peek(connection)) and 0 < len(head) < _MAX_HEAD:
             await asyncio.sleep(0.005)
     return head
 

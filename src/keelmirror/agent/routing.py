@@ -1,21 +1,34 @@
 """Finding the route for a request, at the agent's own address or in any registry's name.
 
-So lockfiles and configuration keep their addresses, and the agent connects to none of them.
+So lockfiles and configuration keep their addresses. Uploads are passed on, and so is what no route
+answers, unless an installer reads it.
 """
 
+import asyncio
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache
 
 from aiohttp import web
 
-from keelmirror.agent.addresses import Witness, address_of
+from keelmirror.agent.addresses import Witness, address_of, is_below
 from keelmirror.agent.answers import status_of
-from keelmirror.agent.exchange import AgentExchange, origin_of, url_of
+from keelmirror.agent.callers import CALLER
+from keelmirror.agent.exchange import AgentExchange, can_pass_on, origin_of, url_of
+from keelmirror.agent.passing import ARCHIVES, pass_on
 from keelmirror.agent.requests import SERVICE
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.installer import unsafe
-from keelmirror.ecosystems.registry import READ, NoRoute, Problem, Route
+from keelmirror.ecosystems.registry import (
+    BY_ACCEPT,
+    BY_ANY_NAME,
+    READ,
+    NoRoute,
+    PassOn,
+    Problem,
+    Route,
+)
 from keelmirror.errors import KeelError
 
 MAX_PATH = 2000
@@ -25,6 +38,16 @@ async def answer(request: web.Request, *, own: bool = False) -> web.StreamRespon
     """`own` says that it is addressed to the agent itself."""
     if len(request.path) > MAX_PATH:
         raise Problem(414, f"the path is over the limit of {MAX_PATH} characters")
+    with suppress(PassOn):
+        return await _from_catalog(request, own)
+    caller = CALLER.get()
+    assert caller and caller.process
+    if request.method not in READ:
+        request[SERVICE].addresses.uploads.append((caller.process.pid, address_of(url_of(request))))
+    return await pass_on(request, caller)
+
+
+async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
     addresses, address = request[SERVICE].addresses, address_of(url_of(request))
     reads = request.method in READ and not own
     # A registry may keep a file under any path, which its listing or a lockfile has then given.
@@ -32,6 +55,9 @@ async def answer(request: web.Request, *, own: bool = False) -> web.StreamRespon
     if not (known and addresses.file_at(address, Witness.HOST)):
         path = re.sub("//+", "/", request.path)  # tools join a registry and a name in any way
         for route, exchange in _candidates(request, path, own):
+            # Almost any path has the shape of a listing's.
+            if route.rank in (BY_ACCEPT, BY_ANY_NAME) and not await _is_at_registry(request):
+                continue
             try:
                 if known is None or known.ecosystem == exchange.ecosystem:
                     return await route.handler(exchange)
@@ -45,11 +71,34 @@ async def answer(request: web.Request, *, own: bool = False) -> web.StreamRespon
         return await AgentExchange(request, known.ecosystem, parts).serve_file([known])
     if own:
         raise Problem(404, f"the agent has nothing at {request.path}")
+    if can_pass_on(request) and not (reads and await _must_be_in_catalog(request)):
+        raise PassOn
     raise unsafe(
         f"{origin_of(request)}{request.path}",
         "it is not a file of the catalog, so nothing says whether it is revoked",
         "publish it with `keel publish`, or depend on a git URL or a local path",
     )
+
+
+async def _is_at_registry(request: web.Request) -> bool:
+    if not (caller := CALLER.get()) or caller.wants_only_packages:
+        return True
+    service, address = request[SERVICE], address_of(url_of(request))
+    urls = [*await asyncio.to_thread(lambda: caller.indexes)]
+    urls += (url for _, url in service.config.sources)
+    urls += (it.url for it in await service.client.upstream.addresses())
+    return any(is_below(address, url) for url in urls)
+
+
+async def _must_be_in_catalog(request: web.Request) -> bool:
+    """An upstream's archive may be one that intake keeps out, as for its age."""
+    if not (caller := CALLER.get()) or not caller.process or caller.wants_only_packages:
+        return True
+    if not request.path.lower().endswith(ARCHIVES):
+        return False
+    upstreams = await request[SERVICE].client.upstream.proved_addresses()
+    hosts = {address_of(it.url)[0] for it in upstreams}
+    return bool(caller.process.installer) or address_of(url_of(request))[0] in hosts
 
 
 def _candidates(

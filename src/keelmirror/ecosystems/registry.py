@@ -36,6 +36,10 @@ class NoRoute(KeelError):
     """A path fits a route's pattern, but is nothing of its ecosystem."""
 
 
+class PassOn(KeelError):
+    """The registry itself must answer this request, whose body is still unread."""
+
+
 class Publisher(Protocol):
     """Writes with the token that a request brought. Each call gives the answer to send."""
 
@@ -56,6 +60,16 @@ class Exchange(Protocol):
     base: str  # the registry's address as the installer knows it, ending in a slash
     sure: bool  # the address leaves no doubt of the ecosystem
     guessed: bool  # nothing says where the registry's address ends, and the name begins
+
+    @property
+    def can_pass_on(self) -> bool:
+        """Whether a route may raise PassOn."""
+
+    def has_uploaded_here(self) -> bool:
+        """Whether the caller has uploaded anything below the folder of this request."""
+
+    async def is_at_upstream(self) -> bool:
+        """Whether the request is below the address of one of this ecosystem's upstreams."""
 
     def project(self, name: str) -> Target:
         """Raises a 404 for what is no name."""

@@ -56,16 +56,17 @@ def _files(call: Invocation) -> Iterator[Path]:
 
 
 def _in_text(text: str) -> set[str]:
-    found = set()
+    """Of the archives on a host, one is enough."""
+    found, archives = set(), {}
     for match in _URL.finditer(text):
         url = match[0]
         if _ARCHIVE.search(url) and not re.match(GIT_ARCHIVE, url):
-            found.add("/".join(url.split("/", 3)[:3]))
+            archives[url.split("/", 3)[2]] = url
             continue
         before = text[max(0, match.start() - _LOOK_BACK) : match.start()]
         if re.search(rf"{SOURCE_KEYS}|-[if]\s", before, re.I) and _LEAD.search(before):
             found.add(url)
-    return found
+    return found | set(archives.values())
 
 
 def _in_document(value: object, keys: tuple[str, ...] = ()) -> Iterator[str]:

@@ -12,7 +12,12 @@ _INDEX_FILE = (
 _RELEASE = rf"(?P<name>{NAME})/(?P<version>{VERSION})"
 _FILE = rf"(.*?/)??((?P<digest>[0-9a-f]{{64}})/)?(?P<name>{NAME})-(?P<version>{VERSION})\.crate"
 ROUTES = [
-    Route(methods, pattern, lazily("keelmirror.ecosystems.cargo.registry", name), MARKED)
+    Route(
+        methods,
+        pattern,
+        lazily("keelmirror.ecosystems.cargo.registry", name),
+        MARKED if methods == READ else None,
+    )
     for methods, pattern, name in (
         (READ, r"config\.json", "config"),
         (READ, _INDEX_FILE, "index_file"),

@@ -30,6 +30,7 @@ from keelmirror.ecosystems.maven.versions import order
 from keelmirror.ecosystems.registry import (
     REVALIDATE,
     Exchange,
+    PassOn,
     Problem,
     json_answer,
 )
@@ -114,7 +115,22 @@ def _folder_at(parts: Sequence[str]) -> Target | None:
     return project_at(parts)
 
 
+async def _is_the_repositorys(exchange: Exchange) -> bool:
+    """A deploy reads the metadata, adds to it and uploads it, so it must get the original. It reads
+    a snapshot's before it has uploaded anything. The files that these name are still judged.
+    """
+    if exchange.has_uploaded_here():
+        return True
+    if not exchange.parts["path"].endswith("SNAPSHOT") or await exchange.is_at_upstream():
+        return False
+    with suppress(Problem):
+        return not await exchange.is_published_here((await _subject(exchange, _folder_at)).whole)
+    return True
+
+
 async def serve_metadata(exchange: Exchange) -> web.StreamResponse:
+    if exchange.can_pass_on and await _is_the_repositorys(exchange):
+        raise PassOn
     subject = await _subject(exchange, _folder_at)
     body = await (_snapshot if subject.version else _versions)(exchange, subject)
     if body is None:
@@ -168,6 +184,8 @@ def _plugins_of(path: Target) -> Target:
 
 async def take_metadata(exchange: Exchange) -> web.StreamResponse:
     """All but the prefixes of plug-ins follows from the catalog."""
+    if exchange.can_pass_on and exchange.has_uploaded_here():  # or it has read the catalog's
+        raise PassOn
     async with exchange.publisher() as publisher:
         await _receive(exchange, publisher.path, MAX_METADATA)
         group = project_at(exchange.parts["path"].split("/"))

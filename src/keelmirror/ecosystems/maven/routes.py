@@ -20,6 +20,7 @@ def _handler(name: str) -> Callable[[Exchange], Awaitable[web.StreamResponse]]:
             exchange.sure
             or exchange.parts["path"].endswith(_OWN_SUFFIXES)
             or exchange.request.headers.get("User-Agent", "").startswith(_OWN_CLIENTS)
+            or await exchange.is_at_upstream()
         ):
             raise NoRoute
         return await lazily("keelmirror.ecosystems.maven.registry", name)(exchange)
@@ -28,8 +29,8 @@ def _handler(name: str) -> Callable[[Exchange], Awaitable[web.StreamResponse]]:
 
 
 ROUTES = [
-    Route(["PUT"], _METADATA, _handler("take_metadata")),
-    Route(["PUT"], _FILE, _handler("take_file"), MARKED),  # elsewhere it says why it is refused
+    Route(["PUT"], _METADATA, _handler("take_metadata"), MARKED),
+    Route(["PUT"], _FILE, _handler("take_file")),
     Route(READ, _METADATA, _handler("serve_metadata"), MARKED),
     Route(READ, _FILE, _handler("serve_file"), MARKED),
 ]

@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from keelmirror.ecosystems import semver
+from keelmirror.ecosystems.installer import unsafe
 from keelmirror.ecosystems.npm import publishing, tarball_name
 from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.npm.packument import packument
@@ -16,6 +17,7 @@ from keelmirror.ecosystems.registry import (
     READ,
     Exchange,
     NoRoute,
+    PassOn,
     Problem,
     Route,
     json_answer,
@@ -44,6 +46,8 @@ async def _listing(exchange: Exchange) -> web.StreamResponse:
     if not exchange.sure and exchange.parts["name"].endswith(_TARBALLS):
         raise NoRoute  # Yarn 1 asks for tarballs as it does for packuments
     if exchange.request.query.get("write") == "true":
+        if exchange.can_pass_on:  # it will upload what it gets, in place of the original
+            raise PassOn
         return json_answer(publishing.for_editing(await _packument(exchange)))
     return await exchange.serve_listing(_package(exchange))
 
@@ -131,6 +135,11 @@ async def _whoami(exchange: Exchange) -> web.StreamResponse:
     return json_answer({"username": await exchange.whoami()})
 
 
+async def _replace_elsewhere(exchange: Exchange) -> web.StreamResponse:
+    why = "it may put the catalog's listing in place of that registry's own"
+    raise unsafe(exchange.request.path, why, "run that command without `keel run`")
+
+
 _EDIT = ("PUT", "DELETE")
 ROUTES = [
     Route(["POST"], f"{_API}/security/advisories/bulk/?", _audit, MARKED),
@@ -142,6 +151,7 @@ ROUTES = [
     Route(READ, f"-/package/{_NAME}/dist-tags", _tags, MARKED),
     Route(_EDIT, f"-/package/{_NAME}/dist-tags/(?P<tag>[^/]+)", publishing.set_tag),
     Route(_EDIT, f"{_NAME}/-rev/[^/]+", publishing.unpublish),
+    Route(_EDIT, f"{_NAME}/-rev/[^/]+", _replace_elsewhere, MARKED),
     Route(["PUT"], f"{_NAME}/?", publishing.put_package),
     # Some registries put the scope or the version before the file name, and GitLab's own address
     # has a `/-/` too.

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,7 +14,6 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.maven import MAVEN
 from keelmirror.ecosystems.maven.installers import jvm
-from keelmirror.ecosystems.pins import READ_ERRORS
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.maven.installers.mvn_build import Build
@@ -57,12 +55,8 @@ class Mvn(jvm.JvmInstaller):
         return _build(call).repositories if self.is_running(call) else ()
 
     def asks_for_packages(self, call: Invocation, user_agent: str, host: str) -> bool:
-        """Any POM may name a further repository, so that is every host but those it deploys to."""
-        if not re.fullmatch(r"Apache-Maven(/.*)?", user_agent):
-            return False
-        with suppress(*READ_ERRORS):
-            return not (self.is_running(call) and _build(call).deploys_to(host))
-        return True
+        """Any POM may name a further repository, so that is every host."""
+        return bool(re.fullmatch(r"Apache-Maven(/.*)?", user_agent))
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.mvn_build import plan

@@ -8,7 +8,7 @@ from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
 from keelmirror.ecosystems.documents import parse_xml
-from keelmirror.ecosystems.installer import AgentAccess, Changes, Invocation, authority, generate
+from keelmirror.ecosystems.installer import AgentAccess, Changes, Invocation, generate
 from keelmirror.ecosystems.maven.graph import Wanted
 from keelmirror.ecosystems.maven.holdings import local_files, local_repository
 from keelmirror.ecosystems.maven.installers import jvm
@@ -105,15 +105,6 @@ class Build:
     def value_of(self, name: str) -> str | None:
         """Of a property that the command line or MAVEN_OPTS sets."""
         return self._given.get(name)
-
-    def deploys_to(self, host: str) -> bool:
-        urls = [url for it in self._models for url in it.texts("distributionManagement/*/url")]
-        names = (
-            it for it in self._properties if it == "url" or it.endswith("DeploymentRepository")
-        )
-        urls += (self._properties[it].rpartition("::")[2] for it in names)
-        deploys = any("deploy" in it for it in self._words if not it.startswith("-"))
-        return deploys and host in map(authority, urls)
 
     def holdings(self) -> Iterator[Holding]:
         # These goals change the versions that a project names, and so are the way out.

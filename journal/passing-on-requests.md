@@ -1,0 +1,34 @@
+# Deciding for each request
+
+The agent decided once for a connection whether its host was all open or all closed. Open, it copied bytes, so a second request on the
+connection went to the first host with its token. Closed, a forge's API and uploads were refused, and the exceptions made for uploads let revoked downloads in.
+
+## Hosts that are no source
+
+A tunnel stays unread. For plain HTTP there were two ways:
+
+- **Send each request through aiohttp's server and client.** Connections could be kept, but upgrades, the interim answer to `Expect` and
+  compressed bodies would change on the way, and it cannot reach into an isolated command's namespace. Not built.
+- **Pass on the bytes of exactly one request (chosen).** The agent reads its framing, and marks the answer as the last. A reset or a closed port
+  becomes a reset. Any status would pass for the server's own.
+
+## Hosts that are a source
+
+These are decrypted, so they do go through aiohttp. An installer's reads are answered from the catalog or refused, as before. For other programs the
+routes for files apply everywhere, and those for listings only below a registry's path. What is left is passed on, and so are uploads.
+
+- An archive is known by its suffix or its first bytes, and spooled until its digest is judged. Holding back only its last chunk would not do:
+  `curl | tar x` unpacks the rest. An upstream's own host passes on no archive by a package's suffix, since intake may have kept it out for its age.
+- A caller that is not under keel gets nothing passed on, or the agent would be an open proxy.
+
+**An upload can destroy what the catalog has left out.** Maven reads `maven-metadata.xml`, adds its version and uploads the result. Made from the catalog's
+page, that would delete every stopped or unknown version from the repository. So once a process has uploaded below a folder, its reads of that folder's metadata are passed
+on, and metadata is taken only from such a process. A snapshot's is read before any upload, so it is passed on unless the catalog has the
+original. For npm, a read with `write=true` is passed on, and edits by revision stay refused.
+
+## Not done
+
+- A caller of another user, or one that has overwritten its environment with a title, is still refused.
+- A SOCKS proxy needs a client that keel lacks. The connection is reset, and a failing command is told why.
+- run-curl-taken-for-installer is only partly fixed. `-f` and `-i` count only for installers, and archives are passed on. But a variable such as SCHEMA_REGISTRY_URL still names a registry, so a request for JSON below it is taken for npm's.
+- The `api` of a Cargo registry's `config.json` is still the agent's guess.

@@ -1,0 +1,41 @@
+# An index must vouch for what is served in its name
+
+[The comparison of indexes](one-source-for-each-project.md) failed open. An index that was down or lacked a name got the
+catalog's project, unless a pattern had guessed from a setting's text that it was "pinned". Nine scripts showed a stranger's
+code installing with exit 0, two of them with no fault at all.
+
+## Options
+
+**More patterns for "pinned".** Cargo's dependencies, npm's options and pnpm's workspace file were missing, and there would be more.
+It also does nothing for a machine whose only index is the team's. Not built.
+
+**Refuse whenever an index does not answer.** Sound, but every outage of a company's proxy would stop installs that the catalog can serve.
+
+**Turn the marks round (chosen).** The machine used to record the indexes that had differed, which a fresh build agent knows nothing of.
+It now records the files on which an index has agreed, and offers only those while it is down. An absence is a 404, as without keel.
+The scripts went from 9 of 12, 12 of 12, 4 of 4 and 2 of 2 wrong installs to none.
+
+## What else it took
+
+- **A 404 now sends installers on, so it must be the index's real answer.** GitLab hides a project from a request without a login.
+  So the probe sends all of the request's own headers and its query, and a 404 does not count if a login was withheld for
+  want of a trusted certificate. It trusts the caller's own CAs. An empty page with a form, or behind a redirect, is no absence.
+- **Maven and Gradle pass over a 403.** A refused file is remembered for its project at every other address. It is forgotten when
+  the same address is asked again with another result. Forgetting it for the whole repository would not do: a 404 for a sources jar could clear the
+  refusal of the main one. A Gradle daemon keeps its first command's key, so refusals are also dropped when an installer starts and no other is running.
+- **Maven's listings are compared by version.** Without that, a range could pick a public version that only the catalog's listing
+  had put into the team's repository, and then fetch it from Central.
+- **An unconfirmed absence is a 412.** A 404 that says "stale" would have left uv going on to its next index. The fear was that pip would no
+  longer step back over a name that never existed during an outage. It does: the script for that installs in 4 s.
+
+## Wrong guesses
+
+Gradle's plug-in portal was first compared like any index. A test that takes a plug-in from the catalog failed, since the portal cannot be reached
+from the tests. It is a public registry, for which the upstreams stand, and is now not asked.
+
+## Not done
+
+- Cargo's two crates of one name cannot both be in the catalog, so the public one is refused.
+- A proxy that has kept a release which upstream deleted is still refused.
+- A lockfile's address at a named upstream does not move the name. The agent fetches a lockfile's files ahead, before any request is compared.
+- An index whose certificate only the installer's own settings trust is asked without a login and without verification.

@@ -1,0 +1,145 @@
+"""What the catalog does not answer reaches its own host, and fails as it would without keel."""
+
+import os
+import socket
+import ssl
+import struct
+import sys
+from http.server import BaseHTTPRequestHandler
+
+import pytest
+
+from keelmirror.cluster.ports import free_ports
+from keelmirror.trust import certificates
+from tests.support.paths import REASON
+from tests.support.pythons import Python
+from tests.support.tools import CURL
+
+
+def echo(trial, name, tls=None):
+    """A server that keeps every connection, and what it was sent."""
+    seen = []
+
+    class Echo(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def __init__(self, connection, *arguments, directory):
+            with tls.wrap_socket(connection, server_side=True) if tls else connection as own:
+                super().__init__(own, *arguments)
+
+        def body(self):
+            if not self.headers["Transfer-Encoding"]:
+                return self.rfile.read(int(self.headers["Content-Length"] or 0))
+            body = b""
+            while size := int(self.rfile.readline(), 16):
+                body += self.rfile.read(size + 2)[:-2]
+            self.rfile.readline()
+            return body
+
+        def do_GET(self):
+            seen.append((self.command, self.path, self.headers["Authorization"], self.body()))
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(name)))
+            self.end_headers()
+            self.wfile.write(name.encode())
+            self.close_connection = False
+
+        do_POST = do_PUT = do_GET
+
+        def log_message(self, *_):
+            pass
+
+    return trial.serve(trial.project, handler=Echo), seen
+
+
+@pytest.mark.parametrize("framing", ["", "X-Any: 1", "Transfer-Encoding: chunked"])
+def test_each_request_on_a_kept_connection_reaches_only_its_own_host(trial, framing):
+    (first, saw_first), (second, saw_second) = echo(trial, "first."), echo(trial, "second.")
+    (file := trial.project / "body").write_bytes(body := os.urandom(3 << 20) if framing else b"")
+    upload = ["-H", framing, "--data-binary", f"@{file}"] if framing else []
+    then = "--next", "-H", "Authorization: secret", second
+    assert trial.run(CURL, "-s", *upload, first, *then).stdout == "first.second."
+    assert [it[2:] for it in saw_first] == [(None, body)]
+    assert saw_second == [("GET", "/", "secret", b"")]
+
+
+PIPELINING = """\
+import os, socket, sys
+proxy = socket.create_connection(("127.0.0.1", int(os.environ["http_proxy"].rpartition(":")[2])))
+proxy.sendall("".join(f"GET {url}/ HTTP/1.1\\r\\n\\r\\n" for url in sys.argv[1:]).encode())
+print(proxy.makefile().read())
+"""
+
+
+def test_a_request_that_is_sent_ahead_does_not_reach_the_host_before_it(trial):
+    (first, saw_first), (second, _) = echo(trial, "first."), echo(trial, "second.")
+    said = trial.run(sys.executable, "-c", PIPELINING, first, second).stdout
+    assert "Connection: close" in said and said.endswith("first.\n") and len(saw_first) == 1
+
+
+@pytest.mark.parametrize("is_source", [False, True])
+def test_a_closed_port_gives_no_answer(trial, is_source):
+    url = f"http://127.0.0.1:{free_ports(1)[0]}"
+    env = {"ANY_INDEX_URL": f"{url}/simple"} if is_source else {}
+    result = trial.run(CURL, "-s", f"{url}/health", env=env, code=None)
+    assert result.returncode and not result.stdout
+
+
+def test_an_answer_that_its_server_resets_is_not_taken_for_whole(trial):
+    class Cut(BaseHTTPRequestHandler):
+        def __init__(self, *arguments, directory):
+            super().__init__(*arguments)
+
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nthe first half")
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            os.close(self.connection.detach())
+
+    assert trial.run(CURL, "-s", trial.serve(trial.project, handler=Cut), code=None).returncode
+
+
+@pytest.mark.parametrize("words", ["-f /api/", "-i /api/", "-L /tool_1.9.tar.gz", "-L /data.zip"])
+def test_curls_own_arguments_close_no_host(trial, words):
+    (url, _), (option, path) = echo(trial, "the content"), words.split()
+    assert trial.run(CURL, "-s", option, url + path).stdout.endswith("the content")
+
+
+@pytest.mark.parametrize("options", [[], ["--proxytunnel"]])
+def test_a_registrys_host_serves_its_other_paths_and_takes_uploads(trial, options):
+    url, seen = echo(trial, "the forge")
+    (trial.user / ".npmrc").write_text(f"@team:registry={url}/packages/npm/\n")
+    curl = CURL, "-s", *options, "-H", "Authorization: mine", "-H", "Accept: application/json"
+    assert trial.run(*curl, f"{url}/api/jobs?q=a%2Fb").stdout == "the forge"
+    assert trial.run(*curl, "-XPUT", "-d", "new", f"{url}/packages/npm/lib").stdout == "the forge"
+    assert "unlisted" in trial.run(*curl, f"{url}/packages/npm/lib").stdout
+    assert seen == [
+        ("GET", "/api/jobs?q=a%2Fb", "mine", b""),
+        ("PUT", "/packages/npm/lib", "mine", b"new"),
+    ]
+
+
+@pytest.mark.parametrize("name", ["renamed.zip", "download"])
+def test_stopped_bytes_are_not_passed_on_from_a_source_under_any_name(trial, name):
+    py = Python(trial, "uv")
+    content, got = py.bad_wheel().read_bytes(), trial.project / "got"
+    (py.other / name).write_bytes(content)
+    py.use_index(py.index())
+    command = CURL, "-sf", "-o", "got", py.index().replace("simple/", name)
+    trial.run(*command)
+    assert got.read_bytes() == content
+    got.unlink()
+    trial.revoke()
+    assert REASON in trial.run(*command, code=22).stderr and not got.exists()
+
+
+def test_a_login_goes_only_to_a_host_that_the_users_own_certificates_vouch_for(trial):
+    (ca := trial.user / "ca.pem").write_bytes(secret := certificates.new_ca())
+    (own := trial.user / "host.pem").write_bytes(certificates.issue(secret, "team", "127.0.0.1"))
+    (tls := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own)
+    url, seen = echo(trial, "the forge", tls)
+    trial.env["ANY_INDEX_URL"] = (url := url.replace("http", "https")) + "/simple"
+    upload = CURL, "-s", "-H", "Authorization: mine", "-d", "new", f"{url}/upload"
+    result = trial.run(*upload, code=None)
+    assert result.returncode and "certificate" in result.stderr and not seen
+    assert trial.run(*upload, env={"SSL_CERT_FILE": str(ca)}).stdout == "the forge"
+    assert seen == [("POST", "/upload", "mine", b"new")]
