@@ -59,6 +59,19 @@ def test_an_environment_gets_the_links_of_one_that_was_deleted(trial, many):
     assert (many.site / many.name / "__init__.py").stat().st_nlink > 1
 
 
+def test_a_file_that_a_build_patches_and_dates_back_is_not_sealed(trial, many):
+    folder = many.source_tree("app")
+    text = (folder / "pyproject.toml").read_text()
+    many.write("app/pyproject.toml", text.replace("= []\nb", f'= ["{many.name}==1.0.0"]\nb'))
+    patch = many.write("patch.txt", "'EDIT'\n")
+    with (folder / "backend.py").open("a") as backend:
+        backend.write(f"import {many.name} as it\nshutil.copy2({str(patch)!r}, it.__file__)\n")
+    trial.run(*many.sync, folder)
+    many.reset()
+    trial.run(*many.sync)
+    assert "EDIT" not in (many.site / many.name / "__init__.py").read_text()
+
+
 @pytest.mark.parametrize("kept", [False, True], ids=["deleted", "kept"])
 def test_no_edit_through_a_link_reaches_the_next_environment(trial, many, kept):
     trial.run(*many.sync)

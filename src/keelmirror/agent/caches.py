@@ -2,13 +2,16 @@
 
 An installer takes what is in its cache without asking. So the agent notes each file before it
 serves it, and takes its copies out as soon as it is no longer allowed. Commands find the caches
-through a link, which leads to an empty folder whenever the agent cannot vouch for them.
+through a link, which leads to an empty folder whenever the agent cannot vouch for them, and also
+once it has died.
 """
 
 import asyncio
 import os
 import shutil
 import stat
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -36,6 +39,7 @@ OTHER = "other"  # beside the ecosystems' folders, for the programs that keel do
 # An installer may store a file this long after it was served, so that is taken out a second time.
 SETTLING_SECONDS = 30
 _LINKED, _VETTED, _EMPTY, _TRASH, IN_USE = "linked", "vetted", "empty", "trash", "in-use.lock"
+_ORPHANED = "orphaned"  # as empty, and kept so for the watchdog, which cannot furnish one
 
 
 class Served(NamedTuple):
@@ -221,23 +225,62 @@ class Caches(dict[str, InstallerCache]):
         self.vetted = root / _VETTED
         for folder in (self.vetted, self.empty):
             (folder / OTHER).mkdir(parents=True, exist_ok=True)
-        self.is_open = True
-        self.set_open(False)
+        self._watchdog: subprocess.Popen[bytes] | None = None
+        self._lead_to(_EMPTY)
         super().__init__((name, InstallerCache(root, name)) for name in ECOSYSTEMS)
 
-    def set_open(self, vetted: bool) -> None:
-        if vetted == self.is_open:
-            return
-        if not vetted:
-            _discard(self.root, self.empty.glob("*/*"))
+    @property
+    def is_open(self) -> bool:
+        return self._target() == _VETTED
+
+    def open_for(self, seconds: float) -> None:
+        """They are shut after that time, whatever becomes of the agent."""
+        if seconds <= 0:
+            return self.shut()
+        if not self._watchdog or self._watchdog.poll() is not None:
+            script = Path(__file__).with_name("watchdog.py")
+            command = [sys.executable, "-IS", str(script), str(self.link), _VETTED, _ORPHANED]
+            self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+        assert self._watchdog.stdin
+        os.set_blocking(self._watchdog.stdin.fileno(), False)
+        self._watchdog.stdin.write(b"%f\n" % seconds)
+        if not self.is_open:
+            self._make_empty(_ORPHANED)
+            self._lead_to(_VETTED)
+        return None
+
+    def shut(self) -> None:
+        if self._target() != _EMPTY:
+            self._lead_to(_EMPTY)
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self.shut()
+        if self._watchdog:
+            self._watchdog.kill()
+            self._watchdog.communicate()
+
+    def _target(self) -> str:
+        with suppress(OSError):
+            return os.readlink(self.link)
+        return ""
+
+    def _make_empty(self, name: str) -> None:
+        _discard(self.root, (self.root / name).glob("*/*"))
+        for each in (*ECOSYSTEMS, OTHER):
+            (self.root / name).mkdir(exist_ok=True)
+            (self.root / name / each).mkdir(exist_ok=True)
+            _furnish(self.root / name / each)
+
+    def _lead_to(self, target: str) -> None:
+        if target == _VETTED:
             for name in ECOSYSTEMS:
-                (self.empty / name).mkdir(exist_ok=True)
-        for name in ECOSYSTEMS:
-            _furnish((self.vetted if vetted else self.empty) / name)
+                _furnish(self.vetted / name)
+        else:
+            self._make_empty(target)
         (staged := self.root / "next").unlink(missing_ok=True)
-        staged.symlink_to(_VETTED if vetted else _EMPTY)
+        staged.symlink_to(target)
         staged.replace(self.link)
-        self.is_open = vetted
 
     def files_noted(self) -> int:
         return sum(cache.noted for cache in self.values())

@@ -26,9 +26,9 @@ from keelmirror.agent.service import Service
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
-from keelmirror.ecosystems.installer import AgentAccess
+from keelmirror.ecosystems.installer import CHECKPOINT, AgentAccess
 from keelmirror.run.checkpoint import Checkpoint
-from keelmirror.run.conversations import Conversations
+from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.launcher import NAMESPACES
 
@@ -63,9 +63,11 @@ async def serve(
         namespaces = stack.enter_context(folder.listen(NAMESPACES))
         stack.push_async_callback(services.close)
         await services.switch(settings)
-        public, guard = ca.publish(folder.run, secret), CacheWatcher(services.caches)
+        public, guard = ca.publish(folder.run, secret), services.guard
         checkpoint = Checkpoint(folder.run / "checkpoint", public.read_bytes())
-        access = AgentAccess(agent.url, public, folder.run, checkpoint.folder)
+        bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
+        leased = bundle.folder and bundle.folder / CHECKPOINT
+        access = AgentAccess(agent.url, public, folder.run, checkpoint.folder, leased)
         talks = Conversations(agent, access, guard, services.switch)
         stack.push_async_callback(talks.vetter.close)
         # The socket was bound through a descriptor that is closed now, so its name means nothing.
@@ -79,6 +81,7 @@ async def serve(
                 _serve_installs(folder, services),
                 guard.watch(lambda: services.current),
                 checkpoint.serve(talks.paused),
+                bundle.serve(talks.paused_at_bundle),
             ]
             tasks = list(map(group.create_task, jobs))
             # Once its home is erased nobody can find or stop it, and it would only hold the port.
@@ -175,13 +178,16 @@ class _Services:
         self._folder, self._agent = folder, agent
         self._withheld, self._settings = Withheld(), b""
         self.caches = Caches(folder.run / "caches")
+        self.guard = CacheWatcher(self.caches)
         self._replaced = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def switch(self, settings: bytes) -> Service:
+    async def switch(self, settings: bytes, keep_cluster: bool = False) -> Service:
         if settings == self._settings:
             return self.current
         config, home = msgspec.json.decode(settings, type=ClientConfig), self._folder.path.parent
+        if keep_cluster and config.root != self.current.config.root:
+            raise OtherCluster
         self.current = Service(config, Client(config, home), home, self._withheld, self.caches)
         self._settings = settings
         self._replaced.set()
@@ -194,7 +200,8 @@ class _Services:
         return self.current
 
     async def reload(self) -> Service:
-        return await self.switch(self._folder.settings.read_bytes())
+        is_busy = self.guard.commands.any_but_with("")
+        return await self.switch(self._folder.settings.read_bytes(), is_busy)
 
     async def close(self) -> None:
         for task in self._tasks:

@@ -68,6 +68,11 @@ class Service:
     def revalidate_ahead(self, projects: Sequence[Target]) -> None:
         self.indexes.revalidate_ahead(projects)
 
+    async def as_listed(self, holdings: Sequence[Holding]) -> list[Holding]:
+        """With the listed versions that installed packages may be. The others stay the same."""
+        listed = await self.judge.with_listed_versions(holdings)
+        return [old if old == new else new for old, new in zip(holdings, listed, strict=True)]
+
     async def stopped(self, holdings: Sequence[Holding]) -> dict[Pin, Refusal]:
         return {it.pin: it.located for it in await self.judge.stopped(holdings, every_digest=False)}
 

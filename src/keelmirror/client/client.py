@@ -91,6 +91,10 @@ class Client:
         """The newest beat seen, fresh or not."""
         return self._link.trusted.head
 
+    def fresh_for(self, beat: Statement | None) -> float:
+        """The seconds until a beat expires."""
+        return self._link.trusted.fresh_for(beat)
+
     def is_fresh(self, beat: Statement | None) -> bool:
         return self._link.trusted.staleness(beat) is None
 

@@ -6,12 +6,18 @@ from collections.abc import Collection, Sequence
 class Words:
     """Options and plain words. `valued` are the options that take a value.
 
-    After `stop_at` plain words, the rest belongs to another program.
+    After `stop_at` plain words, the rest belongs to another program. An option that is not known
+    may take a value too, so one of the `commands` counts before a word that follows such an option.
     """
 
     def __init__(
-        self, arguments: Sequence[str], valued: Collection[str], stop_at: int | None = None
+        self,
+        arguments: Sequence[str],
+        valued: Collection[str],
+        stop_at: int | None = None,
+        commands: Collection[str] = (),
     ) -> None:
+        valued = {*valued, *_valued_before(arguments, valued, commands)} if commands else valued
         self.plain: list[str] = []
         self._arguments = arguments
         self._options: list[tuple[str, str, range]] = []
@@ -36,6 +42,9 @@ class Words:
     def has(self, *names: str) -> bool:
         return any(name in names for name, _, _ in self._options)
 
+    def names(self) -> list[str]:
+        return [name for name, _, _ in self._options]
+
     def values(self, *names: str) -> list[str]:
         return [value for name, value, _ in self._options if name in names]
 
@@ -47,6 +56,23 @@ class Words:
         gone = {at for name, _, span in self._options if name in without for at in span}
         kept = [word for at, word in enumerate(self._arguments[: self.end]) if at not in gone]
         return [*kept, *more, *self._arguments[self.end :]]
+
+
+def _valued_before(
+    arguments: Sequence[str], valued: Collection[str], commands: Collection[str]
+) -> list[str]:
+    """The options that must take a value if there is to be a command."""
+    found, at = [], 0
+    while at < len(arguments) and (word := arguments[at]).startswith("-") and word != "--":
+        at += 1
+        name, value = (_split(word, valued) or [("", "")])[-1]
+        following = "".join(arguments[at : at + 1])
+        if value is None and (
+            name in valued or not (following in commands or following.startswith("-"))
+        ):
+            found.append(name)
+            at += 1
+    return found if "".join(arguments[at : at + 1]) in commands else []
 
 
 def _split(word: str, valued: Collection[str]) -> list[tuple[str, str | None]]:

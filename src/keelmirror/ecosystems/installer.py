@@ -60,6 +60,9 @@ class AgentAccess(NamedTuple):
     ca: Path
     folder: Path  # private, for files that an installer's module generates
     checkpoint: Path | None = None  # for SSL_CERT_DIR: whoever reads it is paused and vetted
+    # The same as one file, for settings that replace all that a program trusts. Its reader finds
+    # its own certificates there too.
+    leased_bundle: Path | None = None
 
 
 class CachedFile(NamedTuple):
@@ -89,6 +92,8 @@ class Plan:
     prefetch: list[Target] = field(default_factory=list)  # releases or files that it will ask for
     # Given a holding's stopped releases before they refuse the command. True if it dealt with them.
     mend: Callable[[Holding, list[Target]], bool] | None = None
+    # Reads what it has left, once it has ended. So a wrong guess in `mend` never gives exit 0.
+    left: Callable[[], list[Holding]] | None = None
     # It will take just the locked versions of what `check` locks, and compare their hashes itself.
     # So their listings need not be brought up to date.
     settled: bool = False
@@ -102,6 +107,7 @@ class Plan:
     program: Path | None = None  # instead of the call's own
     # Finds the local archives that only other packages name, which are checked as well.
     follow: "Callable[[AgentServices], Awaitable[list[Holding]]] | None" = None
+    first: Sequence[str] = ()  # from the hook: the arguments of a call that must succeed before it
     watch: bool = False  # from the hook: check each local archive that the installer opens
     # It is there to run or show what is installed. So a later revocation does not end it, and it
     # starts without fresh metadata too, with these changes.
@@ -129,9 +135,11 @@ class Installer(ABC):
     commands: tuple[str, ...]  # the names of its programs, each of which gets a shim
     hooked = False  # it is vetted from inside, once it has started
     pauses = False  # it opens the checkpoint before it installs, as by reading all SSL_CERT_DIR
+    vetted_again = False  # at the checkpoint, also after its shim
     skips_indexes = False  # it passes over an index that refuses, and takes another's namesake
     own_options: tuple[str, ...] = ()  # those that a plan takes out of its arguments
     own_variables: tuple[str, ...] = ()  # those of its baseline that safety depends on
+    cache_keys = ""  # a pattern of the settings in `source_files` that move its caches
     usual_caches: tuple[str, ...] = ()  # from the user's home, besides those in `.cache`
     other_hosts: tuple[str, ...] = ()  # those that it needs for other things than packages
     # Glob patterns of the files that name its sources. Those that start with `~/` are the user's,
@@ -184,8 +192,8 @@ class Installer(ABC):
         """Whether a call can bring in packages. If not, it needs no plan and no fresh metadata."""
 
     def manages(self, call: Invocation) -> bool:
-        """Whether a call that installs nothing is about accounts, publishing or settings. It then
-        gets the user's own network and caches.
+        """Whether a call is about accounts, publishing or settings, and neither installs nor runs
+        the project's code. It then gets the user's own network and caches.
         """
         return False
 
@@ -201,6 +209,22 @@ class Installer(ABC):
 
     def asks_for_packages(self, call: Invocation, user_agent: str, host: str) -> bool:
         """Whether a connection to `host:port` is for packages, and is used for no other host."""
+        return False
+
+    def options_to_drop(self, call: Invocation) -> Sequence[str]:
+        """`own_options`, as this call may spell them."""
+        return self.own_options
+
+    def with_hook(self, call: Invocation, access: AgentAccess) -> Plan:
+        """How its shim starts a `hooked` installer. Only the hook may lift a guard."""
+        return Plan()
+
+    def is_hooked(self, call: Invocation) -> bool:
+        """Whether a paused call has keel's code inside it, which sees to its vetting."""
+        return False
+
+    def may_keep_cache(self, call: Invocation) -> bool:
+        """Whether a paused call is judged so strictly that a cache of its own does no harm."""
         return False
 
     def settings(self, call: Invocation) -> bytes:
@@ -219,6 +243,22 @@ class Installer(ABC):
 def own_value(env: Mapping[str, str], name: str) -> str | None:
     """What the user had in a variable that the baseline replaces."""
     return env.get(name + KEPT)
+
+
+def spellings(env: Mapping[str, str], name: str) -> list[str]:
+    """The variables that an installer takes for this one. JavaScript's ignore the case."""
+
+    def plain(text: str) -> str:
+        return text.lower().replace("-", "_")
+
+    if not plain(name).startswith(("npm_config_", "pnpm_config_", "yarn_")):
+        return [name] if name in env else []
+    return [it for it in env if len(it) == len(name) and plain(it) == plain(name)]
+
+
+def spelled_once(env: Mapping[str, str], changes: Changes) -> Changes:
+    """The changes, and the removal of other spellings."""
+    return dict.fromkeys(it for name in changes for it in spellings(env, name)) | changes
 
 
 def authority(url: str) -> str:
@@ -244,11 +284,12 @@ def all_but(folder: Path, *patterns: str) -> set[Path]:
 
 def generate(path: Path, text: str) -> Path:
     """See that a file has this content. It can be run, if it starts as a script does."""
-    with suppress(OSError, ValueError):
-        if path.read_text() == text:
+    content = os.fsencode(text)  # which may have paths that are no UTF-8
+    with suppress(OSError):
+        if path.read_bytes() == content:
             return path
     path.parent.mkdir(parents=True, exist_ok=True)
-    replace_file(path, text.encode(), sync=False, mode=0o700 if text.startswith("#!") else 0o600)
+    replace_file(path, content, sync=False, mode=0o700 if text.startswith("#!") else 0o600)
     return path
 
 

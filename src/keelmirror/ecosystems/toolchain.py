@@ -1,12 +1,12 @@
 """An ecosystem's installers as a whole, and what they may ask of the agent under `keel run`."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
-from keelmirror.ecosystems.installer import Fill, Installer, Plan
+from keelmirror.ecosystems.installer import Fill, Installer, Invocation, Plan
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
@@ -100,6 +100,18 @@ class Toolchain(ABC):
     @abstractmethod
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         """Get in a few batches what an installer is about to ask for, one request at a time."""
+
+    def own_bundles(self, call: Invocation) -> list[str]:
+        """The user's files of certificates whose place `AgentAccess.leased_bundle` has taken."""
+        return []
+
+    def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
+        """What has come into the project of any command. `since` gives a time for each folder."""
+        return []
+
+    def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
+        """Remove those of these packages that came into a folder after that time."""
+        return
 
     async def answer(self, agent: AgentServices, question: HookQuestion) -> Mapping[str, object]:
         """Raises Refused if the installer must not go on."""

@@ -13,18 +13,26 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
+from weakref import WeakSet
 
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import CHECKPOINT
 
 _BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
+_EVENTS: WeakSet[asyncio.Event] = WeakSet()  # of all checkpoints, since they share one signal
+
+
+def _wake_all() -> None:
+    for event in _EVENTS:
+        event.set()
 
 
 class Checkpoint:
     def __init__(self, folder: Path, certificate: bytes) -> None:
         self._folder, self._certificate = folder, certificate
         self._opened = asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGIO, self._opened.set)
+        _EVENTS.add(self._opened)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGIO, _wake_all)
         folder.mkdir(exist_ok=True)
         self._lease = -1
         with suppress(OSError):  # a file system without leases

@@ -1,5 +1,6 @@
 """The commands that are running under `keel run`, and ending those that a new stop concerns."""
 
+import asyncio
 import fcntl
 import os
 import signal
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from keelmirror.agent.callers import CALLER, Process
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.installer import Installer, Plan
+from keelmirror.ecosystems.installer import Installer, Invocation, Plan
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, error_lines
@@ -20,16 +21,21 @@ from keelmirror.errors import KeelError, Refusal, Refused, error_lines
 class Command:
     process: Process
     launcher: bool  # the process is keel's own, which waits for the command and reports
+    config: str = ""  # the path of its configuration
+    call: Invocation | None = None  # of a launcher's command
     installer: Installer | None = None
     plan: Plan | None = None  # once an installer has been let through
     runs: bool = False  # it is there to run what is installed, which a stop does not end
     began: float = field(default_factory=time.monotonic)
+    since: float = field(default_factory=time.time)  # the same, as files have it
     excused: set[Pin] = field(default_factory=set)  # stopped, and about to be replaced
     asked: set[str] = field(default_factory=set)  # the paths of its requests
     offline: bool = False  # it was started without fresh metadata
     resumed: bool = False  # an earlier agent let it start
     ending: ExitStack = field(default_factory=ExitStack)  # of its plan's `prepare`
     failure: KeelError | None = None  # why it, or something below it, was ended
+    # For each installer below it that has no launcher: what is wrong with what that has left.
+    below: list[tuple[Process, "asyncio.Task[KeelError | None]"]] = field(default_factory=list)
 
     @property
     def installs(self) -> bool:
@@ -60,6 +66,13 @@ class Commands:
     def launcher(self, pid: int) -> Command | None:
         return self._running.get((pid, True))
 
+    def above(self, process: Process) -> list[Command]:
+        return [it for each in process.lineage if (it := self.launcher(each.pid))]
+
+    def any_but_with(self, config: str) -> bool:
+        """Whether a command is running that has another file as its configuration."""
+        return any(it.config != config and it.process.alive for it in self._running.values())
+
     def installing(self) -> list[Command]:
         return [each for each in self._running.values() if each.installs]
 
@@ -82,14 +95,18 @@ class Commands:
         process, command.plan = command.process, None
         if not process.alive:
             return
-        above = [it for each in process.lineage if (it := self.launcher(each.pid))]
         own = command if command.launcher else self.launcher(process.parent)
-        for each in above:
+        for each in self.above(process):
             each.failure = error
         if not (own and own.installer):  # which says so at once, where a script may go on for long
-            flags = os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK | os.O_NOCTTY
-            with suppress(OSError), open(os.open(f"/proc/{process.pid}/fd/2", flags), "w") as file:
-                print(*error_lines(error), sep="\n", file=file)
+            tell(process.pid, error)
         for pid in [*([] if command.launcher else [process.pid]), *process.descendants()]:
             with suppress(OSError):
                 os.kill(pid, signal.SIGKILL)
+
+
+def tell(pid: int, error: KeelError) -> None:
+    """On that process's standard error."""
+    flags = os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK | os.O_NOCTTY
+    with suppress(OSError), open(os.open(f"/proc/{pid}/fd/2", flags), "w") as file:
+        print(*error_lines(error), sep="\n", file=file)

@@ -17,7 +17,7 @@ from typing import Any
 import msgspec
 
 from keelmirror.agent import control
-from keelmirror.agent.callers import COMMAND, Process
+from keelmirror.agent.callers import COMMAND, PROXY, Process
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.service import Service
 from keelmirror.config import config_path, load_client_config, passed_over
@@ -26,13 +26,15 @@ from keelmirror.ecosystems.targets import parse_target
 from keelmirror.ecosystems.toolchain import HookQuestion
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
 from keelmirror.run import environment, launcher
-from keelmirror.run.commands import Command
+from keelmirror.run.commands import Command, tell
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.installers import INSTALLERS, TOOLCHAINS, installer_named
+from keelmirror.run.leftovers import Leftovers, require_clear
 from keelmirror.run.vetting import OFFLINE, CommandVetter
 
 _MAX_MESSAGE = 32 << 20
 _PAUSE_PATIENCE = 40.0  # the kernel lets a paused process go on after 45 s
+_POLL_SECONDS = 0.02
 _SETUP_PATIENCE = 0.5  # a shell must open without a network
 
 Message = dict[str, Any]
@@ -46,6 +48,16 @@ class Request(msgspec.Struct):
     sites: list[str] = []
     input: str | None = None
     resumed: bool = False  # the command is running, and an earlier agent let it start
+    ended: bool = False  # or it has been, and only what it has left is to be judged
+    since: float = 0.0  # when it began
+
+
+class OtherCluster(KeelError):
+    def __init__(self) -> None:
+        super().__init__(
+            "the agent of this KEEL_HOME is in use for another cluster; start the command with"
+            " `keel run --`, or give it a KEEL_HOME of its own"
+        )
 
 
 class Conversations:
@@ -54,11 +66,14 @@ class Conversations:
         agent: control.Agent,
         access: AgentAccess,
         guard: CacheWatcher,
-        service: Callable[[bytes], Awaitable[Service]],
+        service: Callable[[bytes, bool], Awaitable[Service]],
     ) -> None:
-        """`service` gives the service that has these settings."""
+        """`service` gives the service that has these settings. If it is told to keep its cluster,
+        it raises OtherCluster instead of changing that.
+        """
         self._agent, self._access, self._guard, self._service = agent, access, guard, service
         self.vetter = CommandVetter(access, guard)
+        self._leftovers = Leftovers()
         self._last_config: Path | None = None
 
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -86,9 +101,10 @@ class Conversations:
                 line := passed_over(request.env, Path(request.cwd))
             ):
                 notes.append(line)
-            service = await self._service_for(request.env, request.cwd, request.how)
             command = Command(_peer(writer), launcher=request.how in ("run", "isolate", "shim"))
-            command.resumed = request.resumed
+            command.resumed, command.since = request.resumed, request.since
+            starting = command if command.launcher or request.how == "hook" else None
+            service = await self._service_for(request.env, request.cwd, request.how, starting)
             mark = service.withheld.mark
             with service.in_use():
                 if request.resumed:
@@ -100,7 +116,15 @@ class Conversations:
             ending = await _message(reader)
             await asyncio.to_thread(command.ending.close)
             if ending:
+                try:
+                    await self._judge_ended(command, request.env, request.cwd)
+                except KeelError:
+                    # A signal, or the cause that ended it, says more. Both are failures too.
+                    if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
+                        raise
                 say(_closing_words(request, service, command, mark, ending["code"]))
+        except OtherCluster:
+            say({} if fields["how"] == "install" else {"elsewhere": True})
         except KeelError as error:
             say({"exit": error.exit_code, "lines": [*notes, *error_lines(error)]})
         except NeedsInput:
@@ -131,6 +155,23 @@ class Conversations:
             with (service := await self._service_for(dict(env), cwd, "run")).in_use():
                 await serve_install(service, fields, say, hear)
 
+    async def _judge_ended(self, command: Command, env: dict[str, str], cwd: str) -> None:
+        """Raises the refusal of what it, or an installer below it, has left."""
+        errors = [await task for process, task in command.below if not process.alive]
+        if holdings := await self._leftovers.read(command):
+            with (service := await self._service_for(env, cwd, "")).in_use():
+                await require_clear(service, holdings, command.since)
+        if error := next(filter(None, errors), None):
+            raise error
+
+    async def paused_at_bundle(self, pid: int) -> bytes:
+        """As `paused`, for any program that takes the leased file for all that it trusts."""
+        await self.paused(pid)
+        try:
+            return await asyncio.to_thread(environment.trusted_by, Process(pid).call)
+        except OSError:
+            return b""
+
     async def paused(self, pid: int) -> bytes:
         """Vet a process that waits at the checkpoint, and end it unless it may go on. Gives the
         settings that it expects there.
@@ -141,31 +182,70 @@ class Conversations:
             installer, above = process.installer, commands.launcher(process.parent)
         except OSError:
             return b""
-        if not installer or not installer.pauses or (above and above.installer is installer):
+        if not installer or not installer.pauses or installer.is_hooked(process.call):
+            return b""
+        if above and above.installer is installer and not installer.vetted_again:
             return b""
         command, settings = Command(process, launcher=False), b""
         try:
             settings = await asyncio.to_thread(installer.settings, process.call)
+            if PROXY not in process.env or not installer.installs(process.call):
+                return settings
+            env, cwd = dict(process.env), str(process.call.cwd)
             async with asyncio.timeout(_PAUSE_PATIENCE):
-                service = await self._service_for(dict(process.env), str(process.call.cwd), "")
-                with service.in_use():
+                with (service := await self._service_for(env, cwd, "", command)).in_use():
                     await self.vetter.vet_paused(service, installer, command)
-            commands.add(command)
+            if command.plan and command.plan.left:
+                judging = self.vetter.start(self._judge_paused(command, env, cwd))
+                for each in commands.above(process):
+                    each.below = [it for it in each.below if not it[1].done() or it[1].result()]
+                    each.below.append((process, judging))
         except KeelError as error:
             commands.end(command, error)
         except Exception as error:
             commands.end(command, KeelError(f"cannot vet this installer: {error!r}"))
         return settings
 
-    async def _service_for(self, env: dict[str, str], cwd: str, how: str) -> Service:
+    async def _judge_paused(
+        self, command: Command, env: dict[str, str], cwd: str
+    ) -> KeelError | None:
+        """Its exit code is its parent's to read, so only the launchers above it can fail."""
+        while command.process.alive:
+            await asyncio.sleep(_POLL_SECONDS)
+        try:
+            await self._judge_ended(command, env, cwd)
+        except KeelError as error:
+            if not self._guard.commands.above(command.process):
+                tell(command.process.parent, error)
+            return error
+        except OSError as error:
+            return KeelError(f"cannot judge what {command.process.call.name} has left: {error}")
+        return None
+
+    async def _service_for(
+        self, env: dict[str, str], cwd: str, how: str, starting: Command | None = None
+    ) -> Service:
         """Below `keel run`, a tool such as tox may have dropped KEEL_CONFIG. The working folder
         must not then decide.
+
+        One agent has one catalog, so it keeps its cluster while a command is running under it.
         """
-        if how in ("run", "isolate", "setup"):
-            self._last_config = config_path(env, Path(cwd))
-        last = None if env.get("KEEL_CONFIG") else self._last_config
+        is_first, commands = how in ("run", "isolate", "setup"), self._guard.commands
+        last = None if is_first or env.get("KEEL_CONFIG") else self._last_config
         env["KEEL_CONFIG"] = str(path := last or config_path(env, Path(cwd)))
-        return await self._service(control.encode_settings(load_client_config(path, env)))
+        settings = control.encode_settings(load_client_config(path, env))
+        keeping = commands.any_but_with(str(path))
+        if starting:
+            starting.config = str(path)
+            commands.add(starting)
+        try:
+            service = await self._service(settings, keeping)
+        except OtherCluster:
+            if starting:
+                commands.remove(starting)
+            raise
+        self._last_config = path if is_first else self._last_config
+        return service
 
     async def _answer(self, request: Request, service: Service, command: Command) -> Message:
         try:
@@ -197,7 +277,7 @@ class Conversations:
         if request.how == "isolate" and launcher.ISOLATED not in env:
             inside = [sys.executable, "-IS", str(LAUNCHER.with_name("isolation.py"))]
             spared = [it for each in TOOLCHAINS.values() for it in each.unnamed_caches]
-            inside += map(os.pathsep.join, (environment.own_caches(env), spared))
+            inside += map(os.pathsep.join, (environment.own_caches(env, Path(request.cwd)), spared))
             request.argv = [*inside, *request.argv]
             env[launcher.ISOLATED] = "1"
         (word, *arguments), cwd, hook = request.argv, Path(request.cwd), request.how == "hook"
@@ -207,14 +287,20 @@ class Conversations:
         name, sites = Path(word).name, tuple(map(Path, request.sites))
         call, plan = Invocation(name, program, arguments, cwd, env, sites, request.input), Plan()
         command.installer = installer = installer_named(name)
-        self._guard.commands.add(command)
+        command.call = None if hook else call
         try:
             if installer is None:
                 await self.vetter.vet_other(service, call)
-            elif hook or not installer.hooked:
+            elif installer.hooked and not hook:
+                plan = await asyncio.to_thread(installer.with_hook, call, self._access)
+            elif request.ended:
+                own = call._replace(env=environment.changed(env, self.vetter.caches_of(installer)))
+                folder = service.caches[installer.ecosystem].folder
+                command.plan = await asyncio.to_thread(installer.plan, own, self._access, folder)
+            else:
                 plan = await self.vetter.vet(service, installer, call, command)
         except KeelError as error:
-            if not request.resumed:
+            if not request.resumed or request.ended:
                 raise
             if error.exit_code == Cause.REVOKED and not command.runs:
                 self._guard.commands.end(command, error)
@@ -226,6 +312,8 @@ class Conversations:
             "argv": [str(program), *(arguments if plan.arguments is None else plan.arguments)],
             "env": environment.changed(env, plan.env),
             "watch": plan.watch,
+            "first": list(plan.first),
+            "judged": bool(command.plan and command.plan.left),
         }
 
 
@@ -264,8 +352,8 @@ def _closing_words(
         return {"exit": command.failure.exit_code, "lines": error_lines(command.failure)}
     if code > 0 and command.offline:
         return {"lines": error_lines(Refused([OFFLINE]))}
-    if COMMAND in request.env:
-        return {}
+    if COMMAND in request.env or not command.launcher:
+        return {"lines": []}
     withheld = _withheld(service, mark, command.process.pid, request.argv) if code > 0 else []
     lines = error_lines(Refused(withheld)) if withheld else []
     if beat := service.client.unconfirmed_since(command.began):

@@ -20,10 +20,14 @@ from keelmirror.ecosystems.installer import (
     AgentAccess,
     Changes,
     Installer,
+    Invocation,
     in_front,
     own_value,
     script,
+    spelled_once,
+    spellings,
 )
+from keelmirror.ecosystems.settings_files import configured
 from keelmirror.run import launcher
 from keelmirror.run.installers import INSTALLERS, TOOLCHAINS
 
@@ -52,8 +56,8 @@ def baseline(env: Mapping[str, str], access: AgentAccess, caches: Path) -> dict[
     """It may be applied over itself. The user's own values are kept beside those that it sets."""
 
     def own(name: str) -> str | None:
-        value = env.get(name)
-        return own_value(env, name) if value is None or _is_ours(value, env, access) else value
+        values = (env[it] for it in spellings(env, name))
+        return next((it for it in values if not _is_ours(it, env, access)), own_value(env, name))
 
     usual = user_folder(
         {**env, "XDG_CACHE_HOME": own("XDG_CACHE_HOME") or ""}, "XDG_CACHE_HOME", ".cache"
@@ -69,12 +73,12 @@ def baseline(env: Mapping[str, str], access: AgentAccess, caches: Path) -> dict[
         changes |= {name: _with_ca(own(name) or "", access) for name in toolchain.ca_variables}
     if access.checkpoint:
         changes["SSL_CERT_DIR"] = in_front(access.checkpoint, own("SSL_CERT_DIR") or _SYSTEM_FOLDER)
-    general = changed(result, changes)
+    general = changed(result, changes | {"XDG_CACHE_HOME" + KEPT: own("XDG_CACHE_HOME")})
     for installer in INSTALLERS:
         changes |= installer.baseline(general, access)
     replaced = (it for it, value in changes.items() if _is_ours(value or "", env, access))
     kept = {name + KEPT: own(name) for name in (*replaced, *_EXEMPTIONS)}
-    return changed(result, changes | kept)
+    return changed(result, spelled_once(result, changes) | kept)
 
 
 def cache_settings(caches: Path, only: Installer | None = None) -> Changes:
@@ -84,12 +88,24 @@ def cache_settings(caches: Path, only: Installer | None = None) -> Changes:
     return {name: str(folder) for name, folder in folders.items()}
 
 
-def own_caches(env: Mapping[str, str]) -> list[str]:
+def own_caches(env: Mapping[str, str], cwd: Path) -> list[str]:
     """Where a baseline's user keeps packages without keel."""
     home = env.get("HOME") or str(Path.home())
     usual = (".cache", *(it for each in INSTALLERS for it in each.usual_caches))
     named = filter(None, (own_value(env, name) for name in cache_settings(Path())))
-    return sorted({os.path.normpath(os.path.join(home, it)) for it in (*usual, *named)})
+    folders = {os.path.normpath(os.path.join(home, it)) for it in (*usual, *named)}
+    for installer in (it for it in INSTALLERS if it.cache_keys):
+        found = configured(installer.source_files, installer.cache_keys, env, cwd)
+        folders.update(str(it) for it in found if not cwd.is_relative_to(it))
+    return sorted(folders)
+
+
+def trusted_by(call: Invocation) -> bytes:
+    """The certificates that a program would trust if no setting led it to the leased bundle."""
+    paths = [call.env.get("SSL_CERT_FILE") or _system_bundle()]
+    paths += (it for each in TOOLCHAINS.values() for it in each.own_bundles(call))
+    files = (call.cwd / it for it in dict.fromkeys(paths))
+    return b"".join(it.read_bytes() + b"\n" for it in files if os.path.isfile(it))
 
 
 def without_keel(env: Mapping[str, str], access: AgentAccess) -> Changes:

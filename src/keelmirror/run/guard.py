@@ -79,7 +79,7 @@ class CacheWatcher:
             self._vetted = beat
             pause = service.config.max_age * random.uniform(0.1, 0.5)
             self._blind_proofs_due = time.monotonic() + pause
-            self.caches.set_open(service.client.is_fresh(beat))
+            self.caches.open_for(service.client.fresh_for(beat))
 
     async def _judge_installers(self, service: Service) -> None:
         at = service.client.head.record if service.client.head else b""
@@ -110,8 +110,7 @@ class CacheWatcher:
                     async with asyncio.timeout(patience):
                         await self._beat.wait()
         finally:
-            with suppress(OSError):
-                self.caches.set_open(False)
+            self.caches.close()
             self.commands.close()
 
     async def _step(self, service: Service, patience: float) -> None:
@@ -120,14 +119,14 @@ class CacheWatcher:
         try:
             if self._may_wait(client) or not client.is_fresh(client.head):
                 if not client.is_fresh(self._vetted):
-                    self.caches.set_open(False)
+                    self.caches.shut()
                 return
             with service.in_use():
                 checking = asyncio.create_task(self.check(service))
                 try:
                     while not (await asyncio.wait([checking], timeout=patience))[0]:
                         if not client.is_fresh(self._vetted):
-                            self.caches.set_open(False)
+                            self.caches.shut()
                     await checking
                 finally:
                     checking.cancel()
@@ -135,7 +134,7 @@ class CacheWatcher:
         except (KeelError, OSError) as error:
             logging.warning("vetting the installers' caches failed: %s", error)
             with suppress(OSError):
-                self.caches.set_open(False)
+                self.caches.shut()
 
     def _may_wait(self, client: Client) -> bool:
         """Or each write would have every agent of the fleet ask for proofs at once."""

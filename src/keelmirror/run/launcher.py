@@ -10,6 +10,7 @@ import errno
 import marshal
 import os
 import sys
+import time
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,7 +24,7 @@ else:  # their wrappers take milliseconds to build enums
     import _signal as signal
     import _socket as socket
 
-FORMAT = 4  # of the messages. It and control.FORMAT rise with that of the catalog
+FORMAT = 5  # of the messages. It and control.FORMAT rise with that of the catalog
 HEAD = 4  # bytes, which give a message's length
 FOLDER, SOCKET, NAMESPACES = "run", "socket", "namespaces"  # in KEEL_HOME
 SHIMS = "keel-shims"
@@ -135,11 +136,12 @@ class Conversation(Line):
         meanwhile: Callable[[], None] = lambda: None,
     ):
         request = {**request, "format": FORMAT, "cwd": os.getcwd(), "env": env}
+        request["since"] = time.time()
         self._request, self._env, self._meanwhile = request, env, meanwhile
         if not env.get(ISOLATED):
             request["place"], request["users"] = place(), os.readlink("/proc/self/ns/user")
         self.answer = self._reach(start)
-        while "elsewhere" in self.answer:  # another container has this home
+        while "elsewhere" in self.answer:  # another container, or another cluster, has this home
             self.close()
             env["KEEL_HOME"] = os.environ["KEEL_HOME"] = os.path.join(home_of(env), "beside")
             self.answer = self._reach(start)
@@ -148,12 +150,28 @@ class Conversation(Line):
             request["input"] = _take_input()
             self.answer = self._open()
         if not self.answer:
-            log = os.path.join(home_of(env), "agent", "log")
-            raise CommandRefused(
-                1, [f"keel: the agent does not answer; see {log}, and `keel agent --stop`"]
-            )
+            raise CommandRefused(1, [self._silence()])
         if "exit" in self.answer:
             raise CommandRefused(self.answer["exit"], self.answer["lines"])
+
+    def _silence(self) -> str:
+        log = os.path.join(home_of(self._env), "agent", "log")
+        return f"keel: the agent does not answer; see {log}, and `keel agent --stop`"
+
+    def finish(self, code: int, start: Callable[[], None]) -> dict[str, Any]:
+        """The agent's last word on a command that has ended. An install needs one to succeed."""
+        ending = self.say({"code": code})
+        if ending or code or not self.answer.get("judged"):
+            return ending
+        self.close()
+        self._request["resumed"] = self._request["ended"] = True
+        try:
+            ending = self._reach(start)
+        except CommandRefused as stop:
+            return {"exit": stop.args[0], "lines": stop.args[1]}
+        ending = self.say({"code": code}) if "resumed" in ending else ending
+        lines = ["keel: what the command has installed could not be judged", self._silence()]
+        return ending if "lines" in ending else {"exit": 1, "lines": lines}
 
     def _reach(self, start: Callable[[], None]) -> dict[str, Any]:
         if answer := self._open():
@@ -237,7 +255,7 @@ def run(argv: list[str], how: str, start: Callable[[], None]) -> int:
     finally:
         if ahead:
             ahead.cancel()
-    ending = agent.say({"code": code})
+    ending = agent.finish(code, start)
     tell(ending.get("lines", []))
     code = int(ending.get("exit", code))
     if code < 0:  # so that a calling shell knows that it was a signal
@@ -314,8 +332,6 @@ def _wait_for(
 def start_elsewhere(python: str = "") -> None:
     """Start the agent from a Python that may not have keelmirror."""
     if os.environ.get(ISOLATED):  # one in here would reach no mirror, and the launcher starts one
-        import time
-
         return time.sleep(2)
     python = python or os.environ["KEEL_PYTHON"]
     argv = [python, "-I", "-m", "keelmirror", "run", "--start"]

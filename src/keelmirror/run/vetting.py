@@ -1,22 +1,26 @@
 """Deciding whether, and how, a command may start."""
 
 import asyncio
+import os
 import time
 from collections.abc import Coroutine
 from contextlib import suppress
 from functools import partial
+from typing import Any, TypeVar
 
-from keelmirror.agent.callers import PROXY, is_exempt
+from keelmirror.agent.callers import is_exempt
 from keelmirror.agent.judging import Found
 from keelmirror.agent.service import Service
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
     AgentAccess,
+    Changes,
     Installer,
     Invocation,
     NeedsInput,
     Plan,
     authority,
+    spellings,
     unsafe,
 )
 from keelmirror.ecosystems.pins import Holding, Pin
@@ -27,6 +31,8 @@ from keelmirror.run.commands import Command
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, TOOLCHAINS
 from keelmirror.run.sources import named_sources
+
+T = TypeVar("T")
 
 # How long a command that can do without fresh metadata waits for it: when the agent has only begun
 # to look, and later.
@@ -44,7 +50,7 @@ OFFLINE = Refusal(
 class CommandVetter:
     def __init__(self, access: AgentAccess, guard: CacheWatcher) -> None:
         self._access, self._guard = access, guard
-        self._background: set[asyncio.Task[object]] = set()
+        self._background: set[asyncio.Task[Any]] = set()
         self.idle = asyncio.Event()  # once the first command has its answer, or waits for proofs
         self._looked_in_vain = 0.0  # when it last did
 
@@ -60,31 +66,28 @@ class CommandVetter:
             await service.client.refresh(current=True)
             await self._guard.check(service)
 
+    def caches_of(self, installer: Installer) -> Changes:
+        """They stay where they are if the beat expires while it runs."""
+        return environment.cache_settings(self._guard.caches.vetted, installer)
+
     async def vet(
         self, service: Service, installer: Installer, call: Invocation, command: Command
     ) -> Plan:
         """Raises Refused unless it may start."""
-        caches = self._guard.caches
         if not installer.installs(call):
             plan = Plan(env=installer.aside(call))
         else:
-            # Its caches stay where they are if the beat expires while it runs.
-            own = environment.cache_settings(caches.vetted, installer)
+            own = self.caches_of(installer)
             call = call if call.paused else call._replace(env=environment.changed(call.env, own))
             plan = await self._vet_install(service, installer, call, command)
             plan.env = own | plan.env
-            if installer.pauses and plan.offline is None:
-                plan.env.setdefault("SSL_CERT_DIR", None)  # it need not wait at the checkpoint
         if installer.manages(call):
             plan.env = environment.without_keel(call.env, self._access) | plan.env
         return plan
 
     async def vet_paused(self, service: Service, installer: Installer, command: Command) -> None:
         """One that no shim saw. It is too late to change its settings, so they must be right."""
-        call = command.process.call
-        if PROXY not in call.env or not installer.installs(call):
-            return
-        way_out = "put `keel run --` in front of it"
+        call, way_out = command.process.call, "put `keel run --` in front of it"
         if setting := self._escape(installer, call):
             why = f"it was started past the shim, with its own {setting}"
             raise unsafe(f"this {call.name}", why, way_out)
@@ -95,30 +98,40 @@ class CommandVetter:
 
     def _escape(self, installer: Installer, call: Invocation) -> str | None:
         """A setting that leads past the proxy or the vetted caches."""
-        caches, words = self._guard.caches, Words(call.arguments, ())
-        wanted = environment.baseline(call.env, self._access, caches.link)
-        others = [environment.cache_settings(it, installer) for it in (caches.vetted, caches.empty)]
-        names = [*environment.PROXIES, *installer.caches(caches.link), *installer.own_variables]
-        for name in names:
-            if call.env.get(name) not in (
-                wanted.get(name),
-                *(it[name] for it in others if name in it),
-            ):
-                return name
+        caches, lenient = self._guard.caches, installer.may_keep_cache(call)
+        settings = [environment.baseline(call.env, self._access, caches.link)]
+        settings += (
+            environment.changed({}, environment.cache_settings(it, installer))
+            for it in (caches.vetted, caches.empty)
+        )
+        own = [] if lenient else [*installer.caches(caches.link), *installer.own_variables]
+        wanted = {name: {it[name] for it in settings if name in it} for name in own}
+        wanted |= {name: {settings[0][name]} for name in environment.PROXIES}
+        for name, values in wanted.items():
+            for spelling in spellings(call.env, name) or [name]:
+                if call.env.get(spelling) not in values:
+                    return spelling
         hosts = [f"{it}:443" for it in PUBLIC_REGISTRIES]
         for name in ("no_proxy", "NO_PROXY"):
             if exempt := call.env.get(name):
                 sources = (*hosts, *map(authority, named_sources(call)))
                 if any(is_exempt(it, exempt) for it in sources):
                     return name
-        return next((it for it in installer.own_options if words.has(it)), None)
+        # An installer passes keel's own options on when it starts itself again.
+        options = [] if lenient else installer.options_to_drop(call)
+        words, harmless = Words(call.arguments, options), set[str]().union(*wanted.values())
+        for option in options:
+            for value in words.values(option):
+                if harmless.isdisjoint([value, os.path.dirname(os.path.normpath(value))]):
+                    return option
+        return None
 
     async def _vet_install(
         self, service: Service, installer: Installer, call: Invocation, command: Command
     ) -> Plan:
         client, cache = service.client, service.caches[installer.ecosystem]
         # Reading and prefetching go on while the round trip for the current index is under way.
-        current = self._start(client.refresh(current=True))
+        current = self.start(client.refresh(current=True))
         try:
             plan = await asyncio.to_thread(installer.plan, call, self._access, cache.folder)
         except KeelError:
@@ -133,9 +146,9 @@ class CommandVetter:
         service.indexes.learn(command.process, plan, end)
         toolchain = TOOLCHAINS[installer.ecosystem]
         # Its proofs travel ahead of the files, and as a rule leave nothing to ask for below.
-        proving = self._start(service.judge.stopped(plan.check, every_digest=False))
+        proving = self.start(service.judge.stopped(plan.check, every_digest=False))
         if plan.fetches_ahead:
-            self._start(_prefetch(service, toolchain, plan))
+            self.start(_prefetch(service, toolchain, plan))
             asyncio.get_running_loop().call_later(SENDING, self.idle.set)
         if plan.prepare and not command.resumed:
             await cache.change(partial(plan.prepare, command.ending))
@@ -183,7 +196,7 @@ class CommandVetter:
 
     async def _require_clear(self, service: Service, plan: Plan) -> set[Pin]:
         """Gives the stopped packages that the command is about to replace."""
-        found = await service.judge.stopped(plan.check, every_digest=False)
+        found = await service.judge.stopped(await service.as_listed(plan.check), every_digest=False)
         stopped = {it.pin.release: it.refusal for it in found if it.pin.release}
         self._guard.known.update(stopped, cleared=self._guard.known.among(plan.check))
         by_holding: dict[int, tuple[Holding, list[Found]]] = {}
@@ -201,8 +214,10 @@ class CommandVetter:
             raise Refused(refusals)
         return {each.pin for each in found}
 
-    def _start(self, work: Coroutine[None, None, object]) -> asyncio.Task[object]:
-        def ended(task: asyncio.Task[object]) -> None:
+    def start(self, work: Coroutine[None, None, T]) -> asyncio.Task[T]:
+        """In the background, until the agent ends."""
+
+        def ended(task: asyncio.Task[T]) -> None:
             self._background.discard(task)
             with suppress(asyncio.CancelledError):
                 task.exception()  # nobody need wait for it

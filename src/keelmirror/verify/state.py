@@ -192,6 +192,13 @@ class TrustedState:
     def may_have_gone_back(self, says: Statement) -> bool:
         return self.forgot and not 0 < self.current_index <= says.index
 
+    def fresh_for(self, says: Statement | None) -> float:
+        """The seconds for which a beat stays fresh, if nothing else changes."""
+        if says is None or self.staleness(says) or (now := self.now()) is None:
+            return 0
+        end = says.dated + min(says.lifetime, beats.lifetime_ms(self._max_age))
+        return (min(end, self.root.expires_ms) - now) / 1000
+
     def staleness(self, says: Statement | None) -> str | None:
         """Why nothing may be released on the strength of a beat, or None if it is fresh."""
         now = self.now()

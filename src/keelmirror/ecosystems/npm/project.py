@@ -1,9 +1,10 @@
 """Finding the project that an installer works on: its root, workspaces and local tarballs."""
 
 import os
+import re
 from collections.abc import Collection, Iterator
 from fnmatch import fnmatchcase
-from itertools import dropwhile
+from itertools import dropwhile, islice
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,11 @@ from keelmirror.errors import KeelError
 _SPECS = (
     *("dependencies", "devDependencies", "optionalDependencies", "peerDependencies"),
     *("overrides", "resolutions", "pnpm", "catalog", "catalogs"),
+    "workspaces",  # under which Bun has its catalogs
 )
+MANIFESTS = ("package.json", "package.yaml", "package.json5")  # the others are only pnpm's
+_CHOICE = re.compile(r"\{([^{}]*,[^{}]*)\}|[@+]\(([^()]*)\)")
+_MOST_PATTERNS = 1000
 PNPM_WORKSPACE = "pnpm-workspace.yaml"
 
 
@@ -39,7 +44,9 @@ def parse_manifest(data: bytes) -> dict[str, Any]:
 def _settings(path: Path) -> dict[str, Any]:
     try:
         data = read_bytes(path)
-        if path.suffix not in (".yml", ".yaml"):
+        if path.suffix == ".json5":  # without its comments, it is nearly always YAML
+            data = plain_json(as_node_decodes(data)).encode()
+        elif path.suffix not in (".yml", ".yaml"):
             return parse_manifest(data)
         return next(iter(yaml_documents(as_node_decodes(data))), {})
     except (KeelError, OSError, ValueError):
@@ -51,7 +58,7 @@ class NpmProject:
 
     def __init__(self, start: Path) -> None:
         around = (start, *start.parents)
-        self.package = next((it for it in around if (it / "package.json").is_file()), start)
+        self.package = next((it for it in around if _has_any(str(it), MANIFESTS)), start)
         self.root, self.members = self.package, [self.package]
         for folder in (self.package, *self.package.parents):
             members = [folder, *_members(folder)]
@@ -63,7 +70,7 @@ class NpmProject:
         """Every dependency and override: the folder that states it, its name and its spec."""
         found, folders = [], list(self.members)
         for folder in folders:
-            for name in ("package.json", PNPM_WORKSPACE)[: 1 + (folder == self.root)]:
+            for name in (*MANIFESTS, PNPM_WORKSPACE) if folder == self.root else MANIFESTS:
                 document = settings(folder / name)
                 for key, spec in _texts({key: document.get(key) for key in _SPECS}):
                     found.append((folder, key, spec))
@@ -115,18 +122,36 @@ def _members(root: Path) -> list[Path]:
     if not stated or "packages" not in stated:
         stated = settings(root / "package.json").get("workspaces")
     patterns = stated.get("packages") if isinstance(stated, dict) else stated
-    return members_of(root, patterns)
+    return members_of(root, patterns, MANIFESTS)
 
 
-def members_of(root: Path, patterns: object) -> list[Path]:
-    texts = [it for it in patterns if isinstance(it, str)] if isinstance(patterns, list) else []
+def _has_any(folder: str, names: Collection[str]) -> bool:
+    return any(os.path.isfile(f"{folder}/{it}") for it in names)
+
+
+def _alternatives(pattern: str) -> Iterator[str]:
+    """What a pattern with `{a,b}` or `@(a|b)` in it stands for."""
+    pending = [pattern]
+    while pending:
+        if not (choice := _CHOICE.search(text := pending.pop())):
+            yield text
+            continue
+        parts = choice[1].split(",") if choice[1] else choice[2].split("|")
+        pending += (text[: choice.start()] + it + text[choice.end() :] for it in reversed(parts))
+
+
+def members_of(
+    root: Path, patterns: object, manifests: Collection[str] = MANIFESTS[:1]
+) -> list[Path]:
+    stated = [it for it in patterns if isinstance(it, str)] if isinstance(patterns, list) else []
+    texts = [it for each in stated for it in islice(_alternatives(each), _MOST_PATTERNS)]
     left_out = [os.path.normpath(it[1:]) for it in texts if it.startswith("!")]
     left_out += [it.removeprefix("**/").removesuffix("/**") for it in left_out]
     parts = (os.path.normpath(it).split("/") for it in texts if not it.startswith("!"))
     return [
         Path(folder)
         for folder in dict.fromkeys(it for each in parts for it in _expand(str(root), each))
-        if os.path.isfile(f"{folder}/package.json")
+        if _has_any(folder, manifests)
         and not any(fnmatchcase(os.path.relpath(folder, root), it) for it in left_out)
     ]
 
@@ -140,7 +165,7 @@ def _expand(folder: str, parts: list[str]) -> Iterator[str]:
     if first == "**":
         rest = list(dropwhile("**".__eq__, rest))  # each repeat would multiply the work
         yield from _expand(folder, rest)
-    if "*" not in first:
+    if not re.search(r"[*?[]", first):
         yield from _expand(os.path.normpath(f"{folder}/{first}"), rest)
     elif os.path.isdir(folder):
         for entry in os.scandir(folder):

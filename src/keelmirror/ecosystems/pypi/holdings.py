@@ -29,12 +29,13 @@ from keelmirror.errors import KeelError
 INSTALLED = re.compile(
     r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?\.(dist-info|egg-info|egg)", re.IGNORECASE
 )
-_HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#]+)""", re.IGNORECASE)
+_HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#?]+)""", re.IGNORECASE)
 
 
 def sites_of(folder: Path) -> list[Path]:
     """The folders that packages are installed in, under an environment or a `--target`."""
-    sites = {site.resolve() for site in folder.glob("lib*/py*/*-packages")}
+    patterns = ("lib*/py*/*-packages", "local/lib*/py*/*-packages")  # the second is Debian's
+    sites = {site.resolve() for pattern in patterns for site in folder.glob(pattern)}
     return sorted(sites) or ([folder] if any(folder.glob("*.dist-info")) else [])
 
 

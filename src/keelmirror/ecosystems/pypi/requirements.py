@@ -1,6 +1,7 @@
 """Reading requirement files, and single requirements."""
 
 import codecs
+import os
 import re
 import shlex
 from collections.abc import Iterable, Iterator, Mapping
@@ -74,6 +75,7 @@ class WantedPackages:
     holdings: list[Holding] = field(default_factory=list)
     versions: dict[str, str] = field(default_factory=dict)  # the specifiers, by project
     paths: list[Path] = field(default_factory=list)  # local archives, indexes and source trees
+    indexes: set[Path] = field(default_factory=set)  # those of them that are named as indexes
     wheels: list[Target] = field(default_factory=list)  # those that it names by address
     _seen: set[tuple[Path, bool]] = field(default_factory=set)
 
@@ -107,18 +109,26 @@ class WantedPackages:
                     if not line.option:
                         pins += filter(None, [self._requirement(line.value, line.digests, folders)])
                     elif line.option in EDITABLES + INDEXES:
-                        self.add_places([line.value], folders)
-                    elif line.option in INCLUDES + CONSTRAINTS and (
-                        included := local_path(line.value, path.parent)
-                    ):
-                        queue.append((included, pinned and line.option in INCLUDES))
+                        places = _readings(line, env)
+                        self.add_places(places, folders, indexes=line.option in INDEXES)
+                    elif line.option in INCLUDES + CONSTRAINTS:
+                        files = [local_path(it, path.parent) for it in _readings(line, env)]
+                        found = [it for it in files if it and os.path.exists(it)] or files[:1]
+                        queue += ((it, pinned and line.option in INCLUDES) for it in found if it)
             if pinned:
                 way_out = f"choose another version of {{name}} in {path.name}"
                 self.holdings.append(Holding(path, tuple(pins), way_out))
 
-    def add_places(self, places: Iterable[str], folders: list[Path]) -> None:
+    def add_places(
+        self, places: Iterable[str], folders: list[Path], *, indexes: bool = False
+    ) -> None:
+        """In each way that an installer may read them: as a path, or as a URL without a scheme."""
         for place in places:
-            self.paths += filter(None, (local_path(place, folder) for folder in folders))
+            bare = re.split("[#?\0]", place)[0]
+            readings = dict.fromkeys((place, bare, unquote(bare), os.path.expanduser(bare)))
+            paths = [local_path(it, folder) for it in readings if it for folder in folders]
+            self.paths += filter(None, paths)
+            self.indexes.update(filter(None, paths) if indexes else ())
             if place.lower().startswith("http") and filename_in(place).endswith(".whl"):
                 self.wheels += filter(None, [file_target(filename_in(place))])
 
@@ -137,6 +147,12 @@ class WantedPackages:
         if local_path(place, folders[0]):
             return None  # it is judged by its bytes
         return Pin(file.release, digests or digests_in(place), (filename_in(place),))
+
+
+def _readings(line: RequirementLine, env: Mapping[str, str]) -> list[str]:
+    """An option's value as pip reads it, and as uv does, which takes all the rest of the line."""
+    rest = _OPTION.fullmatch(expanded(line.written, env))
+    return list(dict.fromkeys([line.value, *([rest[2].strip(" \t=")] if rest else [])]))
 
 
 def parse_requirement(text: str) -> Requirement:

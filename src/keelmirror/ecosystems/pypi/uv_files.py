@@ -1,7 +1,9 @@
 """Where uv finds a project's workspace and its settings."""
 
+import glob
 import os
 from collections.abc import Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -48,9 +50,8 @@ def members(folder: Path) -> set[Path]:
 
     def matching(key: str) -> set[Path]:
         patterns = (os.path.normpath(each) for each in strings(workspace.get(key)))
-        return {
-            it.resolve() for each in patterns if each[0] not in "/." for it in folder.glob(each)
-        }
+        find = partial(glob.glob, root_dir=folder, recursive=True, include_hidden=True)
+        return {(folder / it).resolve() for each in patterns for it in find(each)}
 
     return matching("members") - matching("exclude")
 

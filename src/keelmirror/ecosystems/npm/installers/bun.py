@@ -12,6 +12,7 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
     named_copies,
+    own_value,
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installers.common import (
@@ -21,21 +22,26 @@ from keelmirror.ecosystems.npm.installers.common import (
     project_at,
 )
 from keelmirror.ecosystems.npm.installers.npm import already_here
+from keelmirror.ecosystems.npm.project import NpmProject
+from keelmirror.ecosystems.settings_files import configured
 
 _OURS = ("--cache-dir", "--backend", "--ca", "--cafile")
 _VALUED = (*_OURS, "--cwd", "--registry", "--filter", "-F", "--package", "--linker", "--omit")
 _ADDS = ("install", "i", "add", "a", "ci")
 _REPAIRS = ("update", "remove", "rm", "uninstall", "audit", "outdated", "why")
 _OTHERS = ("x", "create", "c", "init", "link", "patch", "info")
+_COMMANDS = (*_ADDS, *_REPAIRS, *_OTHERS)
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
 
 
 class Bun(JsInstaller):
     commands = ("bun", "bunx")
     programs = r"bunx?"
-    # A script may install what it imports, which the proxy and the cache vet.
-    passive = rf"bun (?!({'|'.join((*_ADDS, *_REPAIRS, *_OTHERS))}|--(cwd|filter)\S*)$).*"
-    managing = r"publish|upgrade"
+    passive = ".*"  # Node never runs it
+    managing = "upgrade"
+    cache_query = ("pm", "cache")
+    own_options = ("--cache-dir", "--backend")
+    cache_keys = r"cache|(cache\.)?dir"
     usual_caches = (".bun/install/cache",)
     source_files = ("bunfig.toml", "~/.bunfig.toml", "~/.config/.bunfig.toml", "bun.lock")
 
@@ -50,8 +56,22 @@ class Bun(JsInstaller):
             yield from cache.glob(pattern)
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
-        others = re.sub(r"--backend=\w+", "", env.get("BUN_OPTIONS", ""))
-        return {"BUN_OPTIONS": f"{_COPYING} {others.strip()}".strip()}
+        ours = r'--backend=\w+|"--cafile=[^"]*/checkpoint-bundle/[^"]*"'
+        options = [_COPYING, re.sub(ours, "", env.get("BUN_OPTIONS", "")).strip()]
+        # Last, since Bun opens only one. Only its downloads wait there, so what it copies
+        # meanwhile from a local file is judged when the command ends.
+        if access.leased_bundle:
+            options.append(f'"--cafile={access.leased_bundle}"')
+        return {
+            "BUN_OPTIONS": " ".join(filter(None, options)),
+            # Or its global packages would follow XDG_CACHE_HOME into the vetted folder.
+            "BUN_INSTALL": env.get("BUN_INSTALL") or str(_home(env) / ".bun"),
+            "BUN_INSTALL_GLOBAL_STORE": "0",  # from which what is installed would run
+        }
+
+    def installs(self, call: Invocation) -> bool:
+        """A script may install what it imports, which the proxy and the cache vet."""
+        return _read(call)[0] in _COMMANDS
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return _read(call)[0] in (*_ADDS, *_REPAIRS)
@@ -71,14 +91,23 @@ class Bun(JsInstaller):
         plan.arguments = words.rewritten(without=_OURS)
         if command in _ADDS:
             plan.check += named(call.cwd / start, specs)
-        if words.has("-g", "--global"):
-            return plan
         project = project_at(call, start)
+        if words.has("-g", "--global"):  # whose packages are a project like any other
+            project = NpmProject(_global_folder(call))
         repairs = command in _REPAIRS or words.has("--lockfile-only")
         frozen = command == "ci" or words.has("--frozen-lockfile")
         locks = judge_project(
-            plan, project, ["bun.lock"], command=command, repairs=repairs, adds=specs, frozen=frozen
+            plan,
+            call,
+            project,
+            ["bun.lock"],
+            command=command,
+            repairs=repairs,
+            adds=specs,
+            frozen=frozen,
         )
+        if words.has("--lockfile-only"):
+            plan.left = None
         if not locks and not repairs:
             plan.check.append(holdings.installed(project.root / "node_modules"))
         if repairs:
@@ -86,7 +115,19 @@ class Bun(JsInstaller):
         return plan
 
 
+def _home(env: Mapping[str, str]) -> Path:
+    return Path(own_value(env, "XDG_CACHE_HOME") or env.get("HOME") or Path.home())
+
+
+def _global_folder(call: Invocation) -> Path:
+    if folder := call.env.get("BUN_INSTALL_GLOBAL_DIR"):
+        return call.cwd / folder
+    stated = configured(Bun.source_files, "globalDir", call.env, call.cwd)
+    return next(stated, call.cwd / call.env.get("BUN_INSTALL", "") / "install/global")
+
+
 def _read(call: Invocation) -> tuple[str, Words]:
+    """Bun takes the first word that is no option for its command."""
     first = Words(call.arguments, _VALUED, stop_at=1)
     if call.name == "bunx":
         return "x", first

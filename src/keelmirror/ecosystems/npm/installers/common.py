@@ -4,7 +4,9 @@ import json
 import os
 import re
 import sys
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from keelmirror.ecosystems import semver
@@ -17,10 +19,12 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
     own_value,
+    spelled_once,
 )
 from keelmirror.ecosystems.npm import holdings
+from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.lockfiles import Lock
-from keelmirror.ecosystems.npm.project import NpmProject
+from keelmirror.ecosystems.npm.project import MANIFESTS, PNPM_WORKSPACE, NpmProject
 from keelmirror.ecosystems.npm.specs import local_tarball, release_in_url
 from keelmirror.ecosystems.pins import GIT_ARCHIVE, Holding, Pin
 from keelmirror.ecosystems.targets import Target
@@ -33,20 +37,23 @@ _PROXY_SETTINGS = (
     "YARN_HTTP_PROXY",
     "YARN_HTTPS_PROXY",
 )
-MORE_CAS = "NODE_EXTRA_CA_CERTS"
+MORE_CAS, CA_FILE = "NODE_EXTRA_CA_CERTS", "npm_config_cafile"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?[^/@:]+)(?:@(.*))?")
 _FOLDER = re.compile(r"(?:@?[^@:]+@)?(?:file:|link:|portal:|(?=[./~]|[^@].*/))(?P<path>.+)")
-_REMOVES = ("uninstall", "unlink", "remove", "rm", "r", "un", "uni")
+_REMOVES = ("uninstall", "unlink", "remove", "rm", "r", "un", "uni", "prune")
 _REPORTS = ("why", "list", "ls", "outdated", "audit")
 _COREPACK = r"/corepack/dist/\w+\.js$"  # all its commands lead there. Node reads this too
-_FLOOR = re.compile(r"(\^|~|>=|=)?\s*(\d+\.\d+\.\d+\S*)")
 
 
 class JsInstaller(Installer):
     ecosystem = "npm"
+    pauses = True  # at its file of certificates, but for Yarn 2 and later
     # Archives of git commits, and Node itself.
     other_hosts = ("codeload.github.com", "api.github.com", "bitbucket.org", "nodejs.org")
-    managing = r"config|c|get|set|publish|login|logout|adduser|whoami"  # first arguments
+    managing = r"config|c|get|set|login|logout|adduser|whoami"  # first arguments
+    # The arguments that print its cache's path. What CI restores there must not be taken for
+    # vetted, so it names the user's own.
+    cache_query: tuple[str, ...] = ()
     # Patterns that Node reads too, so that it and the agent never disagree.
     programs: str  # the file names that it goes by
     passive: str  # a file name, a space and a first argument, where such a call installs nothing
@@ -57,17 +64,30 @@ class JsInstaller(Installer):
     def installs(self, call: Invocation) -> bool:
         if re.search(_COREPACK, os.path.realpath(call.program)):
             return False  # the installer that it picks is vetted when it starts
+        if self._asks_for_cache(call):
+            return False
         return not re.fullmatch(self.passive, f"{call.name} {''.join(call.arguments[:1])}")
 
     def manages(self, call: Invocation) -> bool:
-        return bool(re.fullmatch(self.managing, "".join(call.arguments[:1])))
+        first = "".join(call.arguments[:1])
+        return bool(re.fullmatch(self.managing, first)) or self._asks_for_cache(call)
+
+    def aside(self, call: Invocation) -> Changes:
+        """The preloaded script goes by one argument, and would start it through keel again."""
+        return self.start(call, None, call.arguments, {}).env if self._asks_for_cache(call) else {}
+
+    def _asks_for_cache(self, call: Invocation) -> bool:
+        return bool(self.cache_query) and tuple(call.arguments[:2]) == self.cache_query
+
+    def is_hooked(self, call: Invocation) -> bool:
+        return _is_node(call) and str(PRELOAD) in call.env.get("NODE_OPTIONS", "")
+
+    def may_keep_cache(self, call: Invocation) -> bool:
+        return _is_node(call)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         # The preloaded script marks its requests, and those that it lets by are for other things.
-        routed = call.program.name.startswith("node") and str(PRELOAD) in call.env.get(
-            "NODE_OPTIONS", ""
-        )
-        return not routed and self.installs(call)
+        return not self.is_hooked(call) and self.installs(call)
 
     def start(
         self,
@@ -93,6 +113,10 @@ class JsInstaller(Installer):
         if node := call.env.get("KEEL_JS_NODE"):  # the preloaded script is starting it again
             plan.program, plan.arguments = Path(node), [str(call.program), *arguments]
         return plan
+
+
+def _is_node(call: Invocation) -> bool:
+    return call.program.name.startswith("node")
 
 
 def _from_corepack(program: Path) -> list[Holding]:
@@ -128,12 +152,6 @@ def preloaded(env: Mapping[str, str], access: AgentAccess) -> Changes:
     }
 
 
-def spelled_once(env: Mapping[str, str], changes: Changes) -> Changes:
-    """The changes, and the removal of other spellings, which installers take for the same."""
-    ours = {name.lower() for name in changes}
-    return dict.fromkeys(it for it in env if it.lower().replace("-", "_") in ours) | changes
-
-
 def project_at(call: Invocation, folder: str) -> NpmProject:
     return NpmProject(Path(os.path.normpath(call.cwd / folder)))
 
@@ -151,18 +169,26 @@ def wanted(specs: Collection[str]) -> list[tuple[str, str]]:
 
 
 def named(folder: Path, specs: Collection[str]) -> list[Holding]:
-    """The exact versions on a command line, and the local tarballs that it leads to."""
-    paths = [folder / os.path.expanduser(it) for spec in specs if (it := local_tarball(spec))]
+    """The exact versions on a command line, and the local tarballs that it leads to.
+
+    An option may choose members of the workspace, from whose folders paths then start.
+    """
     pins = tuple(Pin(each) for each in map(named_release, specs) if each and each.version)
-    for tree in filter(None, map(_FOLDER.fullmatch, specs)):
-        package = Path(os.path.normpath(folder / os.path.expanduser(tree["path"])))
-        if os.path.isfile(package / "package.json"):
-            paths += NpmProject(package).tarballs()
+    files = [os.path.expanduser(it) for it in map(local_tarball, specs) if it]
+    folders = [os.path.expanduser(it["path"]) for it in map(_FOLDER.fullmatch, specs) if it]
+    members = NpmProject(Path(os.path.normpath(folder))).members if files or folders else []
+    paths: list[Path] = []
+    for start in dict.fromkeys([folder, *members]):
+        paths += (start / it for it in files)
+        for package in (Path(os.path.normpath(start / it)) for it in folders):
+            if any(os.path.isfile(package / it) for it in MANIFESTS):
+                paths += NpmProject(package).tarballs()
     return [*holdings.local_files(paths), Holding(Path("the command line"), pins)]
 
 
 def judge_project(
     plan: Plan,
+    call: Invocation,
     project: NpmProject,
     lockfiles: Sequence[str],
     *,
@@ -171,33 +197,59 @@ def judge_project(
     adds: Collection[str] = (),
     frozen: bool = False,
     is_left_out: Callable[[Holding, Sequence[Target]], bool] = lambda *_: False,
+    past_stop: Changes | None = None,
 ) -> list[Lock]:
-    """Have the project's lockfile checked and its files prefetched.
+    """Have the project's lockfile checked, its files prefetched, and its tree judged afterwards.
 
-    A command that may repair the lockfile goes ahead with only its local tarballs checked. It
-    cannot get another stopped file, since the agent and the vetted caches have none.
+    A command that may repair the lockfile goes ahead, with the changes `past_stop`, once its local
+    tarballs are clear. The agent and the vetted caches have no other stopped file to give it.
     """
-    found = _locks([project.root], lockfiles) or _locks(project.members, lockfiles)
+
+    def read() -> list[tuple[Holding, Lock]]:
+        return _locks([project.root], lockfiles) or _locks(project.members, lockfiles)
+
+    found = read()
     locks = [lock for _, lock in found]
     plan.prefetch += [release for lock in locks for release in lock.downloads]
     plan.wants += wanted(adds)
     if not locks:
         plan.wants += project.wants()
+    if command in _REPORTS and "fix" not in adds:
+        return locks
+    since = time.time() if command in _REMOVES else 0
+    plan.left = partial(trees.installed, project.members, since)
+    if call.paused and _is_node(call):  # so it may have a cache that no stop reaches
+        plan.check += [holding for holding, _ in found] or trees.installed(project.members)
+        plan.check += holdings.local_files(project.tarballs())
+        return locks
     added = {release.project for spec in adds if (release := named_release(spec))}
     if added and not repairs:  # another version of something that it has, which may be the cause
         repairs = any(
             pin.release.project in added for it in locks for pin in it.pins if pin.release
         )
-    if not repairs:
-        plan.check += [holding for holding, _ in found]
-        plan.check += holdings.local_files(project.tarballs())
-        plan.mend = lambda holding, stopped: (
-            any(holding is it for it, _ in found)
-            and ((not frozen and _ruled_out(project, stopped)) or is_left_out(holding, stopped))
-        )
-    elif command not in _REPORTS or "fix" in adds:
+    if repairs:
         leaving = [name for name, spec in wanted(adds) if spec or command in _REMOVES]
         plan.check += holdings.local_files(project.tarballs(leaving), found)
+        checked = [it._replace(pins=lock.pins) for it, lock in found] if past_stop else []
+    else:
+        plan.check += holdings.local_files(project.tarballs())
+        checked = [holding for holding, _ in found]
+    plan.check += checked
+
+    def mend(holding: Holding, stopped: list[Target]) -> bool:
+        if not any(holding is it for it in checked):
+            return False
+        if not repairs and not is_left_out(holding, stopped):
+            # Nothing can fail a paused installer that finds its tree up to date.
+            if frozen or (call.paused and _has_any(project.members, stopped)):
+                return False
+            if not _was_edited(project, holding.path):
+                return False
+            plan.left = lambda: [*(it for it, _ in read()), *trees.installed(project.members)]
+        plan.env |= spelled_once(call.env, past_stop or {})
+        return True
+
+    plan.mend = mend
     return locks
 
 
@@ -211,11 +263,13 @@ def leaves_out(
     """Whether npm or pnpm omits all these, and none is in the projects whose trees it keeps."""
     from keelmirror.ecosystems.npm.layout.left_out import left_out
 
-    trees = (holdings.installed(it / "node_modules") for it in staying)
     omitted = left_out(lock.path, words, call.env)
-    return all((it.project, it.version) in omitted for it in stopped) and not any(
-        pin.release in stopped for tree in trees for pin in tree.pins
-    )
+    is_omitted = all((it.project, it.version) in omitted for it in stopped)
+    return is_omitted and not _has_any(staying, stopped)
+
+
+def _has_any(projects: Sequence[Path], releases: Sequence[Target]) -> bool:
+    return any(pin.release in releases for tree in trees.installed(projects) for pin in tree.pins)
 
 
 def _locks(folders: Sequence[Path], names: Sequence[str]) -> list[tuple[Holding, Lock]]:
@@ -223,19 +277,8 @@ def _locks(folders: Sequence[Path], names: Sequence[str]) -> list[tuple[Holding,
     return [holdings.locked(path, path.name) for path in firsts if path]
 
 
-def _ruled_out(project: NpmProject, stopped: Sequence[Target]) -> bool:
-    """Whether package.json was edited so that a plain install replaces each of these."""
-    floors: dict[str, list[re.Match[str] | None]] = {}
-    for _, key, spec in project.specs():
-        floors.setdefault(key.removeprefix("**/"), []).append(_FLOOR.fullmatch(spec))
-
-    def excludes(floor: re.Match[str] | None, version: str) -> bool:
-        if floor is None:
-            return False
-        exact = floor[1] in (None, "=")
-        return floor[2] != version if exact else semver.order(floor[2]) > semver.order(version)
-
-    return all(
-        any(excludes(floor, release.version or "") for floor in floors.get(release.project, ()))
-        for release in stopped
-    )
+def _was_edited(project: NpmProject, lockfile: Path) -> bool:
+    """Whether a plain install may lock again. What it then leaves shows whether that has helped."""
+    files = (it / name for it in project.members for name in (*MANIFESTS, PNPM_WORKSPACE))
+    locked = lockfile.stat().st_mtime_ns
+    return any(it.stat().st_mtime_ns >= locked for it in files if it.is_file())

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import tempfile
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -18,10 +19,13 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
     all_but,
+    spelled_once,
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installed import read_package
+from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
+    CA_FILE,
     JsInstaller,
     judge_project,
     leaves_out,
@@ -29,7 +33,6 @@ from keelmirror.ecosystems.npm.installers.common import (
     named_release,
     preloaded,
     project_at,
-    spelled_once,
 )
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
@@ -46,7 +49,7 @@ _REPAIRS = (
     *("update", "up", "upgrade", "udpate", "audit"),
 )
 _PUBLISHES = (
-    "publish",
+    "publish",  # which alone runs the project's scripts
     "unpublish",
     "deprecate",
     "undeprecate",
@@ -68,9 +71,13 @@ class NpmCli(JsInstaller):
     )
 
     managing = "|".join(
-        [*_PUBLISHES, "config|c|get|set|login|logout|adduser|token|owner|access|team|org|profile"]
+        [
+            *_PUBLISHES[1:],
+            "config|c|get|set|login|logout|adduser|token|owner|access|team|org|profile",
+        ]
     )
     usual_caches = (".npm",)
+    cache_keys = "cache"
     source_files = (
         *(".npmrc", "~/.npmrc", "$npm_config_userconfig", "$NPM_CONFIG_USERCONFIG", "/etc/npmrc"),
         *("package-lock.json", "npm-shrinkwrap.json", "deno.lock"),
@@ -97,7 +104,15 @@ class NpmCli(JsInstaller):
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         # These outrank a proxy in .npmrc.
         proxies: Changes = dict.fromkeys(("npm_config_proxy", "npm_config_https_proxy"), access.url)
+        if access.leased_bundle:  # for those whose script has replaced NODE_OPTIONS
+            proxies[CA_FILE] = str(access.leased_bundle)
         return preloaded(env, access) | spelled_once(env, proxies | {"npm_config_noproxy": NO_HOST})
+
+    def installs(self, call: Invocation) -> bool:
+        return _is_unknown(call) or super().installs(call)
+
+    def downloads_only_packages(self, call: Invocation) -> bool:
+        return not _is_unknown(call) and super().downloads_only_packages(call)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         npx = call.name.startswith("npx")
@@ -129,6 +144,7 @@ class NpmCli(JsInstaller):
         repairs = command in _REPAIRS or lock_only
         locks = judge_project(
             plan,
+            call,
             project,
             ("npm-shrinkwrap.json", "package-lock.json"),
             command=command,
@@ -140,12 +156,21 @@ class NpmCli(JsInstaller):
             ),
         )
         plan.prefetch += {Target("npm", it.project) for lock in locks for it in lock.unresolved}
+        if lock_only:
+            plan.left = None
+        elif _is_unknown(call):  # as likely as not, it runs a script for long
+            plan.left, plan.offline = partial(trees.installed, project.members, time.time()), {}
         if lock_only or command not in (*_CLEAN, *_ADDS, "update"):
             plan.prefetch, plan.wants = [], []
         ignored = words.has("--no-package-lock") or words.value("--package-lock") == "false"
         if (ignored or not locks) and not repairs:  # npm then keeps what is there
             plan.check.append(holdings.installed(project.root / "node_modules"))
         return plan
+
+
+def _is_unknown(call: Invocation) -> bool:
+    """By the time that npm is paused, it has overwritten its arguments with its name."""
+    return call.paused and call.name == "npm" and not call.arguments
 
 
 def _fill(cache: Path, tarballs: list[bytes | memoryview | Path]) -> None:

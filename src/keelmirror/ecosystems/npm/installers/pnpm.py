@@ -18,16 +18,17 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
     all_but,
-    named_copies,
+    own_value,
+    spelled_once,
 )
 from keelmirror.ecosystems.npm import holdings
+from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
     leaves_out,
     named,
     project_at,
-    spelled_once,
 )
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
@@ -53,11 +54,17 @@ _VALUED = (
 _INSTALLS = (
     *("install", "i", "add", "ci", "clean-install", "install-test", "it", "fetch", "deploy"),
     *("link", "ln", "unlink", "prune", "dedupe", "rebuild", "rb", "patch", "patch-commit"),
+    *("ic", "install-clean", "patch-remove"),
 )
 _REPAIRS = ("update", "up", "upgrade", "remove", "rm", "uninstall", "un", "uni", "audit", "import")
+_OTHERS = ("run", "exec", "dlx", "create", "store", "publish", "test", "start")
+_RECURSIVE = ("recursive", "multi", "m")
+# pnpm 12 holds a lockfile against the listings, which lack what is stopped, before it changes it.
+_PAST_STOP: Changes = {"pnpm_config_trust_lockfile": "true"}
 _COPYING = "clone-or-copy"  # through a hard link, an edit would reach the store
 # Each connection costs the agent a TLS handshake, and pnpm would open about a hundred.
 _CONCURRENCY, _CONNECTIONS = "pnpm_config_network_concurrency", "16"
+_CACHE = re.compile(r"sto(r(e(di?)?)?)?|cachedi?")
 _STORE_LINE = re.compile(r"""^([ \t]*+"?storeDir"?: *)["']?.*/(v\d+)["']?(,?)$""", re.M)
 
 
@@ -66,14 +73,16 @@ class Pnpm(JsInstaller):
     programs = r"pn|pnx|pnp[mx](\.[cm]?js)?"
     # `pnpm run` is not among them: it installs first, if node_modules is out of date.
     passive = r"pn(pm\S*)? (config|c|get|set|publish|login|logout|adduser|whoami|completion)"
-    pauses = True
-    own_options = _OURS
     own_variables = tuple(
         f"pnpm_config_{it}"
         for it in ("https_proxy", "http_proxy", "no_proxy", "package_import_method")
     )
+    cache_query = ("store", "path")
+    cache_keys = "store|store-dir|storeDir|cache-dir|cacheDir"
     usual_caches = (".local/share/pnpm/store",)
-    source_files = ("pnpm-workspace.yaml", "pnpm-lock.yaml", "~/.config/pnpm/*")
+    source_files = (
+        *("pnpm-workspace.yaml", "pnpm-lock.yaml", "~/.config/pnpm/*", ".npmrc", "~/.npmrc"),
+    )
 
     def caches(self, cache: Path) -> dict[str, Path]:
         store = cache / "pnpm-store"
@@ -84,30 +93,51 @@ class Pnpm(JsInstaller):
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
         """Without its index, the store's files are only of use to a package that comes again."""
         for store in cache.glob("pnpm-store/*"):
-            yield from named_copies(store, "index/*/*", files)
-            yield from all_but(store, "files", "index", "projects", "tmp")
+            yield from store.glob("files/*/*.*")  # where pnpm 9 has its index
+            # Programs that an earlier keel has let it install run from `links`.
+            yield from all_but(store, "files", "links", "projects", "tmp")
         yield cache / "pnpm-cache"
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         settings = {"https_proxy": access.url, "http_proxy": access.url, "no_proxy": NO_HOST}
         settings |= {"cafile": env["SSL_CERT_FILE"], "package_import_method": _COPYING}
+        # Or what is installed would run from the store, and an edit would reach other projects.
+        settings["enable_global_virtual_store"] = "false"
         return spelled_once(env, {f"pnpm_config_{name}": it for name, it in settings.items()})
+
+    def aside(self, call: Invocation) -> Changes:
+        own = {"pnpm_config_cafile": own_value(call.env, "pnpm_config_cafile")}
+        return super().aside(call) | own
+
+    def options_to_drop(self, call: Invocation) -> Sequence[str]:
+        """pnpm 10 takes any unambiguous start of a name, and names in camel case."""
+
+        def is_ours(option: str) -> bool:
+            name = option.lower().replace("-", "").removeprefix("config.")
+            return name in (it.replace("-", "") for it in _OURS) or bool(_CACHE.fullmatch(name))
+
+        return [it for it in Words(call.arguments, ()).names() if is_ours(it)]
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         dlx = call.name.startswith(("pnpx", "pnx"))
-        words = Words(call.arguments, _VALUED, stop_at=1)
+        ours = self.options_to_drop(call)
+        commands = () if dlx else (*_INSTALLS, *_REPAIRS, *_OTHERS, *_RECURSIVE)
+        read = partial(Words, call.arguments, (*_VALUED, *ours), commands=commands)
+        words = read(stop_at=1)
         command = "dlx" if dlx else "".join(words.plain[:1])
-        if command in (*_INSTALLS, *_REPAIRS, "store", "recursive"):
-            words = Words(call.arguments, _VALUED)
+        if command in _RECURSIVE:
+            command = "".join((words := read(stop_at=2)).plain[1:])
+        if command in (*_INSTALLS, *_REPAIRS, "store"):
+            words = read()
         elif command in ("dlx", "create") and not dlx:
-            words = Words(call.arguments, _VALUED, stop_at=2)
-        specs = words.plain if dlx else words.plain[1:]
+            words = read(stop_at=2)
+        specs = words.plain if dlx else words.plain[1 + (words.plain[:1] != [command]) :]
         store = call.env["pnpm_config_store_dir"]
         # pnpm 10 takes them only from its arguments.
         options = [f"--config.store-dir={store}", f"--config.cache-dir={cache / 'pnpm-cache'}"]
         options.append(f"--config.package-import-method={_COPYING}")
-        plan = self.start(call, access, [*options, *words.rewritten(without=_OURS)], {})
-        if command not in (*_INSTALLS, *_REPAIRS, "store", "recursive"):
+        plan = self.start(call, access, [*options, *words.rewritten(without=ours)], {})
+        if command not in (*_INSTALLS, *_REPAIRS, "store"):
             plan.offline = dict.fromkeys(("pnpm_config_offline", "npm_config_offline"), "true")
             plan.offline["pnpm_config_verify_deps_before_run"] = "false"
         start = words.value("--dir", "-C", "--prefix")
@@ -118,6 +148,8 @@ class Pnpm(JsInstaller):
             home = Path(call.env.get("PNPM_HOME") or data / "pnpm")
             for state in home.glob("global/*/node_modules/.modules.yaml"):
                 name_store(state, store)
+            if command in ("add", "install", "i", "update", "up", "upgrade"):
+                plan.left = lambda: trees.installed(home.glob("global/*"))
         if command in ("dlx", "create", "store", "help", "") or words.has("-g", "--global"):
             return plan
         project = project_at(call, words.value("--lockfile-dir") or start)
@@ -134,6 +166,7 @@ class Pnpm(JsInstaller):
         lockfile = ["pnpm-lock.yaml"]
         locks = judge_project(
             plan,
+            call,
             project,
             lockfile,
             command=command,
@@ -141,7 +174,10 @@ class Pnpm(JsInstaller):
             adds=specs,
             frozen=frozen,
             is_left_out=partial(leaves_out, words, call, project.members),
+            past_stop=_PAST_STOP,
         )
+        if lock_only or plan.offline is not None:
+            plan.left = None
         if call.program.resolve().suffix != ".cjs":  # after pnpm 10, it verifies against listings
             plan.prefetch += {Target("npm", it.project) for it in plan.prefetch}
         if lock_only or command not in _INSTALLS:

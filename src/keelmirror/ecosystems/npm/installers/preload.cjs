@@ -69,7 +69,6 @@ function route(address) {
     request.setHeader('Host', url.host)
     request.setHeader('Keel-Installer', '1') // so every host is taken for a registry
     if (!request.hasHeader('Accept')) request.setHeader('Accept', 'application/json') // Yarn 4
-    request.removeHeader('Authorization') // it is meant for another registry
     // Yarn 1 asks this of an https URL's socket. The agent on loopback needs no certificate.
     request.on('socket', (socket) => { socket.authorized = true })
     return request

@@ -1,15 +1,22 @@
 """The installers of npm's packages."""
 
-from collections.abc import Mapping
+import os
+import re
+from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
 
-from keelmirror.ecosystems.installer import Plan
-from keelmirror.ecosystems.npm.installers import local_files
+from keelmirror.ecosystems.installer import CHECKPOINT, Invocation, Plan, own_value
+from keelmirror.ecosystems.npm.installers import local_files, trees
 from keelmirror.ecosystems.npm.installers.bun import Bun
-from keelmirror.ecosystems.npm.installers.common import MORE_CAS
+from keelmirror.ecosystems.npm.installers.common import CA_FILE, MORE_CAS
 from keelmirror.ecosystems.npm.installers.npm import NpmCli
 from keelmirror.ecosystems.npm.installers.pnpm import Pnpm
 from keelmirror.ecosystems.npm.installers.prefetch import prefetch
 from keelmirror.ecosystems.npm.installers.yarn import Yarn
+from keelmirror.ecosystems.npm.project import NpmProject
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.settings_files import configured
+from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
 
 
@@ -17,6 +24,7 @@ class NpmToolchain(Toolchain):
     installers = (NpmCli(), Pnpm(), Yarn(), Bun())
     questions = ("ask",)
     interpreters = r"node(js)?"
+    uploaders = r"(npm|pn|yarn|bun)\S* publish|yarn\S* npm"
     ca_variables = (MORE_CAS,)
     other_caches = {
         "COREPACK_HOME": "node/corepack",
@@ -28,6 +36,25 @@ class NpmToolchain(Toolchain):
 
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         await prefetch(agent, plan)
+
+    def own_bundles(self, call: Invocation) -> list[str]:
+        files = [it for each in self.installers for it in each.source_files]
+        stated = configured(files, "cafile", call.env, call.cwd)
+        named = [own_value(call.env, CA_FILE), own_value(call.env, MORE_CAS)]
+        options = re.findall(r"--cafile[= ]([^\s\"']+)", call.env.get("BUN_OPTIONS", ""))
+        named += (it for it in options if not it.endswith(CHECKPOINT))
+        return [*filter(None, named), *map(str, stated)]
+
+    def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
+        project = NpmProject(call.cwd)
+        for modules in (it / trees.MODULES for it in (project.package, project.root)):
+            if os.path.isdir(modules) and modules.stat().st_ctime >= (time := since(modules)):
+                return trees.installed(project.members, time)
+        return []
+
+    def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
+        if left.path.name == trees.MODULES:
+            trees.take_out(left.path, stopped, since)
 
     async def answer(self, agent: AgentServices, question: HookQuestion) -> Mapping[str, object]:
         return await local_files.answer(agent, *question.words)

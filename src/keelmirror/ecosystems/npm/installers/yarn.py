@@ -48,9 +48,14 @@ class Yarn(JsInstaller):
     # Any other word is a script's name, or a command that only looks.
     passive = rf"\S+ (-v|--version|(?!({'|'.join((*_REPAIRS, *_INSTALLS, *_OTHERS))})$)\w[\w:-]*)"
 
-    managing = r"config|publish|login|logout|owner|tag|team|npm"
+    managing = r"config|login|logout|owner|tag|team|npm"
     usual_caches = (".yarn/berry/cache", "/usr/local/share/.cache/yarn")
     source_files = (".yarnrc", ".yarnrc.yml", "~/.yarnrc", "~/.yarnrc.yml", "yarn.lock")
+    cache_query = ("cache", "dir")
+    cache_keys = r"(--(\w+\.)?)?(preferred-)?cache-folder"
+
+    def manages(self, call: Invocation) -> bool:
+        return super().manages(call) and list(call.arguments[:2]) != ["npm", "publish"]
 
     def hides_output(self, env: Mapping[str, str]) -> bool:
         return "BERRY_BIN_FOLDER" in env  # Yarn 4 puts it in a log
@@ -103,12 +108,10 @@ class Yarn(JsInstaller):
         ]
         own += [at / str(rc["cacheFolder"]) for at, rc in modern if rc.get("cacheFolder")]
         own.append(project.root / ".yarn" / "cache")
-        has_own = own[-1].is_dir() or any(
-            str(rc.get("enableGlobalCache")).lower() == "false" for _, rc in modern
-        )
         is_classic = (call.program.resolve().parent.parent / "lib" / "cli.js").exists()
         vetted = str(cache / "yarn-cache")
-        env: Changes = {"YARN_CACHE_FOLDER": None if has_own and not is_classic else vetted}
+        # Its successors use their global folder, or else a cache in the project.
+        env: Changes = {"YARN_CACHE_FOLDER": vetted if is_classic else None}
         if is_classic or command == "global":  # Yarn 1 keeps no cache there, but its packages
             env["YARN_GLOBAL_FOLDER"] = own_value(call.env, "YARN_GLOBAL_FOLDER")
         if any(rc.get("nmMode") == "hardlinks-global" for _, rc in modern):
@@ -133,6 +136,7 @@ class Yarn(JsInstaller):
             frozen = words.has("--frozen-lockfile", "--immutable")
             judge_project(
                 plan,
+                call,
                 project,
                 ["yarn.lock"],
                 command=command,
@@ -140,6 +144,8 @@ class Yarn(JsInstaller):
                 adds=specs,
                 frozen=frozen,
             )
+            if command == "set" or words.value("--mode") == "update-lockfile":
+                plan.left = None
         cached = {release for folder in own for release in read_project_cache(folder)}
         plan.prefetch = [it for it in plan.prefetch if installs and it not in cached]
         plan.wants = plan.wants if installs else []

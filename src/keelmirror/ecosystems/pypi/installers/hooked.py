@@ -15,37 +15,55 @@ launcher: Any = sys.modules["keel_launcher"]  # which `sitecustomize` has loaded
 
 ARCHIVES = (".whl", ".tar.gz", ".tgz", ".zip", ".tar")  # pip unpacks a .tar by its content
 PIP_TRIPWIRE = "PIP_UPGRADE_STRATEGY"
+_CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
 
 
-def _ask(
+def _converse(
     how: str, argv: list[str], sites: bool = False, meanwhile: Callable[[], None] = lambda: None
-) -> dict[str, Any]:
-    """The agent's answer to a hooked Python, which ends here if there is none."""
+) -> Any:
+    """A conversation with its answer. A hooked Python ends here if there is none."""
     paths = [path for path in sys.path if sites and path.endswith("-packages")]
     request = {"how": how, "argv": argv, "sites": paths}
     try:
-        agent = launcher.Conversation(
-            request, dict(os.environ), launcher.start_elsewhere, meanwhile
-        )
+        return launcher.Conversation(request, dict(os.environ), launcher.start_elsewhere, meanwhile)
     except launcher.CommandRefused as stop:
         launcher.tell(stop.args[1])
         os._exit(stop.args[0])
     except Exception as error:  # Python would report it, and then run the installer
         launcher.tell([f"keel: cannot vet this installer: {error!r}"])
         os._exit(1)
-    agent.close()
-    return dict(agent.answer)
 
 
 def hook(name: str) -> None:
     """Vet the installer that this Python is about to run, and set it up in place."""
-    answer = _ask("hook", [name, *sys.argv[1:]], sites=True, meanwhile=_import_ahead)
+    agent = _converse("hook", [name, *sys.argv[1:]], sites=True, meanwhile=_import_ahead)
+    answer = agent.answer
+    if answer["judged"]:
+        atexit.register(_finish, agent, os.getpid())
+    else:
+        agent.close()
+    if answer["first"]:
+        if not (child := os.fork()):
+            sys.argv[1:] = answer["first"]
+            return hook(name)
+        if status := os.waitpid(child, 0)[1]:
+            os._exit(os.WEXITSTATUS(status) or 1)
     sys.argv[1:] = answer["argv"][1:]
     os.environ.clear()
     os.environ.update(answer["env"])
     if answer["watch"]:
         _watch_archives(answer["env"])
+    return None
+
+
+def _finish(agent: Any, pid: int) -> None:
+    """Have what the installer has left judged. Its own exit code is not known here."""
+    ending = agent.finish(0, launcher.start_elsewhere) if os.getpid() == pid else {}
+    if "exit" in ending:
+        sys.stdout.flush()
+        launcher.tell(ending["lines"])
+        os._exit(ending["exit"])
 
 
 def _import_ahead() -> None:
@@ -62,10 +80,21 @@ def hook_build(script: str) -> None:
     def after() -> None:
         os.environ.update(env)
         os.chdir(cwd)
-        _ask("build", [script])
+        _converse("build", [script]).close()
 
-    _ask("build", [], sites=True)
+    _converse("build", [], sites=True).close()
     atexit.register(after)
+
+
+def hook_tox() -> None:
+    """Give what tox starts keel's variables, also where an environment has its own `pass_env`."""
+    ours = {name: it for name, it in os.environ.items() if name.startswith(("KEEL_", _CHECKPOINT))}
+
+    def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "subprocess.Popen" and isinstance(env := arguments[3], dict):
+            env.update({name: it for name, it in ours.items() if name not in env})
+
+    sys.addaudithook(audit)
 
 
 def allow_pip_library() -> None:

@@ -20,7 +20,7 @@ from keelmirror.ecosystems.installer import (
     script,
 )
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive
-from keelmirror.ecosystems.pypi.installers import common
+from keelmirror.ecosystems.pypi.installers import common, sites
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, local_path
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
@@ -32,15 +32,23 @@ _VALUED = frozenset(
     --all-releases --only-final --no-binary --only-binary --index-url --extra-index-url -d --dest
     --refresh-package --find-links --uploaded-prior-to --python --log --keyring-provider --proxy -w
     --retries --timeout --exists-action --trusted-host --cert --client-cert --cache-dir -o --output
-    --use-feature --use-deprecated --resume-retries --wheel-dir --global-option""".split()  # noqa: SIM905
+    --use-feature --use-deprecated --resume-retries --wheel-dir --global-option
+    --default-timeout --log-file --local-log""".split()  # noqa: SIM905
 )
+_FLAGS = ("--upgrade",)  # a whole name, though another starts with it
 _INSTALLING = ("install", "download", "wheel", "lock")
+_COMMANDS = (
+    *_INSTALLING,
+    *("uninstall", "freeze", "inspect", "list", "show", "check", "config", "search", "cache"),
+    *("index", "hash", "completion", "debug", "help"),
+)
+_WAY_OUT = "run `pip uninstall {name}`"
 _AGAIN = "keel-python"
 # With PIP_PYTHON set, a pip that the hook missed (under `python -I`, or with PYTHONPATH replaced)
 # starts itself again under this script, which gives it its own Python with the hook.
 _AGAIN_SCRIPT = f"""\
 python=$(tr '\\0' '\\n' < /proc/$PPID/cmdline | head -n 1)
-PYTHONPATH={shlex.quote(str(HOOK))} exec "$python" "$@" """
+PYTHONPATH={shlex.quote(str(HOOK))}${{PYTHONPATH:+:$PYTHONPATH}} exec "$python" "$@" """
 # pip reads this only after that restart, of which it is capable from 22.3 on.
 _TRIPWIRE = common.Tripwire(
     ("PIP_UPGRADE_STRATEGY",),
@@ -53,6 +61,7 @@ class Pip(Installer):
     ecosystem = "pypi"
     commands = ("pip", "pip3")
     hooked = skips_indexes = True
+    cache_keys = "cache[-_]dir"
     source_files = (
         *("/etc/pip.conf", "/etc/xdg/pip/pip.conf", "~/.pip/pip.conf", "~/.config/pip/pip.conf"),
         *("$PIP_CONFIG_FILE", "$VIRTUAL_ENV/pip.conf", "*requirements*.txt", "requirements/*.txt"),
@@ -87,14 +96,14 @@ class Pip(Installer):
         }
 
     def installs(self, call: Invocation) -> bool:
-        words = Words(call.arguments, _VALUED)
+        words = _words(call)
         elsewhere = words.has("--python") or _own_python(call)
         if elsewhere and "_PIP_RUNNING_IN_SUBPROCESS" not in call.env:
             return False  # it only starts another pip, which the hook sees
         return "".join(words.plain[:1]) in _INSTALLING and not words.has("-h", "--help")
 
     def manages(self, call: Invocation) -> bool:
-        return Words(call.arguments, _VALUED).plain[:1] == ["cache"]
+        return _words(call).plain[:1] == ["cache"]
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return True
@@ -103,14 +112,15 @@ class Pip(Installer):
         return _TRIPWIRE.lifted(call.env) | {"PIP_PYTHON": _own_python(call)}
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
-        words, wanted = Words(call.arguments, _VALUED), WantedPackages()
+        words, wanted = _words(call), WantedPackages()
+        caches = [it for it in words.names() if _in_full(it) == "--cache-dir"]
         command, *requirements = words.plain
         wanted.add_words(requirements, call.cwd)
         for place in words.values("-r", "--requirement"):
             if (path := local_path(place, call.cwd)) and os.path.isfile(path):
                 wanted.add_file(path, call.cwd, call.env)
         installed = [
-            common.staying(environment(site, "run `pip uninstall {name}`"), wanted.versions)
+            common.staying(environment(site, _WAY_OUT), wanted.versions)
             for site in (_sites(call, words) if command == "install" else ())
         ]
         if words.has("--force-reinstall"):
@@ -122,17 +132,19 @@ class Pip(Installer):
         archives = [archive(path) for path in wanted.paths if is_archive(path)]
         plan = Plan(
             env=self.aside(call),
-            arguments=words.rewritten(["--cache-dir"], more),
+            arguments=words.rewritten(caches, more),
             check=[*wanted.holdings, *installed, *archives],
             prefetch=common.to_prefetch(wanted.holdings, installed),
             watch=True,
         )
+        if command == "install" and not words.has("--dry-run"):
+            plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
         venv = next((it.parents[2] for it in call.sites if it.parents[2:]), None)
         plan.mend = partial(common.leaves_out, words, call.cwd, call.env, venv, wanted.holdings)
         if not words.has("--no-deps"):
             plan.prefetch += common.to_explore(wanted, installed)
         if words.has("-U", "--upgrade"):
-            again = words.rewritten(["--cache-dir"], [*more, "--force-reinstall"])
+            again = words.rewritten(caches, [*more, "--force-reinstall"])
             common.upgrade_away(plan, wanted.versions, again)
         return plan
 
@@ -152,6 +164,18 @@ class PipCompile(Installer):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         return Plan(watch=True)
+
+
+def _words(call: Invocation) -> Words:
+    """pip takes any unambiguous start of an option's name."""
+    names = Words(call.arguments, ()).names()
+    valued = {it for it in names if it.startswith("--") and it not in _FLAGS and _in_full(it)}
+    return Words(call.arguments, {*_VALUED, *valued}, commands=_COMMANDS)
+
+
+def _in_full(start: str) -> str | None:
+    fitting = [start] if start in _VALUED else [it for it in _VALUED if it.startswith(start)]
+    return fitting[0] if len(fitting) == 1 else None
 
 
 def _own_python(call: Invocation) -> str | None:

@@ -17,16 +17,19 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
     all_but,
+    generate,
     own_value,
 )
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pins import Holding, open_regular
 from keelmirror.ecosystems.pypi import uv_files
 from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
-from keelmirror.ecosystems.pypi.installers import common
+from keelmirror.ecosystems.pypi.installers import common, sites
+from keelmirror.ecosystems.pypi.installers.pip import HOOK
 from keelmirror.ecosystems.pypi.requirements import WantedPackages
 
-_VALUED = ("-C", "--directory", "-P", "--project", "-G", "--group", "-E", "--extras", "--source")
+_PLACES = ("-C", "--directory", "-P", "--project")
+_VALUED = (*_PLACES, "-G", "--group", "-E", "--extras", "--source", "--dist-dir")
 # Poetry takes any unambiguous start of a command's name, and plugins add commands. So it is these
 # that are listed, and all others are vetted.
 _HARMLESS = re.compile(
@@ -37,12 +40,27 @@ _TRIPWIRE = common.Tripwire(
     ("POETRY_INSTALLER_MAX_WORKERS",),
     "keel cannot vet a Poetry that ignores PYTHONPATH: start it by the name `poetry`",
 )
+# A script's first line, or the second where the path is long or has spaces.
+_IGNORING = re.compile(
+    r"""#!(/bin/sh\n'''exec' )?(["'](?P<quoted>.+?)["']|(?P<python>\S+))"""
+    r" (?P<options>-[a-zA-Z]*[EI][a-zA-Z]*)\s"
+)
+_LOADER = """\
+import runpy, sys
+sys.argv[0] = {script}
+sys.modules.pop("sitecustomize", None)
+sys.path.insert(0, {hook})
+import sitecustomize
+runpy.run_path({script}, run_name="__main__")
+"""
 
 
 class Poetry(Installer):
     ecosystem = "pypi"
     commands = ("poetry",)
-    source_files = ("poetry.lock",)
+    hooked = True
+    cache_keys = "cache-dir"
+    source_files = ("poetry.lock", "poetry.toml", "~/.config/pypoetry/config.toml")
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"POETRY_CACHE_DIR": cache / "poetry"}
@@ -58,19 +76,34 @@ class Poetry(Installer):
         return _TRIPWIRE.armed(env)
 
     def installs(self, call: Invocation) -> bool:
-        return not _HARMLESS.fullmatch(_command(call))
+        return not _HARMLESS.fullmatch(_command(call)) or _builds_first(call)
 
     def manages(self, call: Invocation) -> bool:
-        return not self.installs(call) and _command(call) not in ("run", "shell")
+        return bool(_HARMLESS.fullmatch(it := _command(call))) and it not in ("run", "shell")
+
+    def with_hook(self, call: Invocation, access: AgentAccess) -> Plan:
+        """pipx has Python ignore PYTHONPATH, so there a script of the same name loads the hook."""
+        plan = Plan(env=_environments_setting(call))
+        with open_regular(call.program) as file:
+            found = _IGNORING.match(os.fsdecode(file.read(4096)))
+        if found:
+            text = _LOADER.format(script=ascii(str(call.program)), hook=ascii(str(HOOK)))
+            folder = access.folder / "poetry" / sha256(text.encode()).hexdigest()[:16]
+            plan.program = Path(found["python"] or found["quoted"])
+            loader = str(generate(folder / "poetry", text))
+            plan.arguments = [found["options"], loader, *call.arguments]
+        return plan
 
     def aside(self, call: Invocation) -> Changes:
-        # Its environments would otherwise move with the cache.
-        environments = str(_environments_folder(call, _project(call)))
-        return _TRIPWIRE.lifted(call.env) | {"POETRY_VIRTUALENVS_PATH": environments}
+        return _TRIPWIRE.lifted(call.env) | _environments_setting(call)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         words, wanted = Words(call.arguments, _VALUED), WantedPackages()
         command, *names = words.plain
+        if command == "publish":  # which gets the user's own network, so the build goes first
+            kept = [word for it in _PLACES for value in words.values(it) for word in (it, value)]
+            first = ["build", *kept, *(f"--output={it}" for it in words.values("--dist-dir"))]
+            return Plan(self.aside(call), words.rewritten(["--build"]), first=first)
         project = _project(call)
         lock, environments = project / "poetry.lock", _environments_folder(call, project)
         if lock.is_file() and command not in _NOT_FROM_THE_LOCK:
@@ -92,7 +125,15 @@ class Poetry(Installer):
         # Its own git client would be taken for a download of packages.
         env = self.aside(call) | {"POETRY_SYSTEM_GIT_CLIENT": "true"}
         archives = [archive(path) for path in wanted.paths if is_archive(path)]
+
+        def left() -> list[Holding]:
+            folders = _environments(call, project, environments)
+            way_out = "run `poetry run pip uninstall {name}`, and install again"
+            return [it for each in folders for it in sites.installed(sites_of(each), way_out)]
+
+        changes = command in ("install", "sync", "add", "update")
         return Plan(
+            left=left if changes and not words.has("--lock", "--dry-run") else None,
             env=env,
             check=[*locked, *installed, *archives],
             prefetch=common.to_prefetch(locked, installed),
@@ -102,6 +143,16 @@ class Poetry(Installer):
 
 def _command(call: Invocation) -> str:
     return "".join(Words(call.arguments, _VALUED, stop_at=1).plain[:1])
+
+
+def _builds_first(call: Invocation) -> bool:
+    words = Words(call.arguments, _VALUED)
+    return _command(call) == "publish" and words.has("--build") and not words.has("-h", "--help")
+
+
+def _environments_setting(call: Invocation) -> Changes:
+    """Its environments would otherwise move with the cache."""
+    return {"POETRY_VIRTUALENVS_PATH": str(_environments_folder(call, _project(call)))}
 
 
 def _project(call: Invocation) -> Path:

@@ -1,16 +1,19 @@
 """The installers of Python's packages."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
-from keelmirror.ecosystems.installer import Plan
-from keelmirror.ecosystems.pypi.holdings import archive
+from keelmirror.ecosystems.installer import Invocation, Plan
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pypi.holdings import archive, sites_of
+from keelmirror.ecosystems.pypi.installers import sites
 from keelmirror.ecosystems.pypi.installers.build_inputs import used_by_build
 from keelmirror.ecosystems.pypi.installers.pip import PYTHON, Pip, PipCompile
 from keelmirror.ecosystems.pypi.installers.poetry import Poetry
 from keelmirror.ecosystems.pypi.installers.prefetch import prefetch
 from keelmirror.ecosystems.pypi.installers.uv import Uv
+from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
 
 
@@ -26,6 +29,16 @@ class PyPIToolchain(Toolchain):
 
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         await prefetch(agent, plan)
+
+    def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
+        folders = {call.cwd / it for it in (".venv", "venv", call.env.get("VIRTUAL_ENV")) if it}
+        folders.update(call.cwd.glob(".[nt]ox/*"))
+        found = {site for folder in folders for site in sites_of(folder)}
+        way_out = "choose another version of {name}"
+        return [it for site in found for it in sites.installed([site], way_out, since(site))]
+
+    def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
+        sites.take_out(left.path, stopped, since)
 
     async def answer(self, agent: AgentServices, question: HookQuestion) -> Mapping[str, object]:
         if question.kind == "file":

@@ -48,6 +48,7 @@ _HARMLESS = frozenset(
         *(f"tool {each}" for each in ("", "uninstall", "list", "dir", "update-shell")),
     ]
 )
+_CHANGING = ("pip install", "pip sync", "sync", "add", "tool install")  # an environment
 _PATIENT = "600"  # seconds
 # Where no checkpoint can be had. Only commands that resolve or install read these. There are two,
 # as a script may set one itself.
@@ -64,6 +65,7 @@ class Uv(Installer):
     pauses = True
     own_options = ("--cache-dir", "--cert", "--link-mode")
     own_variables = ("UV_LINK_MODE",)
+    cache_keys = "cache-dir"
     other_hosts = ("releases.astral.sh", "api.osv.dev")  # for Python itself and for `uv audit`
     source_files = ("uv.toml", "uv.lock", "~/.config/uv/uv.toml", "/etc/uv/uv.toml")
 
@@ -100,6 +102,7 @@ class Uv(Installer):
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return (_TRIPWIRE.lifted(env) if access.checkpoint else _TRIPWIRE.armed(env)) | {
             "XDG_CONFIG_DIRS": env.get("XDG_CONFIG_DIRS") and uv_files.without_index(env),
+            "TOX_OVERRIDE": _through_tox(env.get("TOX_OVERRIDE", "")),
             "UV_LINK_MODE": "copy",  # through a link, an edit would reach the cache
             "UV_NO_GITHUB_FAST_PATH": "1",  # which fetches past git
             # uv ignores the agent's interim answers while a file comes from upstream.
@@ -144,6 +147,9 @@ class Uv(Installer):
         )
         if command in ("sync", "run", "pip install", "pip sync") and not others:
             plan.mend = partial(job.leaves_out, lists)
+        if command in _CHANGING and not words.has("--dry-run", "--no-sync", "--check"):
+            # `uv add --frozen` leaves the environment alone.
+            plan.left = None if command == "add" and words.has("--frozen") else job.left
         for other in others:
             staying = other.read()
             plan.check += [*other.checked(), *other.spared(staying), *other.archives]
@@ -160,6 +166,16 @@ class Uv(Installer):
         plan.keeps = is_patient and not job.settings.is_set("no-cache")
         plan.prepare = _choice_of_cache(call, job, plan, uv_links.LinkedCache(cache))
         return plan
+
+
+def _through_tox(overrides: str) -> str:
+    """For a tox that the hook misses, as from pipx. It passes on only what it is told to.
+
+    Under the name `pass_env`, an older tox would drop what the project has in `passenv`.
+    """
+    tables = ("testenv", "env_run_base", "tool.tox.env_run_base")
+    ours = [f"{it}.passenv+=SSL_CERT_DIR,KEEL_*" for it in tables]
+    return ";".join([*(it for it in overrides.split(";") if it and it not in ours), *ours])
 
 
 def _choice_of_cache(

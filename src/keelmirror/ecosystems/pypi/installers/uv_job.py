@@ -1,7 +1,6 @@
 """What one uv command will read, and where it will install."""
 
 import os
-import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,7 +15,8 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import uv_files
 from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.ecosystems.pypi.holdings import archive, archives_under, environment, sites_of
-from keelmirror.ecosystems.pypi.installers import common, uv_settings
+from keelmirror.ecosystems.pypi.installers import common, sites, uv_settings
+from keelmirror.ecosystems.pypi.installers.uv_environment import ask_for_environment
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, expanded, local_path
 from keelmirror.ecosystems.targets import Target
 
@@ -41,17 +41,16 @@ _PLACES = (
     "--extra-index-url",
     "--index",
     "--default-index",
-    "-e",
-    "--editable",
-    "--with-editable",
 )
 _INDEX_VARIABLES = ("UV_INDEX", "UV_DEFAULT_INDEX", "UV_INDEX_URL", "UV_EXTRA_INDEX_URL")
 
 
-def _local_archives(path: Path) -> list[Path]:
+def _local_archives(path: Path, is_index: bool) -> list[Path]:
     """A source tree's own `dist` folder is not among them: nothing is installed from it."""
-    is_tree = any(os.path.isfile(path / name) for name in ("pyproject.toml", "setup.py"))
-    return [] if is_tree else list(archives_under(path))
+    found = archives_under(path)
+    if not any(os.path.isfile(path / name) for name in ("pyproject.toml", "setup.py")):
+        return list(found)
+    return [it for it in found if it.parent != path / "dist"] if is_index else []
 
 
 class UvJob:
@@ -59,7 +58,7 @@ class UvJob:
         self, call: Invocation, command: str, words: Words, cwd: Path, start: Path
     ) -> None:
         self.env, self.command, self.words, self._input = call.env, command, words, call.input
-        self.cwd = cwd
+        self.cwd, self._call = cwd, call
         self.project = None if command.startswith("tool") else start
         self.root = uv_files.workspace_root(start)
         self.settings = uv_settings.UvSettings(call.env, words, cwd, self.project)
@@ -77,7 +76,7 @@ class UvJob:
         self._add_requirements()
         self.settings.add_places(self.wanted)
         for path in dict.fromkeys(self.wanted.paths):
-            self.archives += map(archive, _local_archives(path))
+            self.archives += map(archive, _local_archives(path, path in self.wanted.indexes))
         return [common.staying(each, self.wanted.versions) for each in installed]
 
     def _add_requirements(self) -> None:
@@ -120,7 +119,8 @@ class UvJob:
         places = _with_parts([*words.values(*_PLACES), env.get("UV_FIND_LINKS", "")])
         places += [each for name in _INDEX_VARIABLES for each in env.get(name, "").split()]
         places += [place.partition("=")[2] for place in places]  # an index may be NAME=URL
-        wanted.add_places(filter(None, places), [cwd])
+        wanted.add_places(filter(None, places), [cwd], indexes=True)
+        wanted.add_places(_with_parts(words.values("-e", "--editable", "--with-editable")), [cwd])
         if self.command == "tool upgrade":  # which installs what it was told at first
             for receipt in self._tools_folder().glob("*/uv-receipt.toml"):
                 if words.has("--all") or receipt.parent.name in self._named_tools():
@@ -181,7 +181,7 @@ class UvJob:
         kept = [] if self.words.has("--frozen", "--locked") else self.replaced
         if self._script() or any(pin.release in stopped for it in kept for pin in it.pins):
             return False
-        venv, start = self._project_environment(), self.project or self.cwd
+        venv, start = self.environment, self.project or self.cwd
         return common.leaves_out(self.words, start, self.env, venv, lists, holding, stopped)
 
     def installed(self) -> list[Holding]:
@@ -213,7 +213,7 @@ class UvJob:
             present = (pin.release.project for it in installed for pin in it.pins if pin.release)
             again += [name for name in present if name not in named]
         if self.command == "run" and (words.has("--no-sync") or self.env.get("UV_NO_SYNC")):
-            return self.installed()
+            return self.present
         return [common.without(each, again) for each in installed]
 
     def _tools_folder(self) -> Path:
@@ -243,22 +243,16 @@ class UvJob:
         return self.root / (self.env.get("UV_PROJECT_ENVIRONMENT") or ".venv")
 
     def _pip_environment(self) -> Path | None:
-        words, env, cwd = self.words, self.env, self.cwd
-        if folder := words.value("-t", "--target", "--prefix"):
-            return cwd / folder
-        asked = words.value("-p", "--python") or env.get("UV_PYTHON", "")
-        if asked and os.path.exists(path := cwd / asked):
-            return path if path.is_dir() else path.parent.parent
-        if parent := env.get("UV_INTERNAL__PARENT_INTERPRETER"):  # of `python -m uv`
-            return Path(parent).parent.parent
-        if not words.has("--system") and not env.get("UV_SYSTEM_PYTHON"):
-            if active := env.get("VIRTUAL_ENV") or env.get("CONDA_PREFIX"):
-                return cwd / active
-            near = (each / ".venv" for each in (cwd, *cwd.parents))
-            return next((each for each in near if each.is_dir()), None)
-        names = [asked, f"python{asked}"] if asked else ["python", "python3"]
-        found = next(filter(None, (shutil.which(it, path=env.get("PATH")) for it in names)), None)
-        return Path(found).resolve().parent.parent if found else None
+        if folder := self.words.value("-t", "--target", "--prefix"):
+            return self.cwd / folder
+        return ask_for_environment(self._call, self.words, self.cwd, self.command)
+
+    def left(self) -> list[Holding]:
+        """What is in its environments once it has ended."""
+        way_out = "run `uv pip uninstall {name}`, and install again"
+        if self.command.startswith("tool"):
+            return self._tools()
+        return sites.installed(sites_of(self.environment) if self.environment else (), way_out)
 
 
 def _with_parts(values: list[str]) -> list[str]:

@@ -20,6 +20,7 @@ from typing import TypeVar
 import msgspec
 
 from keelmirror.disk import replace_file, seal, unseal
+from keelmirror.ecosystems.pypi.layout.records import RecordFile
 from keelmirror.ecosystems.tagging import KEY_BYTES, Tagged, tag_files
 from keelmirror.errors import KeelError
 
@@ -74,7 +75,7 @@ class LinkedCache:
             (borrower := self.folder / _BORROWER).unlink(missing_ok=True)
             borrower.symlink_to(environment)
             fcntl.flock(lock, fcntl.LOCK_SH)
-            stack.callback(self._seal)
+            stack.callback(self._seal, self._last_build())
             ending.push(stack.pop_all())
         return True
 
@@ -118,14 +119,30 @@ class LinkedCache:
 
         return _on_all_cores(tag, parts)
 
-    def _seal(self) -> None:
+    def _last_build(self) -> list[int]:
+        """uv makes a folder in there for each build."""
+        return [it.stat().st_ctime_ns for it in self.folder.glob("builds-v*")]
+
+    def _is_as_recorded(self, wheel: str) -> bool:
+        with suppress(OSError, ValueError):
+            (record,) = (self.folder / wheel).glob("*.dist-info/RECORD")
+            stated, found = RecordFile(record.read_text()), RecordFile("")
+            for path in (it for it in stated.rows if self.folder / wheel / it != record):
+                found.add_content(path, (self.folder / wheel / path).read_bytes())
+            return all(stated.rows[path] == row for path, row in found.rows.items())
+        return False
+
+    def _seal(self, last_build: list[int]) -> None:
         """What this leaves out is erased before the next use."""
         with suppress(OSError):
             if not (wheels := _unpacked(self.folder) - self._sealed()):
                 return
             made = {it: (self.folder / it).stat().st_ctime_ns for it in wheels}
             found = self._tag(part for it in wheels for part in self._parts_of(it))
-            edited = set()  # already, as by a build
+            edited = set()  # already
+            if self._last_build() != last_build:  # which may give a file any date, as `cp -p` does
+                sound = _on_all_cores(self._is_as_recorded, wheels)
+                edited = {it for it, is_sound in zip(wheels, sound, strict=True) if not is_sound}
             for part, now in found:
                 part.tag = now.tag
                 if not now.tag or now.newest > made[part.wheel]:

@@ -24,6 +24,7 @@ from keelmirror.ecosystems.pypi.uv_files import (
     table,
     uv_table,
     without_index,
+    workspace_root,
 )
 
 _PROXY_KEYS = ("http-proxy", "https-proxy", "no-proxy")
@@ -62,7 +63,8 @@ def add_document(
     tool = document.get("tool", {})
     settings = tool.get("uv") or tool.get("options") or document
     sources = [settings.get("sources"), tool.get("requirements")]
-    places = [*_places(settings), *in_text("\n".join(strings(document)))]
+    wanted.add_places((expanded(it, env) for it in _places(settings)), [folder], indexes=True)
+    places = [*in_text("\n".join(strings(document)))]
     places += (it for key in ("path", "url") for it in strings(sources, only=key))
     wanted.add_places((expanded(place, env) for place in places), [folder])
 
@@ -108,6 +110,8 @@ class UvSettings:
             elif document := table(path / "pyproject.toml"):
                 wanted.paths += members(path)
                 add_document(wanted, document, path, self._env)
+                if (root := workspace_root(path)) != path:  # whose sources it inherits
+                    add_document(wanted, table(root / "pyproject.toml"), root, self._env)
 
 
 def _places(settings: dict[str, Any]) -> Iterator[str]:

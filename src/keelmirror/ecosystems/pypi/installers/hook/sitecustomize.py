@@ -77,6 +77,8 @@ def _start():
     name = _program(os.fsdecode(_words()[-len(sys.argv)]) if first == "-m" else first)
     if name in ("pip", "pip-compile", "piptools", "poetry"):
         _hooked().hook(name)
+    elif name == "tox":
+        _hooked().hook_tox()
     elif first == "-c" and _is_build(_words()[-1]):
         _hooked().hook_build(os.fsdecode(_words()[-1]))
     sys.meta_path.insert(0, _Imports)

@@ -1,0 +1,85 @@
+"""The packages that a project can load from node_modules, and taking some of them out.
+
+The virtual stores of pnpm, Yarn and Bun keep for days what nothing links to, which does not count.
+"""
+
+import os
+import shutil
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.ecosystems.npm.installed import stated_release
+from keelmirror.ecosystems.npm.records import InstallRecords
+from keelmirror.ecosystems.pins import Holding, Pin, read_bytes
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
+
+MODULES = "node_modules"
+# By these an installer would take a tree for whole.
+_STATES = (
+    *(".package-lock.json", ".yarn-integrity", ".yarn-state.yml"),
+    *(".pnpm/lock.yaml", ".pnpm-workspace-state*"),
+)
+
+
+def installed(projects: Iterable[Path], since: float = 0) -> list[Holding]:
+    """The trees of these folders, or only the packages that came after a time."""
+    records, seen, found = InstallRecords(), set[str](), []
+    for modules in (it / MODULES for it in projects):
+        packages = (it for it in _packages(modules, seen) if not since or _came(it, since))
+        releases = dict.fromkeys(it for each in packages for it in _releases(each, records))
+        way_out = f"delete {modules}, and install again"
+        found.append(Holding(modules, tuple(map(Pin, releases)), way_out))
+    return found
+
+
+def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
+    """With the package that has one inside it, which the next install must then bring again."""
+    records = InstallRecords()
+    packages = [it for it in _packages(modules, set()) if _came(it, since)]
+    gone = [f"{it}/" for it in packages if any(one in stopped for one in _releases(it, records))]
+    for package in (it for it in packages if any(one.startswith(f"{it}/") for one in gone)):
+        top = Path(package.partition(f"/{MODULES}/")[0], MODULES)
+        for state in (it for pattern in _STATES for it in top.glob(pattern)):
+            state.unlink()
+        with suppress(FileNotFoundError):  # it was inside another
+            shutil.rmtree(package)
+
+
+def _came(package: str, since: float) -> bool:
+    with suppress(FileNotFoundError):
+        return os.stat(package).st_ctime >= since
+    return False
+
+
+def _releases(package: str, records: InstallRecords) -> list[Target]:
+    """By its own word and its installer's, as `keel check` has it."""
+    if records.source_of(package):
+        return []
+    found = records.releases_of(package)
+    with suppress(KeelError, FileNotFoundError):
+        found += filter(None, [stated_release(read_bytes(f"{package}/package.json"))])
+    return found
+
+
+def _packages(modules: Path, seen: set[str]) -> Iterator[str]:
+    """Real paths. As in Node, a linked package finds what it needs beside its real folder."""
+    pending = [os.path.realpath(modules)]
+    for folder in pending:
+        if folder in seen or not os.path.isdir(folder):
+            continue
+        seen.add(folder)
+        entries = []
+        with suppress(FileNotFoundError):
+            entries = [it for it in os.scandir(folder) if it.name[0] != "." and it.is_dir()]
+        for entry in entries:
+            package = os.path.realpath(entry.path) if entry.is_symlink() else entry.path
+            if entry.name[0] == "@":
+                pending.append(package)
+            elif package not in seen and (package == entry.path or f"/{MODULES}/" in package):
+                seen.add(package)
+                yield package
+                pending.append(f"{package}/{MODULES}")
+                if package != entry.path:
+                    pending.append(f"{package.rpartition(f'/{MODULES}/')[0]}/{MODULES}")

@@ -1,0 +1,63 @@
+"""What an installer has left in an environment, and taking some of that out."""
+
+import glob
+import os
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pypi import holdings
+from keelmirror.ecosystems.pypi.layout.records import RecordFile
+from keelmirror.ecosystems.targets import Target
+
+
+def installed(sites: Iterable[Path], way_out: str, since: float = 0) -> list[Holding]:
+    """What Python would import from these, or only what came after a time. A package hides its
+    namesakes in the folders that follow.
+    """
+    found, projects = [], set[str]()
+    for site in sites:
+        pins = [pin for info in _came(site, since) for pin in holdings.installed(info)]
+        pins = [it for it in pins if it.release and it.release.project not in projects]
+        projects.update(it.release.project for it in pins if it.release)
+        found.append(Holding(site, tuple(pins), way_out))
+    return found
+
+
+def take_out(site: Path, stopped: Collection[Target], since: float) -> None:
+    """A wheel's RECORD can name any path, so only new files of its environment are removed."""
+    site = site.resolve()
+    top = site.parents[2] if site.name.endswith("-packages") and site.parents[2:] else site
+    projects = {it.project for it in stopped}
+    for info in list(_came(site, since)):
+        if not any(
+            it.release and it.release.project in projects for it in holdings.installed(info)
+        ):
+            continue
+        with suppress(FileNotFoundError, NotADirectoryError):
+            record = RecordFile((info / "RECORD").read_text(errors="surrogateescape"))
+            for path in [*(site / it for it in record.rows), *info.rglob("*")]:
+                if (path := path.parent.resolve() / path.name).is_relative_to(top):
+                    _remove(path, site, since)
+
+
+def _remove(path: Path, site: Path, since: float) -> None:
+    with suppress(FileNotFoundError, IsADirectoryError):
+        if path.lstat().st_ctime < since:
+            return
+        path.unlink()
+    for compiled in (path.parent / "__pycache__").glob(f"{glob.escape(path.stem)}.*.pyc"):
+        compiled.unlink(missing_ok=True)
+    for folder in (path.parent / "__pycache__", *path.parents):
+        if site in folder.parents:
+            with suppress(OSError):  # it has other files
+                folder.rmdir()
+
+
+def _came(site: Path, since: float) -> Iterator[Path]:
+    with suppress(FileNotFoundError, NotADirectoryError):
+        for name in (it for it in os.listdir(site) if it.endswith("-info")):
+            with suppress(FileNotFoundError):
+                if (site / name).stat().st_ctime >= since:
+                    yield site / name

@@ -1,0 +1,37 @@
+"""Finding the paths that an installer's settings name, in INI, YAML and TOML files alike."""
+
+import os
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.config import user_folder
+from keelmirror.ecosystems.pins import READ_ERRORS, as_node_decodes, read_bytes
+
+
+def configured(
+    files: Iterable[str], keys: str, env: Mapping[str, str], cwd: Path
+) -> Iterator[Path]:
+    """`files` are as in `Installer.source_files`, and `keys` is a pattern."""
+    line = re.compile(rf"""^[ \t]*+["']?(?:{keys})["']?[ \t=:]++(?:"(.+?)"|'(.+?)'|(.*\S))""", re.M)
+    home = env.get("HOME") or str(Path.home())
+    for path in dict.fromkeys(it for pattern in files for it in _paths(pattern, env, home, cwd)):
+        with suppress(*READ_ERRORS):  # the installer cannot read it either
+            for found in line.findall(as_node_decodes(read_bytes(path))):
+                value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found))
+                value = home + value[1:] if value.startswith("~/") else value
+                # Installers differ on where a relative path starts.
+                yield from {Path(os.path.normpath(it / value)) for it in (cwd, path.parent)}
+
+
+def _paths(pattern: str, env: Mapping[str, str], home: str, cwd: Path) -> Iterable[Path]:
+    first, _, rest = pattern.partition("/")
+    if "lock" in pattern or "shrinkwrap" in pattern:  # which are large, and have no settings
+        return []
+    if first.startswith("$"):
+        return [cwd / env[first[1:]] / rest] if env.get(first[1:]) else []
+    if rest.startswith(".config/"):
+        moved = user_folder(env, "XDG_CONFIG_HOME", ".config").glob(rest.removeprefix(".config/"))
+        return [*Path(home).glob(rest), *moved]
+    return Path(home).glob(rest) if first == "~" else [it / pattern for it in (cwd, *cwd.parents)]

@@ -1,0 +1,64 @@
+"""Judging what a command has left, once it has ended.
+
+What an installer will take can only be guessed, while what it has installed can be read.
+"""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from keelmirror.agent.service import Service
+from keelmirror.ecosystems.installer import Invocation
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.errors import Refused
+from keelmirror.run.commands import Command
+from keelmirror.run.installers import TOOLCHAINS
+
+_REMEMBERED = 1000
+
+
+class Leftovers:
+    def __init__(self) -> None:
+        self._judged: OrderedDict[Path, float] = OrderedDict()  # when each folder last was
+
+    async def read(self, command: Command) -> list[Holding]:
+        """Without a plan that says where to look, it is what has come into the project unseen, as
+        from an installer whose script has cleared its environment.
+        """
+        now = time.time()
+        if command.plan and command.plan.left:
+            read: Callable[[], list[Holding]] = command.plan.left
+        elif command.call:
+            read = partial(self._arrivals, command.call, command.since)
+        else:
+            return []
+        holdings = await asyncio.to_thread(read)
+        for holding in holdings:
+            self._judged[holding.path] = now
+            self._judged.move_to_end(holding.path)
+        while len(self._judged) > _REMEMBERED:
+            self._judged.popitem(last=False)
+        return [it for it in holdings if it.pins]
+
+    def _arrivals(self, call: Invocation, began: float) -> list[Holding]:
+        def since(folder: Path) -> float:
+            return max(began, self._judged.get(folder, began))
+
+        return [it for each in TOOLCHAINS.values() for it in each.arrivals(call, since)]
+
+
+async def require_clear(service: Service, holdings: list[Holding], since: float) -> None:
+    """Raises Refused for the stopped packages, of which it takes out those that came `since`."""
+    await service.client.refresh()
+    found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
+    for holding in holdings:
+        stopped = {
+            it.pin.release for it in found if it.holding.path == holding.path and it.pin.release
+        }
+        for name in {it.ecosystem for it in stopped}:
+            await asyncio.to_thread(TOOLCHAINS[name].take_out, holding, stopped, since)
+    if found:
+        raise Refused(dict.fromkeys(it.located for it in found))

@@ -1,0 +1,152 @@
+"""JavaScript's installers are vetted however a script starts them, and whatever it has set."""
+
+import json
+import shutil
+from http.server import BaseHTTPRequestHandler
+
+import pytest
+
+from tests.support.nodes import Js
+from tests.support.packages import wheel
+from tests.support.paths import REASON
+from tests.support.pythons import BIN
+
+HEAP = "NODE_OPTIONS=--max-old-space-size=4096"
+
+
+@pytest.fixture
+def js(trial, request):
+    trial.victim = f"pkg:npm/{trial.name}@1.0.0"
+    return Js(trial, request.param)
+
+
+def past_the_shim(js, line, **options):
+    """As after a version manager has put its folder first. The script ends well in any case."""
+    script = f'export PATH="{js.trial.folder}/bin:$PATH"; {line}; echo "ended $?"'
+    return js.trial.run("bash", "-c", script, **options)
+
+
+@pytest.mark.parametrize(
+    ("js", "line"),
+    [
+        ("npm", f"{HEAP} npm ci --cache .npm --prefer-offline"),
+        ("yarn1", f"{HEAP} yarn install --cache-folder .yarn-cache"),
+        ("pnpm10", f"{HEAP} pnpm install --store-dir .store"),
+    ],
+    indirect=["js"],
+)
+def test_one_without_the_preloaded_script_is_judged_by_its_lockfile(js, line):
+    js.manifest({js.publish_with_parent(): "1.0.0"})
+    js.trial.run(*js.install)
+    js.clean()
+    assert "ended 0" in past_the_shim(js, line).stdout and js.versions() == {"1.0.0"}
+    js.trial.revoke()
+    js.clean()
+    result = past_the_shim(js, line)
+    assert "ended 0" not in result.stdout and REASON in result.stderr
+    assert not (js.project / "node_modules").exists()
+
+
+@pytest.mark.parametrize("js", ["bun"], indirect=True)
+def test_a_bun_that_is_started_by_its_path_is_vetted(js):
+    shutil.copy(js.publish(), js.project / "vendored.tgz")
+    exempt = past_the_shim(js, f"NO_PROXY=127.0.0.1 bun add {js.name}")
+    assert "unsafe" in exempt.stderr and not js.other.requests
+    js.manifest({js.name: "file:./vendored.tgz"})
+    assert "ended 0" in past_the_shim(js, "bun install").stdout
+    js.clean()
+    js.trial.revoke()
+    assert REASON in past_the_shim(js, "bun install", code=None).stderr and not js.versions()
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_whoever_reads_the_leased_bundle_finds_the_users_certificates(js):
+    js.write(".npmrc", f"cafile={js.write('company.pem', 'the company')}\n")
+    env = {"SSL_CERT_FILE": str(js.write("system.pem", "the system"))}
+    said = js.trial.run("sh", "-c", 'cat "$npm_config_cafile"', env=env).stdout
+    assert all(it in said for it in ("the company", "the system", "BEGIN CERTIFICATE"))
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_npm_uses_no_cache_that_a_variable_in_capitals_names(js):
+    js.publish()
+    env = {"NPM_CONFIG_CACHE": str(own := js.trial.folder / "own")}
+    for shell in ("sh", "bash"):
+        js.start_afresh()
+        js.trial.run(shell, "-c", f"npm install {js.name}", env=env)
+        assert js.versions() == {"1.0.0"} and not own.exists()
+    assert js.trial.run("npm", "config", "get", "cache", env=env).stdout == f"{own}\n"
+
+
+@pytest.mark.parametrize("js", ["pnpm"], indirect=True)
+def test_a_native_pnpm_past_the_shim_is_refused_with_a_store_in_capitals(js):
+    js.publish()
+    result = past_the_shim(js, f"PNPM_CONFIG_STORE_DIR=$PWD/.store pnpm add {js.name}")
+    assert "unsafe" in result.stderr and not js.versions()
+
+
+@pytest.mark.parametrize("js", ["pnpm10"], indirect=True)
+@pytest.mark.parametrize("option", ["--store", "--store-d", "--config.storeDir"])
+def test_pnpm_uses_no_store_that_another_form_of_the_option_names(js, option):
+    js.publish()
+    js.trial.run(*js.add, js.name, f"{option}=.store")
+    assert js.versions() == {"1.0.0"} and not (js.project / ".store").exists()
+
+
+@pytest.mark.parametrize("js", ["pnpm"], indirect=True)
+def test_pnpm_installs_before_a_script_by_starting_itself_again(js):
+    js.publish()
+    js.manifest({js.name: "1.0.0"}, scripts={"test": f"node -p \"require('{js.name}').version\""})
+    assert js.trial.run("pnpm", "test").stdout.endswith("1.0.0\n")
+
+
+@pytest.mark.parametrize(
+    ("js", "script", "words"),
+    [
+        ("pnpm", "postinstall", "install"),
+        ("pnpm", "prepublishOnly", "publish --dry-run --no-git-checks"),
+        ("npm", "prepublishOnly", "publish --dry-run"),
+        ("bun", "prepublishOnly", "publish --dry-run"),
+    ],
+    indirect=["js"],
+)
+def test_an_installer_that_a_lifecycle_script_starts_by_its_path_is_vetted(js, script, words):
+    trial, archive = js.trial, wheel(js.trial.dist, js.name, "1.0.0")
+    trial.publish(archive)
+    js.manifest(name=f"{js.name}-own", scripts={script: f"{BIN}/uv pip install -t got {archive}"})
+    js.write(".npmrc", f"{js.registry.removeprefix('http:')}:_authToken=unused\n")
+    trial.run(js.program, *words.split())
+    js.delete("node_modules")
+    shutil.rmtree(js.project / "got")
+    trial.cluster.revoke(f"pkg:pypi/{js.name}@1.0.0", reason=REASON)
+    assert REASON in trial.run(js.program, *words.split(), code=3).stderr
+    assert not (js.project / "got" / js.name).exists()
+
+
+@pytest.mark.parametrize("js", ["pnpm", "yarn1", "yarn4", "bun"], indirect=True)
+def test_publishing_reaches_the_users_registry(js):
+    uploads = []
+
+    class Registry(BaseHTTPRequestHandler):
+        def __init__(self, *arguments, directory):
+            super().__init__(*arguments)
+
+        def do_GET(self, status=404):
+            self.send_response(status)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            self.wfile.write(b"{}")
+
+        def do_PUT(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            uploads.append((self.path, self.headers["Authorization"]))
+            self.do_GET(200)
+
+    js.configure(url := f"{js.trial.serve(js.project, handler=Registry)}/")
+    js.manifest(name=js.name)
+    js.write(".npmrc", f"{url.removeprefix('http:')}:_authToken=secret\n")
+    js.write(".yarnrc.yml", json.dumps({"npmAuthToken": "secret"}))
+    words = {"yarn1": "publish --non-interactive", "yarn4": "npm publish", "bun": "publish"}
+    js.trial.run(*js.install)
+    js.trial.run(js.program, *words.get(js.installer, "publish --no-git-checks").split())
+    assert uploads == [(f"/{js.name}", "Bearer secret")]

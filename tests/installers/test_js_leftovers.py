@@ -1,0 +1,176 @@
+"""What a JavaScript installer has left is judged, wherever keel's reading of the project errs."""
+
+import shutil
+
+import pytest
+
+from tests.support.nodes import INSTALLERS, Js
+from tests.support.packages import npm_tarball
+from tests.support.paths import REASON
+from tests.support.pythons import BIN
+
+ALL = (*INSTALLERS, "bun")
+
+
+@pytest.fixture
+def js(trial, request):
+    trial.victim = f"pkg:npm/{trial.name}@1.0.0"
+    return Js(trial, request.param)
+
+
+def using(*installers):
+    return pytest.mark.parametrize("js", installers, indirect=True)
+
+
+def workspace(js, pattern, needs, settings="", **more):
+    js.manifest(private=True, workspaces={"packages": [pattern], **more})
+    js.write("pnpm-workspace.yaml", f'packages: ["{pattern}"]\n{settings}')
+    js.write("apps/web/package.json", {"name": "web", "version": "1.0.0", "dependencies": needs})
+    return js.write("apps/docs/package.json", {"name": "docs", "version": "1.0.0"}).parent
+
+
+@using("npm", "pnpm", "pnpm10", "yarn1")
+def test_a_nested_release_is_not_excused_by_a_newer_one_or_by_another_edit(js):
+    needs = {js.publish_with_parent(): "1.0.0", js.name: "^2.0.0"}
+    js.publish(version="2.0.0")
+    js.manifest(needs)
+    js.trial.run(*js.install)
+    js.trial.revoke()
+    assert REASON in js.trial.run(*js.install, code=3).stderr
+    js.manifest(needs, description="an edit that changes nothing")
+    assert REASON in js.trial.run(*js.install, code=3).stderr
+    assert js.versions() == {"1.0.0", "2.0.0"}, "what was there before is not keel's to remove"
+
+
+@using(*ALL)
+@pytest.mark.parametrize("edit", ["pin an older one", "upgrade its parent"])
+def test_an_edit_of_the_manifest_leads_away_from_a_stop(js, edit):
+    parent = js.publish_with_parent()
+    js.publish(version="0.9.0"), js.publish(parent, "2.0.0")
+    pins = edit == "pin an older one"
+    js.manifest({js.name: "1.0.0"} if pins else {parent: "1.0.0"})
+    js.trial.run(*js.install)
+    js.trial.revoke()
+    js.manifest({js.name: "<1"} if pins else {parent: "2.0.0"})
+    js.trial.run(*js.install)
+    js.trial.run(*js.frozen)
+    loads = js.trial.plain("node", "-p", f"require('{js.name}').version", code=None).stdout
+    assert loads == ("0.9.0\n" if pins else "")
+
+
+@using("pnpm")
+@pytest.mark.parametrize("words", ["add {}@0.9.0", "install --prod --frozen-lockfile"])
+def test_pnpm_leaves_a_release_that_the_listing_no_longer_has(js, words):
+    js.publish(version="0.9.0"), js.publish()
+    js.manifest(devDependencies={js.name: "1.0.0"})
+    js.trial.run(*js.install, "--lockfile-only")
+    js.trial.revoke()
+    js.write("pnpm-workspace.yaml", "minimumReleaseAge: 1\nminimumReleaseAgeStrict: false\n")
+    del js.trial.env["pnpm_config_minimum_release_age"]
+    js.trial.run("pnpm", *words.format(js.name).split())
+    assert "1.0.0" not in js.versions()
+
+
+@pytest.mark.parametrize(
+    ("js", "case"),
+    [("npm", "braces"), ("pnpm", "braces"), ("pnpm", "lockfileDir"), ("npm", "shrinkwrap")],
+    indirect=["js"],
+)
+def test_a_tree_is_judged_whichever_lockfile_the_installer_reads(js, case):
+    js.publish()
+    pattern = "{apps,packages}/*" if case == "braces" else "apps/*"
+    member = workspace(js, pattern, {js.name: "1.0.0"}, "lockfileDir: locks\n" * (case[0] == "l"))
+    js.trial.run(*js.install)
+    if case == "shrinkwrap":
+        js.write("npm-shrinkwrap.json", {"lockfileVersion": 3, "packages": {"": {"name": "app"}}})
+    js.trial.revoke()
+    folder = member if case == "braces" else js.project
+    assert REASON in js.trial.run(*js.install, cwd=folder, code=3).stderr
+
+
+@pytest.mark.parametrize(
+    ("js", "case"),
+    [
+        *(("pnpm", it) for it in ("braces", "package.yaml", "--filter", "another option")),
+        *(("bun", it) for it in ("braces", "catalog", "an option first")),
+    ],
+    indirect=["js"],
+)
+def test_a_local_tarball_is_refused_before_a_native_installer_starts(js, case):
+    shutil.copy(js.publish(), js.project / "vendored.tgz")
+    needs, command = {js.name: "file:../../vendored.tgz"}, js.install
+    if case == "package.yaml":
+        js.delete("package.json")
+        js.write(case, f"name: app\ndependencies:\n  {js.name}: file:vendored.tgz\n")
+    elif case == "catalog":
+        workspace(js, "apps/*", {js.name: "catalog:"}, catalog={js.name: "file:./vendored.tgz"})
+    elif case in ("braces", "an option first"):
+        workspace(js, "{apps,packages}/*" if case == "braces" else "apps/*", needs)
+        command = command if case == "braces" else ["bun", "--silent", "install"]
+    else:
+        workspace(js, "apps/*", {})
+        options = {"--filter": "--filter web"}.get(case, "--workspace-concurrency 1 -C apps/web")
+        command = ["pnpm", *options.split(), "add", "../../vendored.tgz"]
+    shutil.copytree(js.project, fresh := js.trial.folder / "fresh")
+    js.trial.run(*command)
+    assert js.versions() == {"1.0.0"}
+    js.trial.revoke()
+    assert REASON in js.trial.run(*command, cwd=fresh, code=3).stderr
+    assert not (fresh / "node_modules").exists()
+
+
+@using("bun")
+def test_buns_global_packages_are_judged_and_lie_outside_the_vetted_folder(js):
+    tool = js.publish_with_parent()
+    js.trial.run(*js.add, "--global", tool)
+    assert list(js.trial.user.glob(f"**/install/global/node_modules/{js.name}"))
+    js.trial.revoke()
+    assert REASON in js.trial.run(*js.add, "--global", tool, code=3).stderr
+
+
+@using("npm", "pnpm", "pnpm10")
+def test_what_a_git_dependency_bundles_is_judged_and_taken_out(js):
+    js.publish()
+    inside = js.trial.folder / "library.git/node_modules" / js.name
+    js.write(inside / "package.json", {"name": js.name, "version": "1.0.0"})
+    js.write(inside / "index.js", "")
+    bundling = {"dependencies": {js.name: "1.0.0"}, "bundleDependencies": [js.name]}
+    needs = {"tool": js.repository({"name": "tool", "version": "1.0.0", **bundling})}
+    js.manifest(needs)
+    js.trial.run(*js.install)
+    assert js.versions() == {"1.0.0"}
+    js.trial.revoke()
+    js.start_afresh(needs)
+    for _ in range(2):  # the second must not take the tree for whole
+        assert REASON in js.trial.run(*js.install, code=3).stderr and not js.versions()
+
+
+@using("npm")
+def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_ends(js):
+    js.publish(), js.publish(good := f"{js.name}-good")
+    script = ["sh", "-c", f'env -i HOME="$HOME" PATH="{js.trial.env["PATH"]}" npm install']
+    js.manifest({js.name: "1.0.0", good: "1.0.0"})
+    js.trial.run(*script)
+    js.trial.revoke()
+    js.trial.run("true")
+    assert js.versions() == {"1.0.0"}
+    js.clean()
+    assert REASON in js.trial.run(*script, code=3).stderr
+    assert not js.versions() and js.versions(good) == {"1.0.0"}
+
+
+@using("npm", "pnpm")
+def test_removing_one_stopped_package_works_while_another_stays(js):
+    js.publish(), js.publish(other := f"{js.name}-other")
+    js.trial.run(*js.add, js.name, other)
+    js.trial.cluster.revoke(js.trial.victim, f"pkg:npm/{other}@1.0.0")
+    js.trial.run(*js.remove, other)
+    assert not (js.project / "node_modules" / other).exists()
+
+
+@using("npm")
+def test_an_install_is_judged_by_a_new_agent_if_its_own_was_stopped(js):
+    packed = npm_tarball(js.trial.folder, "plain")
+    js.manifest({"plain": f"file:{packed}"}, scripts={"postinstall": f"{BIN}/keel agent --stop"})
+    js.trial.run(*js.install)
+    assert "stopped the agent" in js.trial.keel("agent", "--stop").output
