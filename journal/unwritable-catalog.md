@@ -25,3 +25,11 @@ answer: LMDB's `MDB_PANIC` after a failed write of a meta page lasts until the f
 An audit that is denied access now ends as "could not be audited", and the node does not start. The loop
 that restarts a mirror had the same mistake, also for a full disk. A catalog that is damaged is kept in
 `catalog/damaged` until another node has sent a whole one. Nothing reads it by itself.
+
+## A second cause of the same test's failures
+
+After the fix it still failed once, in another way. A shortened copy of it failed in 1 of 90 runs: the
+damaged leader called a file "unlisted" that it had just confirmed. Lowering LMDB's count of transactions
+in the lock file gives the same refusal at will. A commit then succeeds, and readers keep the version
+before it, so the leader plans and signs without that write. A replica now checks that each commit shows,
+and aborts if not. Which bit the random runs had hit was not established.

@@ -1,6 +1,6 @@
 # authority-lagging-replica-spreads-restore
 
-- **Found by:** an independent tester
+- **Found by:** an independent tester of the operator's tools
 - **How it showed:** A lagging replica copied the restored one's catalog, won the election, and so undid
   writes that a majority still had.
 - **Cause:** Any catalog with a high enough index was taken.

@@ -1,6 +1,6 @@
 # authority-repair-calls-half-restore-done
 
-- **Found by:** an independent tester
+- **Found by:** an independent tester of the operator's tools
 - **How it showed:** After a broken-off restore keel advised `keel repair`, which exited 0 without the
   backup's revocation and most of its files.
 - **Cause:** A repair cleared the mark of the unfinished restore.

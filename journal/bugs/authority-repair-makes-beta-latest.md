@@ -1,6 +1,6 @@
 # authority-repair-makes-beta-latest
 
-- **Found by:** an independent tester
+- **Found by:** an independent tester of the operator's tools
 - **How it showed:** After a repair, a version published with `--tag next` was `latest`.
 - **Cause:** The merge took the other side's files, and not its tags or notices.
 - **Fix:** They are taken where that side has changed the project ([design](../never-lose-by-recovering.md)).

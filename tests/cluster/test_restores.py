@@ -20,7 +20,7 @@ from tests.support.authority import (
     warnings,
     write,
 )
-from tests.support.cluster import KEEL, eventually, running_cluster
+from tests.support.cluster import KEEL, eventually, run, running_cluster
 from tests.support.holds import Holds
 from tests.support.operating import admin
 from tests.support.upstream import running_upstream
@@ -279,6 +279,21 @@ def test_a_restore_merges_intakes_catalog_or_says_that_it_did_not(backed_up, bac
         fetch(cluster, "bad", code=3)
         cluster.wipe(A, intake)
         assert f"not merged: {intake}" in on_replica(cluster, "restore", backup).stdout
+
+
+def test_many_revocations_and_then_a_restore_hang_no_node(backed_up, backup):
+    """The look for a flood of revocations, from a version before the restore."""
+    cluster = backed_up()
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup)
+    program = """if True:
+        import sys, types, pathlib
+        from keelmirror.catalog.store import Catalog
+        from keelmirror.node.guarded_blobs import GuardedBlobStore
+        store = types.SimpleNamespace(signed_catalog=Catalog(pathlib.Path(sys.argv[1])))
+        assert not GuardedBlobStore._is_flood(store, 2, begun=True)
+    """
+    run([KEEL[0], "-c", program, cluster.data(A) / "catalog"], timeout=60)
 
 
 def break_off_a_restore(cluster, backup, *without):

@@ -15,6 +15,7 @@ from keelmirror.catalog.tables import DIGEST_HINT, stored
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import RELEASE_BYTES, file_key
 from keelmirror.wire.messages import Known
+from tests.support.authority import healthy, publish, revoke, upload, write
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
 from tests.support.load import client_of, install
@@ -109,6 +110,23 @@ async def test_a_mirror_whose_commits_do_not_show_starts_over(start, lockfile):
     eventually(lambda: "starting over" in cluster.log(M0))
     cluster.wait(M0)
     assert cluster.get(M0, lockfile[0].path)[0] == 410
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_leader_whose_commits_do_not_show_confirms_nothing_on_that(make_cluster, replicas):
+    cluster = make_cluster(authorities=replicas, mirrors=1, max_age=90)
+    healthy(cluster, M0, publish(cluster, [upload("earlier")]).version)
+    lock = (catalog := catalog_of(cluster, name := cluster.leader())) / "lock.mdb"
+    cluster.pause(name)
+    with lmdb.open(str(catalog), readonly=True, lock=False) as env:
+        last = env.info()["last_txnid"]
+    at = lock.read_bytes().find(last.to_bytes(8, sys.byteorder), READERS_MUTEX + MUTEX_BYTES)
+    if 0 <= at < LOCK_HEADER:  # or it was paused in the middle of a commit
+        overwrite(lock, at, (last - 2).to_bytes(8, sys.byteorder))
+    cluster.resume(name)
+    publish(cluster, [upload("bad")])
+    write(cluster, revoke("pkg:pypi/bad@1.0"))
+    cluster.keel("fetch", "pkg:pypi/bad@1.0", "--to", "out", code=3)
 
 
 @pytest.mark.parametrize("size", [1000, LARGE])

@@ -1,5 +1,7 @@
 """The catalog as the log sees it: committed entries go in, and statements to sign come out."""
 
+import logging
+import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -23,6 +25,8 @@ from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode, encode
+
+log = logging.getLogger(__name__)
 
 PATIENCE = 10
 SIGNED_BEHIND = 8  # an entry further behind the commit index is not worth a signature
@@ -76,6 +80,10 @@ class Machine:
             if payload.delta:
                 async with catalog_writer.writing:
                     await catalog_writer.apply([payload.delta], mark=encode(entry.position))
+                if position_of(catalog_writer.view()) != entry.position:
+                    # Whatever it signed or planned next would lack this entry.
+                    log.critical("a commit does not show: LMDB's count of transactions is damaged")
+                    os.abort()
             record, keys = catalog_writer.view().record, catalog_writer.root().version
             format = catalog_writer.view().format
             while not catalog_writer.tuf_file("root", keys):  # a catalog that is being rebuilt
