@@ -73,7 +73,10 @@ def test_a_deploy_takes_no_revoked_file_from_the_host_that_it_deploys_to(trial):
     trial.central.add("lib", "1", needing("bad:1"))
     trial.keel("fetch", "--to", trial.dist, f"{GROUP}:bad:1")
     trial.cluster.revoke(f"{GROUP}:bad:1", reason=REASON)
-    more = deploying_to(trial.own) + maven.taking_from(trial.own.url) + needing("lib:1")
+    source = maven.taking_from(trial.own.url)
+    trial.central.add("company", "1", f"<packaging>pom</packaging>{source}")
+    parent = element("parent", "company:1", "<relativePath/>")
+    more = parent + deploying_to(trial.own) + needing("lib:1")
     result = deploy(trial, "1", more, code=None)
     assert result.returncode and REASON in result.output and not trial.own.at("app").exists()
 
