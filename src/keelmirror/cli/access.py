@@ -14,7 +14,7 @@ from keelmirror.cluster.operations import operating
 from keelmirror.config import base_url, read_toml
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.trust.policy import JobRule, PeopleRule, SignInPolicy
+from keelmirror.trust.policy import NO_OWNER, JobRule, PeopleRule, SignInPolicy
 from keelmirror.wire.calls import is_loopback, tls_context
 
 
@@ -64,6 +64,9 @@ def _checked(policy: SignInPolicy) -> SignInPolicy:
         url = URL(base_url(issuer, "issuer"))
         if url.scheme != "https" and not is_loopback(url.host or ""):
             raise KeelError(f"the issuer {issuer} must use https")
+    for number, job in enumerate(policy.jobs, 1):
+        if not job.names_owner:
+            raise KeelError(f"[[job]] number {number} is too wide: {NO_OWNER}")
     try:
         tls_context(policy.ca)
     except (OSError, TypeError):

@@ -1,13 +1,16 @@
 """The endpoints for signing in. Nothing else talks to a provider, or waits for one."""
 
 import asyncio
+import secrets
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from keelmirror.client.writer import SPREAD_SECONDS, Writer
 from keelmirror.config import CLUSTER_SETTINGS
@@ -23,7 +26,9 @@ from keelmirror.wire.writes import SignIn, SignOut
 if TYPE_CHECKING:
     from keelmirror.signin.provider import Provider
 
-MAX_UNDER_WAY = 64  # since callers need no token
+MAX_UNDER_WAY = 64  # for each issuer, since callers need no token
+WITH_VERIFIER = "pkce:"  # starts a device's code that has its verifier, so any replica can take it
+BUSY = "this replica cannot sign anyone in just now"
 MAX_REQUEST_BYTES = 64 << 10
 WRITE_SECONDS = 15
 WAITING = {"authorization_pending": signin.PENDING, "slow_down": signin.SLOW_DOWN}
@@ -31,11 +36,15 @@ WAITING = {"authorization_pending": signin.PENDING, "slow_down": signin.SLOW_DOW
 Answer = Callable[[SignInPolicy, bytes], Awaitable[object]]
 
 
+class _Busy(KeelError):
+    pass
+
+
 class SignInRoutes:
     def __init__(self, server: Server, monitor: Monitor) -> None:
         self._server, self._signed_catalog, self._monitor = server, server.signed_catalog, monitor
         self._providers: dict[tuple[str, str], Provider] = {}
-        self._under_way = 0
+        self._under_way: Counter[str] = Counter()
         server.app.router.add_get(signin.LOGIN, self._handler(self._describe))
         server.app.router.add_post(signin.LOGIN, self._handler(self._sign_in))
         server.app.router.add_post(signin.DEVICE, self._handler(self._device_code))
@@ -44,20 +53,27 @@ class SignInRoutes:
     def _handler(self, answer: Answer) -> Handler:
         async def handler(request: web.Request) -> web.Response:
             body = await read_body(request, MAX_REQUEST_BYTES)
-            if not self._server.serving() or self._under_way >= MAX_UNDER_WAY:
-                return web.Response(status=503, text="this replica cannot sign anyone in just now")
-            self._under_way += 1
+            if not self._server.serving():
+                return web.Response(status=503, text=BUSY)
             try:
                 result = await answer(self._policy(), body)
             except Damaged:  # the replica has to hear of it
                 raise
             except (KeelError, msgspec.DecodeError, UnicodeDecodeError) as error:
                 return web.Response(status=_status(error), text=str(error))
-            finally:
-                self._under_way -= 1
             return web.Response(body=msgspec.json.encode(result), content_type="application/json")
 
         return handler
+
+    @contextmanager
+    def _turn(self, issuer: str) -> Iterator[None]:
+        if self._under_way[issuer] >= MAX_UNDER_WAY:
+            raise _Busy(BUSY)
+        self._under_way[issuer] += 1
+        try:
+            yield
+        finally:
+            self._under_way[issuer] -= 1
 
     def _policy(self) -> SignInPolicy:
         return read_policy(self._signed_catalog.view().setting(CLUSTER_SETTINGS, SIGN_IN_SETTING))
@@ -74,22 +90,37 @@ class SignInRoutes:
 
     async def _describe(self, policy: SignInPolicy, _: bytes) -> ProviderInfo:
         rule, provider = self._people(policy)
-        endpoint = await provider.endpoint("authorization_endpoint")
+        with self._turn(rule.issuer):
+            endpoint = await provider.endpoint("authorization_endpoint")
         return ProviderInfo(endpoint, rule.client_id, rule.scope)
 
     async def _device_code(self, policy: SignInPolicy, _: bytes) -> DeviceCode:
-        rule, provider = self._people(policy)
-        form = {"client_id": rule.client_id, "scope": rule.scope}
-        answer = await provider.post("device_authorization_endpoint", form)
-        return msgspec.convert(answer, DeviceCode, strict=False)
+        from authlib.oauth2.rfc7636 import create_s256_code_challenge
+
+        (rule, provider), verifier = self._people(policy), secrets.token_urlsafe(48)
+        form = {
+            "client_id": rule.client_id,
+            "scope": rule.scope,
+            "code_challenge": create_s256_code_challenge(verifier),
+            "code_challenge_method": "S256",
+        }
+        with self._turn(rule.issuer):
+            answer = await provider.post("device_authorization_endpoint", form)
+        code = msgspec.convert(answer, DeviceCode, strict=False)
+        return replace(code, device_code=f"{WITH_VERIFIER}{verifier}:{code.device_code}")
 
     async def _sign_in(self, policy: SignInPolicy, body: bytes) -> Grant:
         asked: signin.AnyLogin = msgspec.json.decode(body, type=signin.AnyLogin)
-        if isinstance(asked, JobLogin):
-            grant = await self._job(policy, asked)
-        else:
-            grant = await self._person(policy, asked)
-        await self._save(SignIn(asked.token_id, grant, policy.digest))
+        issuer = (
+            _issuer(policy, asked) if type(asked) is JobLogin else self._people(policy)[0].issuer
+        )
+        with self._turn(issuer):
+            if isinstance(asked, JobLogin):
+                claims = await self._provider(issuer, policy).verify(asked.identity_token)
+                grant = policy.job_grant(claims, time.time())
+            else:
+                grant = await self._person(policy, asked)
+            await self._save(SignIn(asked.token_id, grant, policy.digest))
         return grant
 
     async def _person(self, policy: SignInPolicy, asked: CodeLogin | DeviceLogin) -> Grant:
@@ -98,22 +129,19 @@ class SignInRoutes:
         nonce, kind = form.pop("token_id"), "authorization_code"
         if isinstance(asked, DeviceLogin):
             nonce, kind = "", "urn:ietf:params:oauth:grant-type:device_code"
+            if asked.device_code.startswith(WITH_VERIFIER):
+                both = asked.device_code.removeprefix(WITH_VERIFIER)
+                form["code_verifier"], _, form["device_code"] = both.partition(":")
         form |= {"grant_type": kind, "client_id": rule.client_id}
         tokens = await provider.post("token_endpoint", form)
         claims = await provider.verify(str(tokens.get("id_token")), rule.client_id, nonce)
-        if not {rule.name_claim, rule.groups_claim} <= claims.keys():
+        claims = {name: value for name, value in claims.items() if value is not None}
+        needed = {rule.name_claim, rule.groups_claim}
+        needed.update(["email_verified"] if rule.name_claim == "email" else [])
+        if not needed <= claims.keys():  # a provider may give any of them in UserInfo alone
             access = str(tokens.get("access_token"))
             claims = await provider.user_info(access, claims["sub"]) | claims
         return rule.grant(claims, time.time())
-
-    async def _job(self, policy: SignInPolicy, asked: JobLogin) -> Grant:
-        from keelmirror.signin.provider import stated_issuer
-
-        issuer = stated_issuer(asked.identity_token)
-        if not (rule := next((it for it in policy.jobs if it.issuer == issuer), None)):
-            raise Forbidden(f"no rule trusts the issuer {issuer!r}")
-        claims = await self._provider(rule.issuer, policy).verify(asked.identity_token)
-        return policy.job_grant(claims, time.time())
 
     async def _sign_out(self, request: web.Request) -> web.Response:
         if not (token := bearer_token(request)).startswith("keel_"):
@@ -140,7 +168,18 @@ class SignInRoutes:
         return any(it.version is not None and it.version < version for it in mirrors)
 
 
+def _issuer(policy: SignInPolicy, asked: JobLogin) -> str:
+    from keelmirror.signin.provider import stated_issuer
+
+    issuer = stated_issuer(asked.identity_token)
+    if not (rule := next((it for it in policy.jobs if it.issuer == issuer), None)):
+        raise Forbidden(f"no rule trusts the issuer {issuer!r}")
+    return rule.issuer
+
+
 def _status(error: Exception) -> int:
+    if isinstance(error, _Busy):
+        return 503
     if isinstance(error, Forbidden):
         return WAITING.get(str(getattr(error, "code", "")), 403)
     return 502 if isinstance(error, KeelError) and not isinstance(error, UsageError) else 400

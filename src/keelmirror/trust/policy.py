@@ -1,5 +1,6 @@
 """Who may sign in, and what they then may do. As a setting in the catalog, it is no secret."""
 
+import re
 from collections.abc import Iterable, Mapping
 from fnmatch import fnmatchcase
 from hashlib import sha256
@@ -15,7 +16,21 @@ SIGN_IN_SETTING = "sign-in"
 LOGIN_KINDS = ("person:", "job:")  # how their names start, as no issued token's can
 EVERYONE = "*"
 MAX_NAME = 200
+NO_OWNER = (
+    "its `claims` name no owner, so anyone's job could publish. Add one such as `repository`,"
+    " `project_path` or `sub`, with no `*` in the owner's name"
+)
 Text = Annotated[str, msgspec.Meta(min_length=1, max_length=2000)]
+# A hosted CI service signs for all its customers, and only such claims tell them apart.
+_OWNER_CLAIM = re.compile(
+    r"(repo|repository|repository_owner|owner|project|namespace|org|organization|enterprise"
+    r"|workspace|tenant)([_-]?(id|uuid|path|slug))?|workflow_ref|email|client_id|azp|tid",
+    re.IGNORECASE,
+)
+_OWNER_IN_SUBJECT = re.compile(
+    r"(repo|repository_owner|repository_owner_id|repository_id|project_path|project_id"
+    r"|organization|org|system:serviceaccount)[:/][^:/*]+[:/]"
+)
 
 
 class GroupRights(Section, frozen=True):
@@ -36,7 +51,7 @@ class PeopleRule(Section, frozen=True):
         name, groups = claims.get(self.name_claim), claims.get(self.groups_claim, [])
         if not (name and isinstance(name, str)):
             raise Forbidden(f"the provider did not give the claim {self.name_claim!r}")
-        if self.name_claim == "email" and claims.get("email_verified") in (False, "false"):
+        if self.name_claim == "email" and _is_false(claims.get("email_verified")):
             raise Forbidden(f"the provider has not verified the address {name}")
         groups = [EVERYONE, *(groups if isinstance(groups, list) else [groups])]
         if not (rights := [it for group, it in self.groups.items() if group in groups]):
@@ -59,6 +74,11 @@ class JobRule(Section, frozen=True):
         ):
             raise ValueError("`claims` must say which jobs are meant, or anyone's could publish")
 
+    @property
+    def names_owner(self) -> bool:
+        """Not checked on reading, or a policy that was saved without one would end all sign-ins."""
+        return any(_names_owner(*claim) for claim in self.claims.items())
+
     def matches(self, claims: Mapping[str, object]) -> bool:
         """Of a token that this rule's issuer has signed."""
         audience = claims.get("aud")
@@ -80,8 +100,42 @@ class SignInPolicy(Section, frozen=True):
         rules = [it for it in self.jobs if it.issuer == claims["iss"] and it.matches(claims)]
         if not rules:
             raise Forbidden(f"no rule lets the job {claims['sub']} publish for {claims['aud']}")
+        if not (rules := [it for it in rules if it.names_owner]):
+            raise Forbidden(f"the rule for the job {claims['sub']} is void: {NO_OWNER}")
         names, minutes = (name for it in rules for name in it.names), (it.minutes for it in rules)
         return _grant(f"job:{claims['sub']}", ["publish"], names, now + 60 * min(minutes))
+
+    def longest_life(self, grant: Grant) -> float:
+        """In seconds, of a token with this grant. 0 if these rules could not have given it."""
+        scopes: set[str] = {"read"}
+        if grant.name.startswith("person:") and self.people:
+            groups, minutes = self.people.groups.values(), self.people.minutes
+            scopes.update(scope for it in groups for scope in it.scopes)
+            names = {name for it in groups if "publish" in it.scopes for name in it.names}
+        elif grant.name.startswith("job:") and self.jobs:
+            scopes.add("publish")
+            names = {name for it in self.jobs for name in it.names}
+            minutes = max(it.minutes for it in self.jobs)
+        else:
+            return 0
+        wanted = {*grant.names, *(f"{it}*" for it in grant.prefixes)}
+        fits = _is_name(grant.name) and wanted <= names and {*grant.scopes} <= scopes
+        return 60 * minutes if fits else 0
+
+
+def _names_owner(claim: str, pattern: str) -> bool:
+    if claim == "sub":
+        return "*" not in pattern or bool(_OWNER_IN_SUBJECT.match(pattern))
+    owner = pattern.partition("/")[0]
+    return bool(owner and "*" not in owner and _OWNER_CLAIM.fullmatch(claim.rpartition("/")[2]))
+
+
+def _is_false(claim: object) -> bool:
+    return str(claim).lower() in ("false", "0")
+
+
+def _is_name(text: str) -> bool:
+    return len(text) <= MAX_NAME and text.isprintable()
 
 
 def read_policy(setting: bytes | None) -> SignInPolicy:
@@ -94,7 +148,7 @@ def _fits(value: object, pattern: str) -> bool:
 
 
 def _grant(name: str, scopes: Iterable[Scope], names: Iterable[str], until: float) -> Grant:
-    if len(name) > MAX_NAME or not name.isprintable():
+    if not _is_name(name):
         raise Forbidden(f"a name must be at most {MAX_NAME} printable characters")
     wanted = sorted(set(names))
     return Grant(
