@@ -279,3 +279,10 @@ def test_each_files_state_is_always_what_its_stops_say(ops, files_in_a_version):
                     assert ("suspect" in old.reason) <= (file.state is not State.ALLOWED)
             before = {Target.of(file): file for file in files}
         offline.catalog.close()
+
+
+def test_a_revocation_on_an_advisorys_word_spares_a_named_upstreams_file(offline):
+    theirs, copy = replace(take("1", "b", seed="x"), source="team"), take("1", seed="x")
+    offline.write(theirs, copy, advise("1"), replace(revoke(f"{PROJECT}@1"), advised=True))
+    assert offline.state(copy) is State.REVOKED
+    assert not offline.catalog.view().tombstone(theirs.entry.digest)

@@ -98,10 +98,13 @@ def test_a_write_that_changes_nothing_leaves_no_line_and_no_version(cluster, tmp
     cluster.keel("hold", "pkg:pypi/twice", "--reason", "why")
     before = log(cluster)
     cluster.publish(file)
-    cluster.keel("hold", "pkg:pypi/twice", "--reason", "why")
+    cluster.keel("release", "pkg:pypi/typo", code=5)
     cluster.keel("revoke", "pkg:pypi/twice@1.0", "--reason", "why", "--dry-run")
     cluster.revoke("pkg:pypi/twice@2.0", "pkg:pypi/typo@1.0", code=5)
     assert log(cluster) == before
+    cluster.keel("hold", "pkg:pypi/twice", "--reason", "why")  # which dates the hold anew
+    newest, *earlier = log(cluster)["events"]
+    assert (newest["action"], earlier) == ("hold", before["events"])
 
 
 async def test_a_large_write_is_told_whole_and_can_be_searched(cluster):

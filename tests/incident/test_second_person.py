@@ -7,13 +7,17 @@ from unittest.mock import Mock
 import pytest
 
 from keelmirror.authority import survey
+from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.second_person import DAY, SecondPersonRule
+from keelmirror.authority.steps import step_of
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import Stop
+from tests.support.authority import publish, upload
 from tests.support.operating import admin, token
 from tests.support.packages import wheel
+from tests.support.plans import ADMIN, NOW, ROOT, Offline
 
 
 @pytest.fixture
@@ -112,3 +116,35 @@ def test_a_tokens_count_starts_again_after_a_day():
         return SecondPersonRule("ana", 2)._used(Mock(now=now, setting=lambda *_: encode((50, 2))))
 
     assert (used(49 + DAY), used(50 + DAY)) == ((50, 2), (50 + DAY, 0))
+
+
+def test_a_waiting_revocation_ends_only_when_it_is_named(cluster, ana):
+    file = "pkg:pypi/lib@0.0?file_name=lib-0.0-py3-none-any.whl"
+    cluster.keel("hold", "pkg:pypi/lib", "--reason", "looks odd")
+    assert cluster.revoke(*versions(0, 1, 2), config=ana)["awaiting"]
+    cluster.keel("release", file, code=3)
+    assert "awaits a second person" in cluster.keel("release", "pkg:pypi/lib").stdout
+    cluster.keel("release", *versions(2))
+    assert states(cluster) == ["held", "held", "ok", "ok", "ok"]
+
+
+def test_the_preview_of_a_waiting_revocation_promises_no_copy(cluster, ana, tmp_path):
+    publish(cluster, [upload(name, seed="same") for name in ("bad", "copy")])
+    asked = "revoke", "pkg:pypi/bad@1.0", "--reason", "a worm", "--dry-run", "--json"
+    assert cluster.keel(*asked, config=ana).json["same_bytes"]
+    admin(cluster, "second-person", "0")
+    said = cluster.keel(*asked, config=ana).json
+    assert (said["file_count"], said["same_bytes"]) == (1, [])
+
+
+def test_no_24_hours_have_more_revocations_than_the_limit(tmp_path):
+    def is_revoked(now):
+        step = step_of(Stop("revoke", f"sha256:{now:064x}", "x"), ADMIN, ())
+        plan = DeltaPlan(offline.catalog.view(), ROOT, now)
+        permitted = SecondPersonRule("ana", 2).permitted(plan, step)
+        plan.take(permitted)
+        offline.put(plan.changes)
+        return permitted == step
+
+    offline, times = Offline(tmp_path), [0, DAY - 2, DAY + 1, DAY + 2, 2 * DAY]
+    assert [is_revoked(NOW + it) for it in times] == [True, True, False, False, True]

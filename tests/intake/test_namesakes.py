@@ -53,10 +53,13 @@ def test_a_preview_learns_the_digest_and_names_who_else_has_it(copied):
     copied.fetch("pkg:npm/ours@1.0.0")
 
 
-def test_a_digest_that_is_learnt_later_erases_no_other_package(copied):
+def test_a_digest_that_is_learnt_later_holds_the_other_package_and_erases_nothing(copied):
     copied.cluster.revoke("pkg:npm/copycat@1.0.0")
     copied.warns("has the same bytes as pkg:npm/ours@1.0.0")
     assert copied.state("pkg:npm/copycat@1.0.0") == "revoked"
+    copied.becomes("pkg:npm/ours@1.0.0", "held")
+    (held,) = copied.keel("log", "--json", "--action", "hold").json["events"][0]["subjects"]
+    copied.keel("release", held, code=3)  # the revoked name stays so
     assert copied.fetch("pkg:npm/ours@1.0.0").files
 
 

@@ -75,10 +75,14 @@ class Model:
         if release[0] in self.internal or self.files.get(release, digest) != digest:
             return
         if release not in self.files:
-            others = (it for it, its in self.files.items() if its == digest)
+            others = [it for it, its in self.files.items() if its == digest]
             if release in self.revoked and all(self.state(it) == "revoked" for it in others):
                 self.revoked.add(digest)
             elif release in self.revoked:
+                ours = any(it[0] in self.internal and self.state(it) != "revoked" for it in others)
+                advised = self.advisories(release) if ours else set()
+                self.former |= {(release, digest, by) for by in advised}
+                self.held |= set() if advised else {digest}
                 self.shared.add(release)
             self.files[release] = digest
             self.seen.add(release)

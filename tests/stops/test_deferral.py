@@ -4,7 +4,7 @@ import asyncio
 import json
 import signal
 import sys
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -171,9 +171,11 @@ def test_a_preview_and_a_repeated_list_tell_what_the_rules_would(tmp_path, monke
 
     def told(fewest, preview=True):
         monkeypatch.setattr(survey, "FEWEST", fewest)
-        copier = SimpleNamespace(origin=SimpleNamespace(lacking=nothing))
+        copier = SimpleNamespace(origin=SimpleNamespace(lacking=nothing, publishing=nullcontext))
         write = Write(ops, preview=preview, partial=True)
-        outcome = asyncio.run(Writing(sequencer, copier, lambda: None).run(write, ADMIN, None))
+        outcome = asyncio.run(
+            Writing(sequencer, copier, lambda: None, lambda: True).run(write, ADMIN, None)
+        )
         assert not outcome.problems
         return replace(outcome, version=0, hits={*map(Target.of, outcome.hits)}, twins=[])
 

@@ -50,7 +50,8 @@ class History:
             assert self.send(op, item) == model.publish(release, item.entry.digest, op.claim), op
         elif kind == "take" and model.files.get(release, item.entry.digest) == item.entry.digest:
             admitted = random.random() < 0.4
-            self.send(Take(item.entry if admitted else replace(item.entry, state=State.SEEN)), item)
+            listed = replace(item.entry, state=State.SEEN, inspected=True)
+            self.send(Take(item.entry if admitted else listed), item)
             model.take(release, item.entry.digest, admitted)
         elif kind == "advise":
             advisory, names = (

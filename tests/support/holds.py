@@ -38,8 +38,10 @@ class Holds:
         in_thread(asyncio.run, run())
 
     def see(self, project, *versions):
-        """List a file of each version. Returns the first."""
-        entries = [replace(upload(project, it).entry, state=State.SEEN) for it in versions]
+        """List a file of each version, as one that intake has hashed. Returns the first."""
+        entries = [
+            replace(upload(project, it).entry, state=State.SEEN, inspected=True) for it in versions
+        ]
         self.write(*map(Take, entries))
         return entries[0]
 

@@ -31,6 +31,7 @@ from keelmirror.verify.leaves import (
     AuditEvent,
     Entry,
     HeldBytes,
+    HoldSource,
     Leaf,
     Project,
     State,
@@ -44,13 +45,14 @@ from keelmirror.wire.writes import Set, SignIn, SignOut
 
 EVENT_KEYS = 256  # in one leaf
 MAX_DETAIL = 1000
+LATE_DIGEST = "a file that was revoked earlier has turned out to have these bytes"
 
 
 class AuditLog:
     """What one write does in one version. A step that changes nothing leaves no trace."""
 
     def __init__(self, plan: DeltaPlan, who: str) -> None:
-        self._plan, self._who = plan, who
+        self._plan, self._who = plan, who[:MAX_DETAIL]
         plan.amended = []  # a write that was rejected may have left some
         # By action and detail: keys, or names where a key would be taken for another leaf's.
         self._changed: defaultdict[tuple[str, str], dict[bytes | str, None]] = defaultdict(dict)
@@ -69,6 +71,9 @@ class AuditLog:
             for key, leaf in amended if step.claim else ():
                 if type(leaf) is Project:
                     self._changed["claim", ""][self._reference(key, leaf)] = None
+            for key, leaf in amended if step.upstream else ():
+                if _is_held_by_person(leaf, self._plan.version):
+                    self._changed["hold", LATE_DIGEST][self._reference(key, leaf)] = None
             own = [row for row in amended if row[0] == step.key and type(row[1]) is Entry][-1:]
             if tombstone := next((it for _, it in amended if type(it) is Tombstone), None):
                 described = "revoke", tombstone.reason  # an upstream's file of a revoked version
@@ -104,6 +109,11 @@ class AuditLog:
                 keys = b"".join(it for it in part if isinstance(it, bytes))
                 names = tuple(it for it in part if isinstance(it, str))
                 record(plan, AuditEvent(*head, detail[:MAX_DETAIL], keys, subjects=names))
+
+
+def _is_held_by_person(leaf: Leaf, version: int) -> bool:
+    holds = leaf.holds if type(leaf) is HeldBytes else ()
+    return any(hold.source is HoldSource.PERSON and hold.since == version for hold in holds)
 
 
 def record(plan: Overlay, event: AuditEvent) -> None:

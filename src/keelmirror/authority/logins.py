@@ -1,6 +1,9 @@
 """Adding and ending the short-lived tokens of people and jobs."""
 
+import math
+
 import msgspec
+from msgspec.structs import replace
 
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Objection
@@ -12,12 +15,17 @@ from keelmirror.wire.writes import SignIn, SignOut
 
 
 def sign_in(plan: Overlay, op: SignIn, now: int) -> None:
-    if op.policy != read_policy(plan.setting(CLUSTER_SETTINGS, SIGN_IN_SETTING)).digest:
+    policy = read_policy(plan.setting(CLUSTER_SETTINGS, SIGN_IN_SETTING))
+    if op.policy != policy.digest:
         raise Objection("rejected", "the rules for signing in have just changed: try again")
+    if not (seconds := policy.longest_life(op.grant)) or op.grant.expires <= 0:
+        raise Objection("rejected", "no rule for signing in gives such a token")
+    # Cut short and not refused, since the clock of the replica that asks may be a little ahead.
+    grant = replace(op.grant, expires=min(op.grant.expires, now + math.ceil(seconds)))
     slot = login_slot(op.token_id)
     logins = read_logins(plan.setting(LOGIN_SETTINGS, slot))
     live = {identity: it for identity, it in logins.items() if it.expires > now}
-    _save(plan, slot, {op.token_id: op.grant} | live)  # nobody changes another's token
+    _save(plan, slot, {op.token_id: grant} | live)  # nobody changes another's token
 
 
 def sign_out(plan: Overlay, op: SignOut) -> None:

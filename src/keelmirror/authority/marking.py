@@ -76,12 +76,17 @@ def _stop_of_bytes(
         return Tombstone(entry.digest, by_name.reason)
     via = str(target := Target.of(entry))
     holds = [hold for hold in old.holds if hold.via != via] if old else []
-    advisories = (hold for hold in target.holds(leaves) if hold.source is HoldSource.ADVISORY)
-    passed = (Hold(*hold.owner, hold.reason, via=via) for hold in advisories)
+    passed = passed_holds(target, leaves)
     holds += [hold for hold in passed if entry.role is FileRole.CODE or (old and hold in old.holds)]
     if old and set(holds) == set(old.holds):
         return old
     return HeldBytes(entry.digest, tuple(holds)) if old or holds else None
+
+
+def passed_holds(file: Target, leaves: list[Leaf]) -> list[Hold]:
+    """The advisories' holds on a file, as holds on its bytes."""
+    advisories = (hold for hold in file.holds(leaves) if hold.source is HoldSource.ADVISORY)
+    return [Hold(*hold.owner, hold.reason, via=str(file)) for hold in advisories]
 
 
 def _restated(plan: Overlay, key: bytes, entry: Entry) -> Entry:

@@ -27,15 +27,17 @@ from keelmirror.verify.leaves import (
     Setting,
     Tombstone,
     Value,
+    encode_value,
     leaves_in,
     own_key,
     setting_key,
     tombstone_key,
 )
-from keelmirror.wire.writes import MAX_LISTED
+from keelmirror.wire.writes import MAX_LEAF_BYTES, MAX_LISTED
 
 L = TypeVar("L", bound=Leaf)
 Files = list[tuple[bytes, Entry]]  # with their keys
+FILE_BYTES = 2048  # of changes count as one more file, so that no delta is too large to read
 
 
 @dataclass
@@ -74,6 +76,8 @@ class Overlay:
         self.tally = Tally()  # of the write whose steps are being taken
         self.files = 0  # looked at, which is what a plan costs
         self.amended: list[tuple[bytes, Leaf]] = []  # since the audit log last looked
+        self.decides = False  # whether it places or ends a hold for a person
+        self.oversized = False  # whether a leaf has grown beyond MAX_LEAF_BYTES
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
         # Where to look for leaves that the view lacks.
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
@@ -110,6 +114,9 @@ class Overlay:
         if leaves and (old := self.find(key, leaf)) == leaf:
             return old
         self._earlier.append((key, self.changes.get(key)))
+        self.files += (size := len(encode_value(leaf))) // FILE_BYTES
+        if size > MAX_LEAF_BYTES and not (old and size <= len(encode_value(old))):
+            self.oversized = True
         if len(leaves) == bool(old):
             self.changes[key] = leaf
         else:

@@ -1,5 +1,7 @@
 """The next delta: what each step of a write changes, or why it may not."""
 
+import msgspec
+
 from keelmirror.authority import logins, marking, migration, publishing, stopping, upstream
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.rotation import check_rotation
@@ -19,9 +21,10 @@ from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.policy import SIGN_IN_SETTING
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
-from keelmirror.wire.writes import Set, SignIn, SignOut
+from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
 
 
 class DeltaPlan(Overlay):
@@ -35,7 +38,7 @@ class DeltaPlan(Overlay):
     def take(self, step: Step) -> list[Step]:
         """Returns the steps that finish this one, in later versions."""
         self.files += 1
-        self.unfinished, more = [], False
+        self.unfinished, self.oversized, more = [], False, False
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
@@ -62,6 +65,10 @@ class DeltaPlan(Overlay):
             logins.sign_out(self, step)
         else:
             upstream.take(self, step, self.now)
+        # A stop adds little to a leaf, and must be possible however full that is.
+        if self.oversized and not isinstance(step, StopStep | Sweep | Restate | Migrate):
+            limit = MAX_LEAF_BYTES >> 20
+            raise Objection("rejected", f"it would make a record of the catalog exceed {limit} MiB")
         if self.changes and not len(self.view):
             migration.set_format(self)
         cause = step.cause if isinstance(step, Sweep) else step
@@ -73,6 +80,9 @@ class DeltaPlan(Overlay):
         return [*steps, *(Sweep(target, None) for target in marking.unfinished(self))]
 
     def _set(self, group: str, name: str, value: bytes) -> None:
+        old = self.setting(group, name) if group == TOKEN_SETTINGS else None
+        if old and not msgspec.json.decode(old, type=Grant).scopes:
+            return  # a withdrawal is final, and an objection would void all of `keel admin resend`
         self.amend(setting_key(group, name), Setting(group, name, value))
 
     def _rotate(self, step: Rotate) -> None:

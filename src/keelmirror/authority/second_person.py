@@ -16,7 +16,7 @@ from keelmirror.verify.leaves import Entry, Release, State
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import MAX_REASON, AnyOp
 
-REVOKED_ALONE = "revoked-alone"  # settings, by token name: when its day began, and its count since
+REVOKED_ALONE = "revoked-alone"  # settings, by token name: its last revocation, and its count
 DAY = 86400
 AWAITING = " (a revocation that awaits a second person)"
 
@@ -51,9 +51,10 @@ class SecondPersonRule:
     def permitted(self, plan: DeltaPlan, step: Step) -> Step:
         if type(step) is not StopStep or not self._is_alone(plan, step):
             return step
-        since, used = self._used(plan)
+        used = self._used(plan)[1]
         if not self._too_large and used < self._limit:
-            plan.put_setting(REVOKED_ALONE, self._who, encode((since, used + 1)))
+            # Dated by the last one, so that no 24 hours have more than the limit.
+            plan.put_setting(REVOKED_ALONE, self._who, encode((plan.now, used + 1)))
             return step
         self._held.add(id(step.op))
         reason = step.op.reason[: MAX_REASON - len(AWAITING)] + AWAITING

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from keelmirror.authority import deferral, migration
 from keelmirror.authority.auditing import AuditLog
+from keelmirror.authority.dating import DecisionDates
 from keelmirror.authority.deferral import Deferral
 from keelmirror.authority.overlay import Tally
 from keelmirror.authority.payload import Payload
@@ -73,6 +74,7 @@ class Sequencer:
         self._arrived = asyncio.Event()
         self._over = self._urgent_alone = self._migrated = False
         self._upkeep = WriteJob()
+        self.dates = DecisionDates()
         self._store_after = 0.0
         self._attempts: OrderedDict[bytes, int] = OrderedDict()  # the latest of each recent write
         self._later: dict[tuple[str, str], bytes] = {}  # settings, by group and name
@@ -190,6 +192,8 @@ class Sequencer:
                 included.append((job, queue, done))
         for log in logs.values():
             log.save()
+        if plan.decides:
+            self.dates.note(plan)
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
         await self.log.propose(encode(Payload(FORMAT, lifetime, delta)), after)

@@ -26,6 +26,7 @@ from keelmirror.verify.leaves import Blob, Entry, State, file_key
 from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks
 from keelmirror.wire import writes
+from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import (
     MAX_FILE_BYTES,
     Announce,
@@ -190,6 +191,11 @@ def _owned(kind: str, name: str, grant: Grant) -> str:
 
 def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
     _require(grant, "intake")
+    if isinstance(op, writes.Describe):
+        # Each notice becomes a leaf, with a key and its project's name.
+        size = len(encode(op)) + len(op.notices) * (64 + len(op.project))
+        if size > writes.MAX_LEAF_BYTES:
+            raise KeelError(f"what upstream says of {op.project[:300]} is too large")
     if isinstance(op, FeedRead | Announce):
         return op
     if isinstance(op, writes.Describe) and (page := op.document):
@@ -214,6 +220,8 @@ def _add(entry: Entry, project: str, tag: str = "", *, upstream: bool = False) -
     unhashed = upstream and entry.state is State.SEEN and not entry.digest
     kind.check_version(entry.version)
     kind.check_filename(entry.filename)
+    if len(entry.origin) > writes.MAX_ORIGIN:
+        raise KeelError(f"{entry.filename}: its origin has over {writes.MAX_ORIGIN} characters")
     for what, blob, limit in (
         ("file", None if unhashed else entry.blob, MAX_FILE_BYTES),
         ("manifest", entry.manifest, MAX_MANIFEST),

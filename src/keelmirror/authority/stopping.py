@@ -9,7 +9,7 @@ from keelmirror.authority.marking import active, free_former, mark, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Objection, StopStep
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
     EVERYTHING,
     Entry,
@@ -22,6 +22,7 @@ from keelmirror.verify.leaves import (
     Release,
     State,
     Tombstone,
+    own_key,
     tombstone_key,
 )
 from keelmirror.verify.verdict import Verdict, is_stopped
@@ -74,6 +75,7 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if target.project and not files and not (found := plan.project(target, prefix))[1]:
         plan.put(found[0], Project(target.ecosystem, target.project, upstream=True))
+    leaves = plan.tally.leaves
     if op.action == "release":
         if _release(plan, step, files):
             plan.tally.released.add(target)
@@ -82,19 +84,20 @@ def stop(plan: Overlay, step: StopStep) -> None:
     else:
         plan.tally.hit(files)
         (_revoke if op.action == "revoke" else _hold)(plan, step, files)
+    plan.decides |= op.action != "revoke" and plan.tally.leaves > leaves
     sweep(plan, target, within)
 
 
 def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
     op, target, prefix = step
-    if op.advised and any(_is_internal(plan, *row) for row in files):
+    if op.advised and any(is_published_here(plan, *row) for row in files):
         raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
     for key, entry in files if target.project else ():
         rows = (
             plan.others_naming(key, entry) if entry.digest and entry.role is FileRole.CODE else ()
         )
         if twins := [it for it in rows if it[1].digest == entry.digest]:
-            if op.advised and any(_is_internal(plan, *row) for row in twins):
+            if op.advised and any(_is_private(plan, *row) for row in twins):
                 plan.put(key, replace(entry, role=FileRole.SHARED))
             else:
                 plan.tally.hit(twins, by_bytes=True)
@@ -113,9 +116,16 @@ def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
         plan.amend(key, release)
 
 
-def _is_internal(plan: Overlay, key: bytes, entry: Entry) -> bool:
+def is_published_here(plan: Overlay, key: bytes, entry: Entry) -> bool:
     project = plan.project(entry, key)[1]
     return entry.state is not State.REVOKED and not (project and project.upstream)
+
+
+def _is_private(plan: Overlay, key: bytes, entry: Entry) -> bool:
+    """Published here or on a named upstream, neither of which a public advisory is about."""
+    project = plan.project(entry, key)[1]
+    named = bool(project and project.source) and entry.state is not State.REVOKED
+    return named or is_published_here(plan, key, entry)
 
 
 def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
@@ -132,11 +142,17 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
         plan.tally.overtaken.add(target)
         return
     for at, within in _holders(plan, target):  # what people had released within it is held again
-        plan.amend(at, replace(within, holds=tuple(filter(stays, within.holds))))
+        plan.amend(at, replace(within, holds=(kept := tuple(filter(stays, within.holds)))))
+        if any(_is_persons(it) and it.status is HoldStatus.EXEMPT for it in kept):
+            plan.tally.overtaken.add(target)
     new, proposer = Hold(HoldSource.PERSON, "", op.reason, since=plan.version), op.proposer
     if old and old.status is HoldStatus.ACTIVE:  # someone else's reason still stands
-        reason = f"{op.reason}; {old.reason}"[:MAX_REASON]
-        new = old if op.reason in old.reason else replace(new, reason=reason)
+        if op.reason not in old.reason:
+            new = replace(new, reason=f"{op.reason}; {old.reason}"[:MAX_REASON])
+        elif _is_later(old, op):  # an earlier attempt at this op has dated it
+            new = old
+        else:  # dated anew, so that a release which is under way does not end it
+            new = replace(new, reason=old.reason)
         proposer = old.proposer or proposer
     plan.amend(key, with_hold(leaf, replace(new, proposer=proposer)))
 
@@ -162,8 +178,13 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
             mark(plan, key, plan.find(key, entry) or entry)
         return done
     before = plan.tally.leaves
+    named = own_key(parse_target(op.target).prefix)
     for key, leaf in inside:
-        holds = (_ended(hold, plan.version) if ends(hold) else hold for hold in leaf.holds)
+        # A revocation that awaits a second person ends only when it is named.
+        holds = (
+            _ended(it, plan.version) if ends(it) and (key == named or not it.proposer) else it
+            for it in leaf.holds
+        )
         plan.amend(key, replace(leaf, holds=tuple(holds)))
     # Where it has a hold of its own, a wider one stands, however often this is sent.
     if target.version and not held_itself and (own := own_leaf(plan, target, files)):
@@ -172,7 +193,10 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         wider = [it for it in plan.owners(prefix) if not target.includes(it)]
         wider += filter(None, map(plan.stop_of, digests))
         for each in (target, *map(target.with_digest, digests)):
-            for hold in filter(ends, each.holds([leaf, *wider])):
+            covering = each.holds([leaf, *wider])
+            # An exemption is from all the wider holds of one owner, so each of them must allow it.
+            standing = {it.owner for it in covering if it.proposer or _is_later(it, op)}
+            for hold in (it for it in covering if ends(it) and it.owner not in standing):
                 leaf = with_hold(
                     leaf, Hold(*hold.owner, status=HoldStatus.EXEMPT, since=plan.version)
                 )

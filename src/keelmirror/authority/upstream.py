@@ -6,7 +6,15 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import active, add, dropped, free_former, mark, sweep
+from keelmirror.authority.marking import (
+    active,
+    add,
+    dropped,
+    free_former,
+    mark,
+    passed_holds,
+    sweep,
+)
 from keelmirror.authority.overlay import Files, Overlay, cost_of
 from keelmirror.authority.publishing import MAX_TAGS
 from keelmirror.authority.steps import (
@@ -18,17 +26,20 @@ from keelmirror.authority.steps import (
     Objection,
     RemovalStep,
 )
+from keelmirror.authority.stopping import is_published_here
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     EVERYTHING,
     Entry,
     FileRole,
+    HeldBytes,
     Hold,
     HoldSource,
     HoldStatus,
     Project,
     Release,
     State,
+    tombstone_key,
 )
 from keelmirror.verify.seals import INTAKE_SETTINGS
 from keelmirror.verify.verdict import is_revoked, is_stopped
@@ -82,10 +93,10 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     key, entry = step.key, step.entry
     old = plan.find(key, entry)
     unknown = old and old.state is State.REVOKED and not old.digest
-    if entry.digest and (unknown or plan.release(entry, key)[1].state is State.REVOKED):
-        others = plan.files_of(Target(digest=entry.digest))
-        if any(other.state is not State.REVOKED for _, other in others):
-            entry = replace(entry, role=FileRole.SHARED)  # whoever revoked it was not shown those
+    if old and old.state is entry.state is State.SEEN and old.digest == entry.digest:
+        entry = replace(entry, inspected=entry.inspected or old.inspected)
+    if entry.digest and not entry.dropped and (unknown or not old or old.state is State.SEEN):
+        entry = _with_late_digest(plan, key, entry, old)
     if old and unknown and not entry.dropped:
         return mark(plan, key, replace(old, digest=entry.digest, size=entry.size, role=entry.role))
     if old and old.state is not State.SEEN:
@@ -105,6 +116,31 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     published = entry.published or (old and old.published) or now
     state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
     return add(plan, key, replace(entry, published=published, state=state, holds=holds))
+
+
+def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None) -> Entry:
+    """Whoever revoked a file before its digest was known was not shown who else has its bytes.
+
+    So those are held, which erases nothing and which a person can end.
+    """
+    file, owners = Target.of(entry), plan.owners(key)
+    revoked = old if old and old.state is State.REVOKED else file.ruling(owners)
+    if revoked.state is not State.REVOKED or entry.role is not FileRole.CODE:
+        return entry
+    bytes_, stop = Target(digest=entry.digest), plan.stop_of(entry.digest)
+    others = [row for row in plan.files_of(bytes_) if row[1].state is not State.REVOKED]
+    if not others or not isinstance(stop := stop or HeldBytes(entry.digest), HeldBytes):
+        return entry
+    holds = passed_holds(file, owners)
+    # An advisory's word does not stop what is published here, and its holds spare that.
+    if not (holds and any(is_published_here(plan, *row) for row in others)):
+        reason = f"the same bytes as the revoked {file.release}: {revoked.reason}"
+        holds = [Hold(HoldSource.PERSON, "", reason[: writes.MAX_REASON], since=plan.version)]
+        plan.decides = True
+    joined = {(it.owner, it.via): it for it in (*stop.holds, *holds, *active(stop.holds))}
+    plan.amend(tombstone_key(entry.digest), replace(stop, holds=tuple(joined.values())))
+    sweep(plan, bytes_)
+    return replace(entry, role=FileRole.SHARED)
 
 
 def _note_inspected(plan: Overlay, step: InspectedStep) -> None:

@@ -21,7 +21,14 @@ from keelmirror.authority.steps import Add, DescribeStep, Objection, Step, StopS
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
-from keelmirror.node.server import GRANT, read_message, start_stream
+from keelmirror.node.server import (
+    GRANT,
+    bearer_token,
+    grant_of,
+    read_message,
+    start_stream,
+    unauthorized,
+)
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import FORMAT, Blob
@@ -44,6 +51,12 @@ async def serve_write(
     if not {"publish", "revoke", "admin", "intake", "replica"} & set(grant.scopes):
         raise web.HTTPForbidden(text=f"the token of {grant.name} may not write")
     write = await read_message(request, Write, writes.MAX_WRITE_BYTES)
+
+    def is_granted() -> bool:
+        return grant_of(sequencer.signed_catalog, bearer_token(request)) == grant
+
+    if not is_granted():  # a body can take long to arrive
+        raise unauthorized()
     burst = [write, *write.others]
     ops = (op for each in burst for op in each.ops)
     if write.format < FORMAT and any(isinstance(op, writes.IntakeOp) for op in ops):
@@ -54,7 +67,8 @@ async def serve_write(
     advanced = asyncio.Event()
 
     async def save(write: Write) -> Outcome:  # its time slice starts with its task
-        return await Writing(sequencer, copier, advanced.set).run(write, grant, burst=advanced)
+        writing = Writing(sequencer, copier, advanced.set, is_granted)
+        return await writing.run(write, grant, burst=advanced)
 
     work = asyncio.gather(*map(save, burst))
     work.add_done_callback(lambda it: it.cancelled() or it.exception())  # its writer may have left
@@ -91,7 +105,14 @@ def _has_blobs(step: Step) -> TypeGuard[Add | DescribeStep]:
 
 
 class Writing:
-    def __init__(self, sequencer: Sequencer, copier: Copier, advanced: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        sequencer: Sequencer,
+        copier: Copier,
+        advanced: Callable[[], None],
+        is_granted: Callable[[], bool],
+    ) -> None:
+        self._is_granted = is_granted
         self._sequencer, self._copier, self._advanced = sequencer, copier, advanced
         self._pace = TimeSlicer(advanced)
         self._problems: list[OpProblem] = []
@@ -114,6 +135,11 @@ class Writing:
         if rule:
             await rule.survey(self._sequencer.plan(), steps, self._pace)
             self._report = replace(self._report, awaiting=rule.awaiting(write.ops))
+            if write.preview and self._report.awaiting:
+                tally = await self._try_under(rule, steps)
+        if write.preview and not write.ops:
+            outcome = await self._unchanged(tally)
+            return replace(outcome, decided=self._sequencer.dates.ages(self._sequencer.plan()))
         if write.preview:
             return await self._unchanged(tally, await self._lacking(adds))
         if len(steps) == len(self._places) > writes.ENTRY_FILES:
@@ -130,6 +156,11 @@ class Writing:
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
+                # Only before its first part: half a revocation helps nobody.
+                if not (job.version or self._is_granted()):
+                    ended = f"the token of {grant.name} has ended"
+                    self._problems.append(OpProblem(0, "forbidden", ended))
+                    return await self._unchanged(Tally())
                 await self._sequencer.submit(job)
         if job.problem:
             return self._outcome(job, Tally(job.tally.changed), [job.problem])
@@ -198,6 +229,13 @@ class Writing:
             waiting += plan.take(waiting.pop())
             if self._pace.due():
                 await self._pace.rest()
+
+    async def _try_under(self, rule: SecondPersonRule, steps: list[Step]) -> Tally:
+        """A revocation that has to wait is a hold, which reaches less."""
+        plan = self._sequencer.plan()
+        for step in steps:
+            await self._try(plan, [rule.permitted(plan, step)])
+        return plan.tally
 
     async def _try_deferred(self, plan: DeltaPlan, deferral: Deferral) -> None:
         while steps := deferral.overtaken(plan):

@@ -43,7 +43,7 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
     if preview and ops[0].action == "revoke" and (unknown := undigested(outcome)):
         found.append(
             f"The digest of {count(len(unknown), 'file')} is not known yet. Copies will be stopped"
-            " once it is, unless another listed package has the same bytes."
+            " once it is. If another listed package has the same bytes, they will only be held."
         )
     if len(ops) > 1:
         done = "would be " * preview + DONE[ops[0].action]
@@ -61,7 +61,8 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
         found.append(
             f"That is more than one token may revoke in a day, so {targets}"
             f" {'would wait' if preview else 'will wait'} under a hold."
-            " Someone else must run the same command, or `keel release` ends the hold."
+            " Until then, copies under other names are not stopped. Someone else must run the same"
+            " command, or `keel release` of the same target ends the hold."
         )
     if stopped := outcome.stopped[:SHOWN]:
         found.append("Still stopped:")

@@ -20,6 +20,7 @@ from keelmirror.cli.targets import (
     with_builds,
 )
 from keelmirror.cli.waiting import wait_for
+from keelmirror.client.dating import now
 from keelmirror.client.stopping import SavedStops, save_stops, undigested
 from keelmirror.client.writer import Writer
 from keelmirror.config import home_path, load_client_config
@@ -120,12 +121,13 @@ def hold(
 
     A package URL without a version means the whole project, future releases too.
     """
+    started = now()
     targets = with_builds(gather(texts, lists, ecosystem), timeout)
     ops = [Stop("hold", str(target), reason) for target in targets]
     if dry_run:
         _preview(ops, "hold {}", dry_run, as_json, timeout)
     else:
-        save(ops, "Held", wait, as_json, timeout)
+        save(ops, "Held", wait, as_json, timeout, started)
 
 
 @click.command(epilog=TARGETS)
@@ -149,9 +151,10 @@ def release(
 
     What an advisory or upstream's removal holds takes `keel review --release`.
     """
+    started = now()
     targets = with_builds(gather(texts, lists, ecosystem), timeout)
     ops = [Stop("release", str(target), reason) for target in targets]
-    save(ops, "Released", wait, as_json, timeout)
+    save(ops, "Released", wait, as_json, timeout, started)
 
 
 def _preview(
@@ -178,11 +181,18 @@ def confirm(question: str, nothing_done: str) -> None:
 
 
 def _write(
-    ops: list[Stop], timeout: float, *, preview: bool = False, wait: bool = False
+    ops: list[Stop],
+    timeout: float,
+    *,
+    preview: bool = False,
+    wait: bool = False,
+    started: float | None = None,
 ) -> SavedStops:
     async def send() -> SavedStops:
         async with Writer(config := load_client_config(to="write"), timeout=timeout) as writer:
-            saved = await save_stops(writer, config, home_path(), ops, preview=preview)
+            saved = await save_stops(
+                writer, config, home_path(), ops, preview=preview, started=started
+            )
             stopped = [op.target for op in ops if op.action != "release"]
             looking = asyncio.create_task(bundlers_of(config, stopped, timeout))
             if not (preview or wait):
@@ -194,9 +204,16 @@ def _write(
 
 
 def save(
-    ops: list[Stop], verb: str, wait: bool, as_json: bool, timeout: float, **more: object
+    ops: list[Stop],
+    verb: str,
+    wait: bool,
+    as_json: bool,
+    timeout: float,
+    started: float | None = None,
+    /,
+    **more: object,
 ) -> None:
-    saved = _write(ops, timeout, wait=wait)
+    saved = _write(ops, timeout, wait=wait, started=started)
     outcome, shortfalls = saved.outcome, list(outcomes.shortfalls(ops, saved, preview=False))
     verb = "Stopped" if outcome.awaiting else verb
     title = "" if shortfalls else f"{verb} nothing"

@@ -8,7 +8,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from keelmirror.client.leader import NEAR_SECONDS, cancel
-from keelmirror.errors import KeelError
+from keelmirror.errors import BadAnswer, KeelError
+from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import MAX_TOGETHER, AnyOp, Outcome, Stop, Write
 
 GATHER_SECONDS = 0.02  # between requests. The first of a burst does not wait
@@ -22,7 +23,14 @@ def may_travel_together(write: Write) -> bool:
 
 
 def _is_one(op: AnyOp) -> bool:
-    return type(op) is Stop and op.action == "revoke" and not op.all_versions
+    """Not if it is malformed, since the leader decodes a request as a whole."""
+    if type(op) is not Stop or op.action != "revoke" or op.all_versions or op.advised:
+        return False
+    try:
+        decode(encode(op), Stop)
+    except (BadAnswer, UnicodeError):
+        return False
+    return True
 
 
 def _groups(waiting: _Waiting, most_ops: int) -> list[_Waiting]:

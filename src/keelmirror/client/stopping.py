@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from keelmirror.client.dating import now
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -26,9 +27,17 @@ class SavedStops(NamedTuple):
 
 
 async def save_stops(
-    writer: Writer, config: ClientConfig, home: Path, ops: Sequence[Stop], *, preview: bool
+    writer: Writer,
+    config: ClientConfig,
+    home: Path,
+    ops: Sequence[Stop],
+    *,
+    preview: bool,
+    started: float | None = None,
 ) -> SavedStops:
-    """In as many writes as it takes."""
+    """In as many writes as it takes, which all have one date: `started`, by `dating.now`."""
+    if not preview:
+        ops = await writer.dated(ops, started or now())
     saved = SavedStops(Outcome(), {})
     for at in range(0, len(ops), MAX_OPS):
         try:

@@ -11,7 +11,9 @@ from typing import Any, NamedTuple, Self, TypeVar
 from msgspec.structs import replace
 
 from keelmirror.client.bursts import BurstSender, may_travel_together
+from keelmirror.client.dating import is_undated, now, version_at
 from keelmirror.client.leader import Leader, LeaderFinder, cancel
+from keelmirror.client.old_leaders import refuse_misread
 from keelmirror.client.propagation import spread
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems import ecosystem
@@ -35,16 +37,15 @@ from keelmirror.wire.uploads import Watchdog
 from keelmirror.wire.writes import (
     ENTRY_FILES,
     AnyOp,
-    Lead,
     OpProblem,
     Outcome,
     Publish,
-    Stop,
     Ticket,
     Write,
 )
 
 T = TypeVar("T")
+Op = TypeVar("Op", bound=AnyOp)
 Progress = Callable[[int, int], None]
 Source = Path | bytes | Callable[[], bytes]
 
@@ -116,21 +117,23 @@ class Writer:
         """Save ops, or only see what they would hit. Raises if any of them has a problem."""
         if len(ops) > writes.MAX_OPS:
             raise UsageError(f"one write takes at most {writes.MAX_OPS:,} targets")
-        write = Write(list(ops), preview, partial)
-
-        async def attempt(url: str, watchdog: _Attempts) -> Outcome:
-            if any(map(_is_undated, write.ops)):
-                lead = await self._caller.call(
-                    url, writes.LEADER, None, Lead, patience=self.timeout
-                )
-                dated = [replace(op, seen=lead.version) if _is_undated(op) else op for op in ops]
-                write.ops[:] = dated
-            return await self._send(url, write, watchdog)
-
-        together = may_travel_together(write)
-        outcome = await (self._bursts.write(write) if together else self._on_leader(attempt))
+        write = Write(list(ops if preview else await self.dated(ops, now())), preview, partial)
+        if may_travel_together(write):
+            outcome = await self._bursts.write(write)
+        else:
+            outcome = await self._on_leader(lambda url, dog: self._send(url, write, dog))
         _raise_problems(outcome.problems, outcome.changed, outcome.version)
         return outcome
+
+    async def dated(self, ops: Sequence[Op], started: float) -> Sequence[Op]:
+        """The ops, such that they undo nothing that was decided after a time of `dating.now`."""
+        if not any(map(is_undated, ops)):
+            return ops
+        empty = Write([], preview=True)
+        seen = await self._on_leader(
+            lambda url, dog: version_at(started, lambda: self._send(url, empty, dog))
+        )
+        return [replace(op, seen=seen) if is_undated(op) else op for op in ops]
 
     async def publish(
         self,
@@ -251,6 +254,8 @@ class Writer:
         self, url: str, burst: Sequence[Write], watchdog: _Attempts
     ) -> list[Outcome]:
         first, *others = burst
+        if watchdog.leader and watchdog.leader.ahead is None:  # every later one tells its clock
+            refuse_misread(op for write in burst for op in write.ops)
         body = encode(replace(first, format=FORMAT, ticket=watchdog.ticket(), others=others))
         outcomes: list[Outcome] = []
         async with self._caller.open(url, writes.WRITE, body, patience=None) as response:
@@ -347,11 +352,6 @@ async def _in_lanes(
 
 async def _is_near(url: str, attempts: _Attempts) -> bool:
     return bool(attempts.leader and attempts.leader.near)
-
-
-def _is_undated(op: AnyOp) -> bool:
-    """A revocation can come at any time, since nothing undoes it."""
-    return type(op) is Stop and op.action != "revoke" and not op.seen
 
 
 def _load(source: Source, blob: Blob) -> bytes:

@@ -12,7 +12,7 @@ RESULTS = {
     "unlisted": "not in the catalog; nothing changes",
     "unheld": "no hold to end",
     "blocked": "still stopped, wholly or in part",
-    "overtaken": "not held: someone has released it since",
+    "overtaken": "not held: someone has released it since, or a part of it",
     "awaiting": "held until a second person revokes it",
 }
 

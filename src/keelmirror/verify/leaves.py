@@ -117,13 +117,20 @@ class Entry(Strict, frozen=True, tag=0):
     dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
     holds: tuple[Hold, ...] = ()
     manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file
-    inspected: bool = False  # for `bundles`. Format 1 admitted some files that it could not read
+    inspected: bool = False  # intake has read its bytes. Format 1 admitted some that it could not
     role: FileRole = FileRole.CODE
 
     @property
     def standing(self) -> State:
         """Its state, where a SEEN file with a reason is held. It has no bytes to release."""
         return State.HELD if self.state is State.SEEN and self.reason else self.state
+
+    @property
+    def unchecked(self) -> bool:
+        """Whether its digest is only upstream's word. With an `origin`, upstream stated none."""
+        return (
+            self.state is State.SEEN and bool(self.digest) and not (self.inspected or self.origin)
+        )
 
     @property
     def blob(self) -> Blob:

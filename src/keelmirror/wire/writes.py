@@ -23,6 +23,8 @@ MAX_FILE_BYTES = 16 << 30
 ENTRY_FILES = 2000  # a write that changes more is saved in parts, so that others can pass it
 MAX_TOGETHER = 1500  # ops of separate writes in one request
 MAX_ADVISED = 100_000
+MAX_LEAF_BYTES = 8 << 20  # also of what one op adds. Readers refuse a delta above 64 MiB
+MAX_ORIGIN = 200
 MAX_REASON = 1000
 MAX_LISTED = 1000  # of the files, the problems and the stops in an Outcome
 Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON)]
@@ -219,9 +221,11 @@ class Outcome(msgspec.Struct, frozen=True):
     blocked: list[int] = []  # releases that leave something within their target stopped
     stopped: list[Stopped] = []  # the first thousand such things
     stopped_count: int = 0
-    overtaken: list[int] = []  # holds that someone released after they were sent
+    overtaken: list[int] = []  # holds that someone released, or a part of them, after they began
     awaiting: list[int] = []  # revocations that are holds until a second person asks too
     twins: list[Entry] = []  # the first thousand hits that only have the same bytes as a target
+    # For a write with no ops: the latest versions with holds or releases, with ages in seconds.
+    decided: list[tuple[int, float]] = []
 
 
 class Missing(msgspec.Struct, frozen=True):

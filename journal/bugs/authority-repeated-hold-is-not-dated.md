@@ -1,0 +1,8 @@
+# authority-repeated-hold-is-not-dated
+
+- **Found by:** an independent tester of the core
+- **How it showed:** A delayed release ended a later hold whose reason was part of the standing one.
+- **Cause:** Such a hold saved nothing.
+- **Fix:** It renews the hold's version. See [Dating a command](../dating-a-command.md).
+- **Test:** `tests/stops/test_dating.py::test_a_hold_that_repeats_a_reason_outlasts_a_release_that_is_under_way`
+- **Cost:** A repeated `keel hold` makes a version and a line in the log.

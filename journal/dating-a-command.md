@@ -1,0 +1,46 @@
+# Dating a command
+
+## The problem
+
+A hold or a release carries the catalog's version at its start, and changes no later decision
+([late and repeated writes](late-and-repeated-writes.md)). Four scripts showed that this version was wrong:
+
+- It was asked for when the leader was first reached, which can be a whole `--timeout` after the start.
+- It was asked for again for a command's second write.
+- Any replica that believed that it led gave it, also one that was cut off. That made it too early.
+- A hold whose reason was part of the standing one saved nothing, so it had no date.
+
+## Options
+
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| Ask sooner | The network may be away from the first moment |
+| Refuse a command that has waited | Each election would fail a valid release |
+| The times in the audit log | Whole seconds, so a script's hold and release could not be told apart |
+| A time in each hold | A new field, so a new format, and two machines' wall clocks would decide |
+| Each replica notes when it applied a version | A restart loses that, and a replica that catches up notes it late |
+| **The leader says how old the latest decisions are** | A small setting is rewritten with each of them |
+
+The command sends an empty preview, which a leader answers only after an entry has committed. The answer has the
+version, and the ages of the latest 64 versions with a hold or a release. The command compares those with its own time
+since it started, so no two clocks are compared. A leader times its own term by its monotonic clock. Only across a change
+of leader do wall clocks count, and then no decision is put later than the term's start. The oldest record stands for
+all forgotten ones, so an overflow makes a command give way and never undo.
+
+The answer was given somewhere between the request and its arrival. We take the request's time if the round trip is
+under 0.25 s, so that a decision from before the start is never taken for a later one. A slower answer that leaves
+doubt is asked for again, twice at most, and then the command gives way. So the start is late by 0.25 s at most.
+A leader of 0.3.0 gives no ages, and the command is then dated by its answer.
+
+## Wrong guess
+
+The earlier entry held that a repeated hold need not renew its version, since the ticket refuses a late release. The
+ticket does so only once its sender has given up. A repeated hold now renews it, unless an attempt of the same command has.
+
+## Older leaders
+
+A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by
+giving no clock. The writer refuses it any release, a revocation on an advisory's word, and the two settings that
+it would not follow. Looking at the holds first and releasing only where that is safe would race with the feed.

@@ -1,0 +1,44 @@
+"""When the latest holds and releases were saved, so that a command that had to wait for the leader
+can tell which of them came after its start.
+"""
+
+import time
+
+from keelmirror.authority.overlay import Overlay
+from keelmirror.wire.messages import decode, encode
+
+SETTING = "decisions", "latest"  # their versions, each with its leader's wall clock
+KEPT = 64
+
+
+class DecisionDates:
+    """For one term. Wall clocks date only what earlier leaders have saved."""
+
+    def __init__(self) -> None:
+        self._term_began = time.monotonic()
+        self._own: dict[int, float] = {}  # by version
+
+    def note(self, plan: Overlay) -> None:
+        """Date the version that a plan makes."""
+        dates = [*_saved(plan), (plan.version, time.time())]
+        self._own[plan.version] = time.monotonic()
+        if len(dates) > KEPT:
+            # The oldest stands for all that are forgotten, so none of them is taken for earlier.
+            (first, _), (second, date) = dates[:2]
+            dates[:2] = [(first, date)]
+            if second in self._own:
+                self._own[first] = self._own.pop(second)
+        plan.put_setting(*SETTING, encode(dates))
+
+    def ages(self, plan: Overlay) -> list[tuple[int, float]]:
+        """Versions, and how many seconds ago each was made."""
+        now, wall = time.monotonic(), time.time()
+        return [
+            (version, now - self._own.get(version, min(self._term_began, now - (wall - date))))
+            for version, date in _saved(plan)
+        ]
+
+
+def _saved(plan: Overlay) -> list[tuple[int, float]]:
+    saved = plan.setting(*SETTING)
+    return decode(saved, list[tuple[int, float]]) if saved else []

@@ -1,0 +1,141 @@
+"""No hold or release undoes a decision that was saved after its command started."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from keelmirror.authority import dating
+from keelmirror.authority.plan import DeltaPlan
+from keelmirror.client import stopping
+from keelmirror.client.dating import now
+from keelmirror.client.writer import Writer
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.verify.leaves import State
+from keelmirror.wire.writes import Stop
+from tests.support.authority import leader, others, publish, upload, write
+from tests.support.cluster import eventually
+from tests.support.faults import valve_to
+from tests.support.plans import NOW, ROOT, Offline, add, hold, release
+
+PROJECT = "pkg:pypi/lib"
+
+
+def state(cluster):
+    said = cluster.keel("review", f"{PROJECT}@1.0", "--json").json
+    return "held" if said["holds"] else "free"
+
+
+def test_a_release_that_waits_for_the_network_ends_no_hold_that_came_meanwhile(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [upload("lib")])
+    write(cluster, hold(PROJECT))
+    (peer,), began = cluster.admin_config.authorities, threading.Event()
+
+    async def releasing(url):
+        config = replace(cluster.admin_config, authorities=(replace(peer, url=url),))
+        async with Writer(config, 120) as writer:
+            work = asyncio.create_task(writer.write([release(PROJECT)]))
+            await asyncio.sleep(1)
+            began.set()
+            return await work
+
+    with valve_to(peer.url) as valve, ThreadPoolExecutor() as pool:
+        valve.holds = "all"
+        outcome = pool.submit(asyncio.run, releasing(valve.url))
+        assert began.wait(120)
+        write(cluster, Stop("hold", PROJECT, "malware"))
+        valve.holds = None
+        assert outcome.result().blocked == [0]
+    assert state(cluster) == "held"
+    assert not write(cluster, release(PROJECT)).blocked
+
+
+def test_a_new_leader_knows_which_decisions_came_after_a_start(make_cluster):
+    async def version_at(started):
+        async with Writer(cluster.admin_config, 120) as writer:
+            return (await writer.dated([release(PROJECT)], started))[0].seen
+
+    cluster = make_cluster(authorities=3, mirrors=1)
+    publish(cluster, [upload("lib")])
+    first, started = write(cluster, hold(PROJECT)).version, now() + 1
+    eventually(lambda: now() > started + 1)
+    second = write(cluster, Stop("hold", PROJECT, "malware")).version
+    cluster.kill(old := leader(cluster))
+    leader(cluster, others(cluster, old))
+    assert first <= asyncio.run(version_at(started)) < second <= asyncio.run(version_at(now()))
+
+
+def test_a_leader_without_a_majority_dates_nothing(make_cluster):
+    async def attempt():
+        async with Writer(cluster.admin_config, 120) as writer:
+            await writer.write([], preview=True)  # so that it knows the leader
+            cluster.pause(*followers)
+            try:
+                work = asyncio.create_task(writer.dated([hold(PROJECT)], now()))
+                assert not (await asyncio.wait([work], timeout=1))[0]
+            finally:
+                cluster.resume(*followers)
+            assert (await work)[0].seen
+
+    cluster = make_cluster(authorities=3, mirrors=1)
+    followers = others(cluster, leader(cluster))
+    asyncio.run(attempt())
+
+
+def test_a_hold_that_waits_for_an_upstream_undoes_no_release(make_cluster, monkeypatch, tmp_path):
+    async def slow_listing(*_):
+        await asyncio.to_thread(write, cluster, release(PROJECT))
+        return {}
+
+    async def holding():
+        config = replace(cluster.admin_config, upstreams={"pypi": "http://127.0.0.1:1"})
+        ops = [hold(PROJECT), hold("pkg:pypi/public@1.0")]
+        async with Writer(config, 120) as writer:
+            return await stopping.save_stops(writer, config, tmp_path, ops, preview=False)
+
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [upload("lib")])
+    monkeypatch.setattr(stopping, "_list", slow_listing)
+    assert asyncio.run(holding()).outcome.overtaken == [0]
+    assert state(cluster) == "free"
+
+
+@pytest.mark.parametrize("reason", ["suspect", "spec"])
+def test_a_hold_that_repeats_a_reason_outlasts_a_release_that_is_under_way(tmp_path, reason):
+    offline = Offline(tmp_path)
+    offline.write(file := add("lib"), hold(PROJECT))
+    seen = offline.version
+    offline.write(again := Stop("hold", PROJECT, reason, seen=seen))
+    assert not offline.write(again).leaves
+    offline.write(Stop("release", PROJECT, seen=seen))
+    assert offline.state(file) is State.HELD
+
+
+def test_a_release_of_a_file_makes_no_exemption_from_a_later_hold(tmp_path):
+    offline = Offline(tmp_path)
+    offline.write(file := add("lib"), hold(PROJECT))
+    seen = offline.version
+    offline.write(hold(f"{PROJECT}@1.0"))
+    offline.write(Stop("release", f"{PROJECT}@1.0?file_name={file.entry.filename}", seen=seen))
+    assert offline.state(file) is State.HELD
+
+
+def test_a_hold_says_that_a_later_release_has_left_a_part_of_it_free(tmp_path):
+    offline = Offline(tmp_path)
+    offline.write(add("lib"), hold(PROJECT))
+    seen = offline.version
+    offline.write(release(f"{PROJECT}@1.0"))
+    assert offline.write(hold(PROJECT, seen=seen)).overtaken == {parse_target(PROJECT)}
+
+
+def test_a_forgotten_decision_is_never_taken_for_an_earlier_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(dating, "KEPT", 3)
+    offline, dates = Offline(tmp_path), dating.DecisionDates()
+    for number in range(8):
+        monkeypatch.setattr(dating.time, "monotonic", lambda number=number: float(number))
+        dates.note(plan := DeltaPlan(offline.catalog.view(), ROOT, NOW))
+        offline.put(plan.changes)
+    assert dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW)) == [(2, 2), (8, 1), (9, 0)]
