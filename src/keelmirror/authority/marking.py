@@ -50,11 +50,31 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
         plan.amend(key, _in_state(entry, by_name))
         return
     stop = _stop_of_bytes(entry, by_name, leaves, old)
+    if _stops_more(stop, old) and is_disputed(plan, key, entry):
+        plan.amend(key, _in_state(replace(entry, digest=b""), by_name))
+        return
     spread = stop and plan.amend(tombstone_key(entry.digest), stop)
     new = isinstance(stop, Tombstone) and stop is not old
     plan.amend(key, entry := _in_state(entry, by_name) if new else _restated(plan, key, entry))
     if spread and (others := plan.others_naming(key, entry)):
         sweep(plan, Target(digest=entry.digest), others)
+
+
+def is_disputed(plan: Overlay, key: bytes, entry: Entry) -> bool:
+    """Whether a stop would reach another name by a digest that only upstream vouches for.
+
+    Such a file is stopped without its digest, which intake then learns from its bytes.
+    """
+    if not entry.unchecked or type(plan.stop_of(entry.digest)) is Tombstone:
+        return False
+    return any(it.state is not State.REVOKED for _, it in plan.others_naming(key, entry))
+
+
+def _stops_more(new: Tombstone | HeldBytes | None, old: Tombstone | HeldBytes | None) -> bool:
+    if isinstance(new, HeldBytes):
+        known = {hold.via for hold in old.holds} if isinstance(old, HeldBytes) else set()
+        return any(hold.via not in known for hold in new.holds)
+    return new != old
 
 
 def _is_internal(project: Project | None) -> bool:

@@ -5,7 +5,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import active, free_former, mark, sweep
+from keelmirror.authority.marking import active, free_former, is_disputed, mark, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Objection, StopStep
 from keelmirror.ecosystems import ecosystem
@@ -75,6 +75,8 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if target.project and not files and not (found := plan.project(target, prefix))[1]:
         plan.put(found[0], Project(target.ecosystem, target.project, upstream=True))
+    if op.action == "revoke" and target.project:
+        within = files = [(key, _undisputed(plan, key, entry)) for key, entry in files]
     leaves = plan.tally.leaves
     if op.action == "release":
         if _release(plan, step, files):
@@ -86,6 +88,12 @@ def stop(plan: Overlay, step: StopStep) -> None:
         (_revoke if op.action == "revoke" else _hold)(plan, step, files)
     plan.decides |= op.action != "revoke" and plan.tally.leaves > leaves
     sweep(plan, target, within)
+
+
+def _undisputed(plan: Overlay, key: bytes, entry: Entry) -> Entry:
+    if entry.role is FileRole.CODE and is_disputed(plan, key, entry):
+        plan.put(key, entry := replace(entry, digest=b""))
+    return entry
 
 
 def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:

@@ -11,6 +11,7 @@ from keelmirror.authority.marking import (
     add,
     dropped,
     free_former,
+    is_disputed,
     mark,
     passed_holds,
     sweep,
@@ -127,6 +128,8 @@ def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None
     revoked = old if old and old.state is State.REVOKED else file.ruling(owners)
     if revoked.state is not State.REVOKED or entry.role is not FileRole.CODE:
         return entry
+    if is_disputed(plan, key, entry):
+        return replace(entry, digest=b"")
     bytes_, stop = Target(digest=entry.digest), plan.stop_of(entry.digest)
     others = [row for row in plan.files_of(bytes_) if row[1].state is not State.REVOKED]
     if not others or not isinstance(stop := stop or HeldBytes(entry.digest), HeldBytes):

@@ -62,7 +62,9 @@ class Remote(NamedTuple):
 
     def hashed(self, read: Entry) -> Entry:
         """As `seen`, with what its bytes have shown."""
-        return replace(self.seen, digest=read.digest, size=read.size, role=read.role)
+        return replace(
+            self.seen, digest=read.digest, size=read.size, role=read.role, inspected=True
+        )
 
     def contradicts(self, entry: Entry) -> bool:
         return is_contradicted(entry, self.hashes)

@@ -36,8 +36,14 @@ class _Retry(NamedTuple):
     pause: float = 1
 
 
+def _lacks_digest(entry: Entry) -> bool:
+    return not entry.digest and is_stopped(entry)
+
+
 class DigestLearner:
-    """Where upstream states no SHA-256, each file is downloaded, hashed and thrown away."""
+    """Where upstream states no SHA-256, or one that another name has, each file is downloaded,
+    hashed and thrown away.
+    """
 
     def __init__(
         self, reconciler: Reconciler, index: CatalogIndex, registries: Registries, saver: Saver
@@ -54,9 +60,12 @@ class DigestLearner:
     async def learn(self, files: Collection[Target]) -> None:
         """As far as upstream has them, so that a preview can show who else has their bytes."""
 
+        def is_wanted(entry: Entry) -> bool:
+            return (entry.unchecked or not entry.digest) and Target.of(entry) in files
+
         async def of(project: Target) -> None:
             with suppress(KeelError, OSError):
-                while not await self._learn(project, lambda entry: Target.of(entry) in files):
+                while not await self._learn(project, is_wanted):
                     pass
 
         await each(list({file.whole for file in files}), of, AT_ONCE)
@@ -68,7 +77,7 @@ class DigestLearner:
     async def _attempt(self, project: Target) -> None:
         version, pause = self._waiting[project], self._retries.pop(project, _Retry()).pause
         try:
-            if await self._learn(project, is_stopped) and self._waiting[project] == version:
+            if await self._learn(project, _lacks_digest) and self._waiting[project] == version:
                 del self._waiting[project]
         except Exception as error:  # one strange file must not end the node
             strange = not isinstance(error, KeelError | OSError)
@@ -79,7 +88,7 @@ class DigestLearner:
     async def _learn(self, project: Target, wanted: Callable[[Entry], bool]) -> bool:
         """Returns whether that was all that upstream still has."""
         entries = self._reconciler.known(project).entries
-        lacking = {name: it for name, it in entries.items() if not it.digest and wanted(it)}
+        lacking = {name: it for name, it in entries.items() if wanted(it)}
         if not (lacking and (registry := self._registries.of(project))):
             return True
         versions = {it.version for it in lacking.values()}

@@ -134,8 +134,9 @@ class CatalogIndex:
         for _, twin in self._signed_catalog.view().entries_of(file.digest):
             if twin.state is not State.REVOKED:
                 text = (
-                    f"the revoked {name} has the same bytes as {Target.of(twin).release}, so they"
-                    f" still install under other names: `keel revoke {digest}` stops them all"
+                    f"the revoked {name} has the same bytes as {Target.of(twin).release}, which"
+                    f" is not revoked: `keel review {digest}` shows whether it is held, and"
+                    f" `keel revoke {digest}` revokes the bytes under every name"
                 )
                 self._reconciler.memory.alert(f"twin {name}", text)
 

@@ -1,0 +1,49 @@
+"""A stop reaches another listed name only by a digest that intake has hashed itself."""
+
+from hashlib import sha256
+
+import pytest
+
+from tests.support.packages import wheel
+from tests.support.upstream import advisory
+
+JUNK, OURS, SOUND = (f"pkg:pypi/{name}@1.0" for name in ("junk", "ours", "sound"))
+
+
+@pytest.mark.parametrize("listed_first", [True, False])
+def test_a_revocation_erases_nothing_by_a_false_hash(make_site, tmp_path, listed_first):
+    site, ours = make_site(), wheel(tmp_path, "ours")
+    site.cluster.publish(ours)
+    hashes = {"sha256": sha256(ours.read_bytes()).hexdigest()}
+    site.upstream.add_python("junk", listed={"hashes": hashes})
+    if listed_first:
+        assert site.listing("junk")
+    assert not site.cluster.revoke(JUNK)["same_bytes"]
+    assert (site.state(JUNK), site.state(OURS)) == ("revoked", "allowed")
+
+
+def test_an_advisory_holds_nothing_by_a_false_hash(make_site):
+    site = make_site(feed="/feed.json")
+    site.upstream.add_python("junk", listed={"hashes": site.upstream.add_python("sound")["hashes"]})
+    site.fetch(SOUND)
+    assert site.listing("junk")
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "junk", ["1.0"])]
+    site.becomes(JUNK, "held")
+    assert site.state(SOUND) == "allowed"
+
+
+@pytest.mark.parametrize("stop", ["advisory", "revocation", "revocation after a preview"])
+def test_a_true_copy_is_stopped_once_intake_has_checked_the_hash(make_site, stop):
+    site = make_site(feed="/feed.json")
+    data = site.upstream.files["/files/" + site.upstream.add_python("sound")["filename"]]
+    site.upstream.add_file("junk", "junk-1.0-py3-none-any.whl", data)
+    site.fetch(SOUND)
+    assert site.listing("junk")
+    if "preview" in stop:
+        said = site.keel("revoke", JUNK, "--reason", "x", "--dry-run", "--json").json
+        assert [it["package"] for it in said["same_bytes"]] == [SOUND]
+    if stop == "advisory":
+        site.upstream.advisories = [advisory("MAL-1", "PyPI", "junk", ["1.0"])]
+    else:
+        site.cluster.revoke(JUNK)
+    site.becomes(SOUND, "revoked" if "preview" in stop else "held")
