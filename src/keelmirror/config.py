@@ -75,9 +75,6 @@ class IntakeConfig(Section, frozen=True):
     # Sends only intake's outside calls through a proxy. Off since the environment's is usually
     # right. Set it where it is not. Nothing to measure, and no journal entry.
     proxy: str = ""  # for upstreams and feeds, instead of the environment's
-    # Accepted and ignored, so that earlier files still load: a feed holds, and never revokes.
-    max_revoked: int = 500
-    max_revoked_admitted: int = 20
 
     @property
     def ecosystems(self) -> tuple[str, ...]:

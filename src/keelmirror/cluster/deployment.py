@@ -10,6 +10,7 @@ offline/              the root keys and the CA's key, unless they are kept elsew
 
 import ipaddress
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -78,6 +79,17 @@ class DeploymentRecord(msgspec.Struct, kw_only=True):
         return token_id(token)
 
 
+def _read_record(stored: bytes) -> DeploymentRecord:
+    """Releases up to 0.3.0 saved two settings of a topology that no longer exist."""
+    record = earlier = msgspec.json.decode(stored)
+    with suppress(LookupError, TypeError, AttributeError):  # the second decoding says what is wrong
+        while earlier:
+            for key in ("max-revoked", "max-revoked-admitted"):
+                earlier["topology"]["intake"].pop(key, None)
+            earlier = earlier["before"]
+    return msgspec.json.decode(msgspec.json.encode(record), type=DeploymentRecord)
+
+
 class Deployment:
     """An existing folder. It holds every token, so it stays with the operator."""
 
@@ -88,9 +100,7 @@ class Deployment:
         if not self.exists(folder):
             raise KeelError(f"{folder} holds no cluster: make one with `keel up` or `keel deploy`")
         try:
-            self.record = msgspec.json.decode(
-                (self.folder / RECORD).read_bytes(), type=DeploymentRecord
-            )
+            self.record = _read_record((self.folder / RECORD).read_bytes())
         except msgspec.DecodeError as error:
             raise KeelError(f"{self.folder / RECORD}: {error}") from None
 
