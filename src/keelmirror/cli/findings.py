@@ -126,6 +126,22 @@ def _hold_fields(finding: Finding) -> dict[str, object]:
 
 
 def revocable(finding: Finding) -> dict[str, bool]:
+    """What a review may revoke. A record about a public name must not destroy the team's files."""
+    return {} if finding.source else _held(finding)
+
+
+def spared(stops: Stops) -> list[str]:
+    """A line that says what `revocable` leaves out, if it does."""
+    found = (it for it in distinct(stops) if it.source and it.standing == "held" and _held(it))
+    if not (projects := {it.target for it in found}):
+        return []
+    return [
+        f"Left out: {count(len(projects), 'project')} from a named upstream, such as"
+        f" {min(projects)}, which may only share a public name. `keel revoke` revokes those"
+    ]
+
+
+def _held(finding: Finding) -> dict[str, bool]:
     """The versions and files that an advisory holds, each with whether it has admitted files."""
     versions = finding.versions.items()
     return {f"{finding.target}@{quote(it, safe='')}": has for it, has in versions} | finding.files
@@ -134,6 +150,6 @@ def revocable(finding: Finding) -> dict[str, bool]:
 def _doubts(finding: Finding) -> Iterator[dict[str, object]]:
     """An advisory that only names versions gives one for each."""
     named = finding.scope == "version" and finding.hold.versions
-    targets = revocable(finding) if named else {finding.target: finding.admitted > 0}
+    targets = _held(finding) if named else {finding.target: finding.admitted > 0}
     for target, admitted in targets.items():
         yield {"target": target, "reason": finding.hold.reason, "admitted": admitted}

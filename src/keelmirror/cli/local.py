@@ -30,6 +30,7 @@ from keelmirror.config import (
     parse_upstream,
     passed_over,
 )
+from keelmirror.ecosystems.reserving import check_reserved
 from keelmirror.errors import KeelError, UsageError
 
 
@@ -175,6 +176,7 @@ def _upstreams(texts: Sequence[str]) -> dict[str, str]:
 def _intake(old: IntakeConfig | None, given: dict[str, Any]) -> IntakeConfig:
     try:
         config = replace(old or IntakeConfig(), **given).checked()
+        check_reserved(given.get("reserved", ()))
     except KeelError as error:
         raise UsageError(str(error)) from None
     if not (config.upstreams or config.feeds):

@@ -55,6 +55,8 @@ def review(
         return _show(stops, bundlers, alerts, dismiss, as_json)
 
     decision = decisions.revocation(stops) if revoke else decisions.release(stops)
+    if revoke:
+        decision.caveats.extend(findings.spared(stops))
     verb = "revoked" if revoke else "released"
     note(*decision.lines * bool(decision.ops), *decision.caveats)
     if decision.ops and not yes:

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from keelmirror.config import IntakeConfig, MaxAge, Peer, Section, StoreConfig, base_url, read_toml
+from keelmirror.ecosystems.reserving import check_reserved
 from keelmirror.errors import KeelError
 from keelmirror.wire.calls import is_loopback
 
@@ -193,6 +194,8 @@ def read_topology(path: Path) -> Topology:
         for node in topology.nodes:
             if node.dir and not node.dir.startswith("/"):
                 raise KeelError(f"{node.name}: dir must be an absolute path")
-        return topology.checked()
+        checked = topology.checked()
+        check_reserved(checked.intake.reserved if checked.intake else ())
+        return checked
     except KeelError as error:
         raise KeelError(f"{path}: {error}") from None

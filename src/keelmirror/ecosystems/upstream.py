@@ -30,6 +30,7 @@ PAGE_URL = "keel-url"  # the one key of a stored document that is not its upstre
 # What reading a document of any other shape can raise.
 MALFORMED = (ValueError, LookupError, TypeError, AttributeError, RecursionError, AssertionError)
 _ORIGIN_DIGITS = 32
+_FOLDER_LISTING = re.compile(rb"<(title|h1)>\s*(index of|directory listing for) ", re.IGNORECASE)
 
 
 class Remote(NamedTuple):
@@ -45,6 +46,7 @@ class Remote(NamedTuple):
     published: int  # likewise
     manifest: bytes
     notice: str | None
+    internal: bool = False  # it is being imported, and so will be published here
 
     @property
     def seen(self) -> Entry:
@@ -69,6 +71,10 @@ class Remote(NamedTuple):
     def contradicts(self, entry: Entry) -> bool:
         return is_contradicted(entry, self.hashes)
 
+    def is_comparable(self, entry: Entry) -> bool:
+        """Whether it states a kind of hash that the entry has too."""
+        return not self.hashes.keys().isdisjoint(("sha256", entry.origin.partition(":")[0]))
+
 
 class IndexPage(NamedTuple):
     files: list[Remote]
@@ -78,6 +84,11 @@ class IndexPage(NamedTuple):
     document: bytes = b""  # all of it, as `pack_document` gives it
     open_ended: bool = False  # it lacks the mark of its end, so it may have been cut short
     etag: str = ""
+
+    @property
+    def is_blank(self) -> bool:
+        """Such a page says no more than a 404: some indexes give one for any name."""
+        return not (self.files or self.named or self.emptied)
 
 
 class UpstreamProtocol(Protocol):
@@ -89,6 +100,8 @@ class UpstreamProtocol(Protocol):
     PROBE: str = "/"  # a path at which the registry itself answers
     NAME_LISTS: tuple[str, ...] = ()  # paths that may list its projects
     PUBLIC_CHANGES: str = ""  # the public registry's feed of changes
+    TAKEDOWNS: tuple[int, ...] = (451,)  # the statuses for one, besides 404 and 410
+    ALIKE: str = ""  # letters that its public registry takes for one another in names
     WITNESS: str  # a small and long-lived public project
 
     def page_url(self, base: str, project: str) -> str: ...
@@ -156,6 +169,10 @@ class AddressedUpstream(UpstreamProtocol):
     """
 
     CHECKSUM = ""  # an algorithm, if a file's hash lies beside it under that further suffix
+
+    def is_registry(self, start: bytes) -> bool:
+        """The protocol has no first page, but a server of files lists its top folder."""
+        return bool(_FOLDER_LISTING.search(start))
 
     @abstractmethod
     def usual_url(self, base: str, file: Target) -> str: ...

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 from keelmirror.ecosystems.targets import Target
@@ -15,11 +16,12 @@ from keelmirror.ecosystems.upstream import (
     pack_document,
 )
 from keelmirror.intake.registry import Registry
-from keelmirror.intake.web import Absent, NotFound, Trouble, Web, shown
+from keelmirror.intake.web import Absent, Blocked, NotFound, Trouble, Web, shown
 from keelmirror.intake.work import ProcessPool
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import Entry, State
 
-RECHECKED = 4  # at each look, of the versions that a page leaves out and that were there before
+RECHECKED = 4  # at each look, of the files that were there before
+FILE_WITNESSES = 3
 
 
 class AddressedRegistry(Registry):
@@ -42,6 +44,7 @@ class AddressedRegistry(Registry):
         self._known = known
         # By project and version, a file that was there. The least recently seen come first.
         self._seen: dict[str, dict[str, Remote]] = {}
+        self._checked: dict[str, dict[str, Remote]] = {}  # likewise admitted files, by their name
 
     async def read(self, url: str) -> bytes | None:
         with suppress(NotFound):
@@ -78,14 +81,16 @@ class AddressedRegistry(Registry):
 
     async def page(self, project: str, etag: str = "") -> IndexPage | None:
         page = IndexPage([], document=pack_document({}, self.protocol.page_url(self.base, project)))
-        with suppress(Absent):
+        try:
             if (listed := await super().page(project, etag)) is None:
                 return None
             page = listed
-        known = [
-            self.protocol.remote(self.base, Target.of(it))
-            for it in self._known(Target(self.ecosystem, project))
-        ]
+        except Absent:
+            pass
+        except Blocked as error:
+            if not (error.status in self.protocol.TAKEDOWNS and self._files(project)):
+                raise
+        known = self._files(project)
         seen = self._seen.setdefault(project, {})
         files = [*known, *seen.values()]
         unnamed = {it.version: it for it in files if it.version not in page.named}
@@ -100,18 +105,71 @@ class AddressedRegistry(Registry):
             etag="" if unnamed else page.etag,
         )
 
-    async def _still_there(self, seen: dict[str, Remote], files: dict[str, Remote]) -> set[str]:
-        """Which versions are. It asks for a few of those seen before, or all if one has gone."""
+    async def look(self, project: str, etag: str = "") -> IndexPage | None:
+        """A page may go on naming what has been deleted, so admitted files are asked for too."""
+        entries = self._known(Target(self.ecosystem, project))
+        admitted = {it.filename for it in entries if it.state in (State.ALLOWED, State.HELD)}
+        if not (page := await super().look(project, "" if admitted else etag)):
+            return None
+        files = {it.filename: it for it in page.files if it.filename in admitted}
+        checked = self._checked.pop(project, {})
+        try:
+            gone = files.keys() - await self._still_there(checked, files)
+        finally:
+            if checked:
+                self._checked[project] = checked
+        if versions := {files[it].version for it in gone}:
+            # With its other files gone too, the release is held, and not each file of it.
+            rest = {it.filename: it for it in page.files if it.version in versions}
+            gone = rest.keys() - await self._still_there({}, rest)
+        kept = [it for it in page.files if it.filename not in gone]
+        if gone:
+            await self._require_a_file(kept)
+        return page._replace(files=kept, named=frozenset())
 
-        async def look(version: str) -> bool:
-            found = await self.status(files[version].url)
-            seen.pop(version, None)
+    async def has_unlisted(self, project: str, version: str) -> bool:
+        return False  # the look has asked for it
+
+    def _files(self, project: str) -> list[Remote]:
+        entries = self._known(Target(self.ecosystem, project))
+        return [self.protocol.remote(self.base, Target.of(it)) for it in entries]
+
+    async def _require_a_file(self, own: list[Remote]) -> None:
+        """Raises Trouble if it may have lost all its files, as when their storage is down."""
+        others = (next(reversed(it.values())) for it in reversed(self._checked.values()))
+        for file in [*own[-FILE_WITNESSES:], *islice(others, FILE_WITNESSES)]:
+            with suppress(Trouble):
+                if await self.status(file.url):
+                    return
+        raise Trouble("it lists versions, and has none of the files that it is asked for")
+
+    async def _is_there(self, file: Remote) -> bool:
+        """A takedown blocks all of a version. One blocked file is a fault on the way to it."""
+        try:
+            return bool(await self.status(file.url))
+        except Blocked as error:
+            if error.status not in self.protocol.TAKEDOWNS:
+                raise
+            for other in self._known(Target.of(file.seen).release):
+                url, answers = self.protocol.usual_url(self.base, Target.of(other)), None
+                with suppress(Blocked):
+                    answers = other.filename != file.filename and await self.status(url)
+                if answers:
+                    raise
+            return False
+
+    async def _still_there(self, seen: dict[str, Remote], files: dict[str, Remote]) -> set[str]:
+        """The keys of those that are. It asks for a few seen before, or all if one has gone."""
+
+        async def ask(key: str) -> bool:
+            found = await self._is_there(files[key])
+            seen.pop(key, None)
             if found:
-                seen[version] = files[version]
-            return bool(found)
+                seen[key] = files[key]
+            return found
 
         before = [it for it in seen if it in files]
-        await asyncio.gather(*map(look, files.keys() - seen))
-        if not all(await asyncio.gather(*map(look, before[:RECHECKED]))):
-            await asyncio.gather(*map(look, before[RECHECKED:]))
+        await asyncio.gather(*map(ask, files.keys() - seen))
+        if not all(await asyncio.gather(*map(ask, before[:RECHECKED]))):
+            await asyncio.gather(*map(ask, before[RECHECKED:]))
         return files.keys() & seen

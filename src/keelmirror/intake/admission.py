@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from prometheus_client import Counter
@@ -188,16 +188,22 @@ class Admitter:
 
     async def _by_address(self, target: Target, upstreams: list[Followed]) -> _Found:
         """An upstream that has other versions of the project is not passed over either."""
-        for upstream in upstreams:
-            registry = upstream.registry
-            assert isinstance(registry, AddressedRegistry)
-            if files := await registry.release(target):
-                return _Found(registry, IndexPage(files))
-            if upstream is not upstreams[-1]:
-                with suppress(Absent):
-                    await registry.page(target.project)
-                    break
-            await upstream.witnesses.confirm(target.whole, known=False)
+
+        async def ask(upstream: Followed) -> list[Remote] | None:
+            assert isinstance(upstream.registry, AddressedRegistry)
+            if files := await upstream.registry.release(target):
+                return files
+            return [] if upstream is not last and await upstream.page(target.project) else None
+
+        *earlier, last = upstreams
+        for upstream in earlier:
+            if (files := await upstream.witnesses.find(partial(ask, upstream))) is not None:
+                break
+        else:
+            if not (files := await ask(upstream := last)):
+                await last.witnesses.confirm_unknown(target.whole)
+        if files:
+            return _Found(upstream.registry, IndexPage(files))
         raise Absent("the upstream registry does not have it")
 
     async def _page(self, project: Target) -> _Found:
@@ -214,14 +220,13 @@ class Admitter:
 
     async def _first_with(self, project: Target, upstreams: list[Followed]) -> _Found:
         """One that fails is never passed over, since the next may have a namesake."""
-        for upstream in upstreams:
-            try:
-                page = await upstream.registry.page(project.project) or IndexPage([])
-            except Absent:
-                await upstream.witnesses.confirm(project, known=False)
-            else:
-                if page.files or page.named or page.emptied or upstream is upstreams[-1]:
-                    return _Found(upstream.registry, page)
+        *earlier, last = upstreams
+        for upstream in earlier:
+            if page := await upstream.page_unless_lacking(project.project):
+                return _Found(upstream.registry, page)
+        if page := await last.page(project.project):
+            return _Found(last.registry, page)
+        await last.witnesses.confirm_unknown(project)
         raise Absent("the upstream registry does not have it")
 
     def _forget(self, project: Target) -> None:

@@ -1,6 +1,7 @@
 """Making the catalog's holds what the feeds' malware advisories say. A feed never revokes."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 
@@ -16,6 +17,8 @@ from keelmirror.intake.memory import Spans
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
+from keelmirror.intake.upstreams import Registries
+from keelmirror.intake.web import Trouble
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import EVERYTHING, Hold, Project, Range
@@ -24,6 +27,7 @@ from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # more than these are no fault of single advisories
+PROBE_SECONDS = 5  # for a named upstream to show whether it is private
 
 SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, changed or ended")
 
@@ -33,9 +37,11 @@ class Adviser:
     once every feed has had its say since this node started.
     """
 
-    def __init__(self, reconciler: Reconciler, index: CatalogIndex, saver: Saver) -> None:
+    def __init__(
+        self, reconciler: Reconciler, index: CatalogIndex, registries: Registries, saver: Saver
+    ) -> None:
         self._reconciler, self._index, self._saver = reconciler, index, saver
-        self._memory = reconciler.memory
+        self._memory, self._registries = reconciler.memory, registries
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
             url: {} for url in reconciler.config.feeds
         }
@@ -43,6 +49,9 @@ class Adviser:
         self._pending: set[str] = set()  # ids that the catalog may not agree with
         self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
+        # By upstream: the ids that depend on whether it is private, and the answer just then.
+        self._undecided: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
+        self._private: dict[tuple[str, str], bool] = {}
         self._acting = asyncio.Lock()
         self._rejected = self._saved = 0  # ops, and the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
@@ -51,7 +60,31 @@ class Adviser:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
         async with self._acting:
             self._note(feed, advisories, whole)
+            for name in self._index.on_named:  # its project may have had no upstream before
+                if any(name in it for it in self._records.values()):
+                    self._pending.add(name)
+            self._index.on_named.clear()
             await self._save_pending()
+            await self._decide()
+
+    async def _decide(self) -> None:
+        """After all other holds are saved, so that a silent upstream delays none of them."""
+        for key in list(self._undecided):
+            trouble, upstream = "", self._registries.named(*key)
+            try:
+                async with asyncio.timeout(PROBE_SECONDS):
+                    self._private[key] = not upstream or await upstream.is_private()
+                self._pending |= self._undecided.pop(key)
+            except (Trouble, TimeoutError) as error:
+                trouble = (
+                    f"{min(self._undecided[key])} names a project of the upstream {':'.join(key)},"
+                    f" and its open ranges wait until that answers: {str(error) or 'it is silent'}"
+                )
+            self._memory.trouble(f"undecided {key}", trouble)
+        try:
+            await self._save_pending()
+        finally:
+            self._private.clear()
 
     def now(self) -> float:
         """By the newest beat, which a majority dated, and not by this node's clock."""
@@ -144,6 +177,8 @@ class Adviser:
             if self._reconciler.is_reserved(project):
                 op = replace(op, reserved=True)
             old = holds_of(leaf, name)
+            if leaf.source and not any(it.located for it in records):
+                op = self._for_named_upstream(op, leaf, old)
             if old and unsure:
                 if advised(leaf, op) != leaf:
                     self._deferred.add(name)
@@ -156,6 +191,25 @@ class Adviser:
                 op = replace(op, versions=(), ranges=(EVERYTHING,))
             if advised(leaf, op) != leaf:
                 yield project, op, old
+
+    def _for_named_upstream(self, op: Advise, leaf: Project, old: list[Hold]) -> Advise:
+        """A range without an end is how feeds name a stranger's namesake of a private project."""
+        closed = tuple(it for it in op.ranges if it.end)
+        if closed == op.ranges:
+            return op
+        if (private := self._private.get(key := (leaf.ecosystem, leaf.source))) is None:
+            self._undecided[key].add(op.id)
+            held = any(it.whole or not all(span.end for span in it.ranges) for it in old)
+            return op if held else replace(op, ranges=closed)
+        if not private:
+            return op
+        project = Target.of(leaf)
+        text = (
+            f"{op.id} names {project} with no last version. That project comes from the upstream"
+            f" {leaf.source}, and may only share a public name: `keel hold` it if it is malware"
+        )
+        self._memory.alert(f"namesake {op.id} {project}", text)
+        return replace(op, ranges=closed)
 
     async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = 0

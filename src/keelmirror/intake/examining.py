@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import re
 import zlib
 from pathlib import Path
 
@@ -21,17 +22,22 @@ from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 MAX_INFLATION = 20  # an archive is compressed already, so a second gzip gains little
-_ARCHIVE_STARTS = (b"\x1f\x8b", b"PK", b"BZ", b"\xfd7")
+_GZIP_START = b"\x1f\x8b"
+_ARCHIVE_STARTS = (_GZIP_START, b"PK", b"BZ", b"\xfd7")
+_GZIP_SUFFIXES = (".gz", ".tgz", ".crate")
+_OTHER_ENCODINGS = re.compile(r"\b(br|deflate|zstd|compress)\b")
 
 
 class WrongBytes(Trouble):
     """A download is not what its upstream's hash names."""
 
 
-def examine(remote: Remote, path: Path, gzipped: bool) -> InspectedArchive:
+def examine(remote: Remote, path: Path, encoding: str) -> InspectedArchive:
     """Leaves the named bytes at `path`. Raises WrongBytes, or another KeelError."""
-    if gzipped and not (remote.hashes and _matches(remote, path)):
-        _unwrap(path, sure=bool(remote.hashes))
+    if not remote.hashes and _OTHER_ENCODINGS.search(encoding):
+        raise Trouble(f"{remote.filename} has no hash, and comes in the encoding {encoding[:80]}")
+    if "gzip" in encoding and not (remote.hashes and _matches(remote, path)):
+        _unwrap(remote, path)
     if not _matches(remote, path):
         raise WrongBytes(f"the bytes of {remote.filename} do not match their upstream's hash")
     blob, own, metadata = ecosystem(remote.ecosystem).upstream().read_archive(remote, path)
@@ -69,18 +75,25 @@ def _matches(remote: Remote, path: Path) -> bool:
     return True
 
 
-def _unwrap(path: Path, *, sure: bool) -> None:
-    """Take off a Content-Encoding. Unless `sure`, only if an archive is what is under it."""
+def _unwrap(remote: Remote, path: Path) -> None:
+    """Take off a Content-Encoding, unless it may be the file's own compression."""
+    with path.open("rb") as sent:
+        if sent.read(2) != _GZIP_START:
+            return
+    may_be_own = not remote.hashes and remote.filename.lower().endswith(_GZIP_SUFFIXES)
     inner = path.with_suffix(".inner")
     limit = min(MAX_FILE_BYTES, max(MAX_INFLATION * path.stat().st_size, 256 << 20))
     try:
         with gzip.open(path) as source, inner.open("wb") as file:
-            if not sure and not source.peek(2).startswith(_ARCHIVE_STARTS):
+            if may_be_own and not source.peek(2).startswith(_ARCHIVE_STARTS):
                 return
-            while (chunk := source.read(CHUNK)) and file.tell() <= limit:
+            while chunk := source.read(CHUNK):
                 file.write(chunk)
+                if file.tell() > limit:
+                    raise Trouble(f"{remote.filename} is over {limit:,} bytes once it is decoded")
         inner.replace(path)
-    except (gzip.BadGzipFile, EOFError, zlib.error):
-        pass  # the hash has the last word
+    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+        if not remote.hashes:  # which would have the last word
+            raise Trouble(f"{remote.filename} cannot be decoded: {error}") from None
     finally:
         inner.unlink(missing_ok=True)

@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from hashlib import file_digest
@@ -15,7 +16,7 @@ from keelmirror.ecosystems import BY_OTHERS_NAME
 from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.intake import osv
 from keelmirror.intake.osv import Advisory, FeedBatch
-from keelmirror.intake.web import Absent, Trouble, Web, shown
+from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.lanes import each
 
@@ -24,6 +25,7 @@ MAX_BYTES = 8 << 30
 IN_MEMORY_BYTES = 512 << 20
 ONE_BY_ONE = 1000  # more changes than these are taken from all.zip
 AT_ONCE = 8
+ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
 _FRACTION = re.compile(r"\.([0-9]+)")
 
@@ -37,6 +39,9 @@ class _Progress:
     bad_rows: int = 0
     waiting: dict[str, int] = field(default_factory=dict)  # rows whose records are still needed
     tried: frozenset[str] = frozenset()  # those of them that were asked for in vain
+    failing: tuple[str, ...] = ()  # those of them that the feed may have, and has not given
+    not_archived: frozenset[str] = frozenset()  # and those that all.zip lacked,
+    archive_due: float = 0  # which is asked for them again at this monotonic time
     caught_up: dict[str, int] = field(default_factory=dict)  # all other rows
     given: dict[str, int] = field(default_factory=dict)  # by id: the newest record passed on
 
@@ -54,6 +59,11 @@ class Feed:
     def lacking(self) -> int:
         """How many records its index names that the last reading could not get."""
         return len(self._next.waiting)
+
+    @property
+    def is_withholding(self) -> bool:
+        """Whether one of those has failed, and was neither denied nor only out of date."""
+        return bool(self._next.failing)
 
     async def news(self, now: float) -> list[Advisory]:
         self._next, self._latest = replace(self._done), int((now + AHEAD_SECONDS) * 10**9)
@@ -137,6 +147,7 @@ class Feed:
         rows = await self._changed_rows()
         found: dict[str, Advisory] = {}
         dates: dict[str, str] = {}  # of the newest copy that was read of each record
+        denied: set[str] = set()
 
         def is_behind(path: str) -> bool:
             at = _nanoseconds(dates.get(_id(path), ""))
@@ -147,26 +158,41 @@ class Feed:
             try:
                 record = osv.read_json((await self._web.page(url, source=self.url)).body)
                 date = record.modified[name]
-            except (Absent, Trouble, *MALFORMED):
+            except Absent:
+                denied.add(path)
+                return
+            except (Trouble, *MALFORMED):
                 return
             if (_nanoseconds(date) or 0) >= (_nanoseconds(dates.get(name, "")) or 0):
                 dates[name] = date
                 found.update((it.id, it) for it in record.advisories if it.id == name)
 
-        most = len(rows)
-        if len(rows) > ONE_BY_ONE:
+        async def fetch_archive() -> bool:
+            """False if it may answer the next time."""
             try:
-                if archive := (await self._download(urljoin(self.url, "all.zip")))[1]:
-                    found |= {advisory.id: advisory for advisory in archive.advisories}
-                    dates |= archive.modified
-            except Trouble:
-                most = ONE_BY_ONE  # it may answer the next time, which spares most requests
+                archive = (await self._download(urljoin(self.url, "all.zip")))[1]
+            except Trouble as error:
+                return isinstance(error, Blocked) and len(rows) <= ONE_BY_ONE
             except (Absent, *MALFORMED):
-                pass
+                return True
+            if archive:
+                found.update((it.id, it) for it in archive.advisories if it.id not in dates)
+                dates.update(archive.modified | dates)
+            return True
+
+        progress, archived = self._next, len(rows) <= ONE_BY_ONE or await fetch_archive()
+        most = len(rows) if archived else ONE_BY_ONE  # which spares most requests
         asked = sorted(filter(is_behind, rows), key=self._done.tried.__contains__)[:most]
         await each(asked, fetch, AT_ONCE)
 
-        progress = self._next
+        unread = frozenset(path for path in rows if _id(path) not in dates)
+        due = time.monotonic() >= progress.archive_due or not unread <= progress.not_archived
+        if unread and due and len(rows) <= ONE_BY_ONE and (archived := await fetch_archive()):
+            progress.not_archived = unread
+            progress.archive_due = time.monotonic() + ARCHIVE_AGAIN_SECONDS
+        progress.failing = tuple(
+            path for path in unread if _id(path) not in dates and not (archived and path in denied)
+        )
         progress.waiting = waiting = {path: at for path, at in rows.items() if is_behind(path)}
         progress.tried = progress.tried.union(asked).intersection(waiting)
         if len(waiting) < len(rows):
@@ -175,6 +201,8 @@ class Feed:
             }
         outdated = {_id(path) for path in waiting} & dates.keys()
         self._warn(progress.bad_rows + len(waiting) - len(outdated), len(outdated))
+        if progress.failing:
+            self.trouble += f" (such as {min(progress.failing)[:200]})"
         # What an outdated record names is stopped meanwhile, but it frees nothing.
         usable = [
             structs.replace(it, partial=True, withdrawn=0) if it.id in outdated else it
@@ -214,7 +242,7 @@ def _rows(body: bytes) -> tuple[dict[str, int], int]:
         date, _, path = (cell.strip(' \t"') for cell in line.partition(","))
         if (at := _nanoseconds(date)) is None or not path:
             bad += 1
-        elif path.rpartition("/")[0].lower() in ("", *BY_OTHERS_NAME):
+        elif osv.ecosystem_named(path.rpartition("/")[0]) in ("", *BY_OTHERS_NAME):
             rows[path] = max(at, rows.get(path, at))
     if bad == len(lines):
         raise ValueError("it has no row of a time and an id" if lines else "it is empty")

@@ -13,13 +13,13 @@ from keelmirror.client.writer import Writer
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import MALFORMED, AddressedUpstream, IndexPage, Remote
+from keelmirror.ecosystems.upstream import AddressedUpstream, IndexPage, Remote
 from keelmirror.errors import Forbidden, KeelError, Refused, UnknownFate, UsageError
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
-from keelmirror.intake.web import Absent, Silent, Trouble, Web, shown
-from keelmirror.intake.work import ProcessPool
+from keelmirror.intake.web import Web, shown
+from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
@@ -27,6 +27,7 @@ from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
 FOLDER_BATCH = 200
+REMEMBERED_SECONDS = 60  # whether a project is internal, for its other files
 MOST_PROJECTS = 200_000  # more means a public registry, which is an upstream and not an import
 
 
@@ -48,6 +49,7 @@ class Importer:
         advance: Callable[[int, int], None],
     ) -> None:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
+        self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self.report = Report()
 
     @asynccontextmanager
@@ -85,15 +87,26 @@ class Importer:
 
         async def send(at: int) -> None:
             path, package, content = packages[at]
-            if any(type(it) is Entry and _same(it, package.entry) for it in found[at]):
-                return self._skip(package.entry)
             async with self._attempt(path.name):
+                same = any(type(it) is Entry and _same(it, package.entry) for it in found[at])
+                # An upstream's file is for the authority to refuse: its name would stay public.
+                if same and await self._is_internal(targets[at].whole):
+                    return self._skip(package.entry)
                 return await self._publish(package, content)
 
         await each(paths, read, len(paths))
         targets = [Target.of(package.entry) for _, package, _ in packages]
         found = await self._client.lookup(targets) if targets else []
         await each(range(len(packages)), send, len(paths))
+
+    async def _is_internal(self, project: Target) -> bool:
+        async def look_up() -> bool:
+            (found,) = await self._client.lookup([project])
+            return not any(
+                type(it) is Project and it.upstream for it in filter(project.includes, found)
+            )
+
+        return await self._internal.run(project, look_up)
 
     async def registry(self, registry: Registry, names: Sequence[str]) -> None:
         async def one(name: str) -> None:
@@ -120,7 +133,7 @@ class Importer:
                         await self._saver.save([Publish(old, dated=remote.published)])
                     self._skip(old)
                 else:
-                    async with registry.file(remote) as (package, path):
+                    async with registry.file(remote._replace(internal=True)) as (package, path):
                         await self._publish(package, path)
                 versions[remote.version].append(remote)
 
@@ -178,17 +191,7 @@ async def run_import(
 
 
 async def _names(registry: Registry) -> list[str]:
-    web, base, names = registry.web, registry.base, list[str]()
-    protocol = registry.protocol
-    for path in protocol.NAME_LISTS:
-        try:
-            names = names or protocol.read_names(
-                (await web.page(base + path, protocol.ACCEPT)).body
-            )
-        except Silent:
-            raise
-        except (Absent, Trouble, *MALFORMED):
-            continue
+    base, names = registry.base, await registry.names()
     if not names:
         raise UsageError(f"{shown(base)} does not list its projects: name them with --names FILE")
     if len(names) > MOST_PROJECTS:

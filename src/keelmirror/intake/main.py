@@ -99,7 +99,7 @@ class Intake:
             it.registry.name: Refresher(self._reconciler, it, self._saver, self._period)
             for it in self._registries
         }
-        self._adviser = Adviser(self._reconciler, self._index, self._saver)
+        self._adviser = Adviser(self._reconciler, self._index, self._registries, self._saver)
         feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
         self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
         self._admitter = Admitter(

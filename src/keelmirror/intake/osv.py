@@ -55,6 +55,7 @@ class Advisory(Packed, frozen=True):
     flaw: str = ""  # the first part of it that could not be understood
     partial: bool = False  # it may name more than its claims, so it ends no hold
     suspicion: str = ""  # what it names and says, if it is not marked as malware but reads like it
+    located: bool = False  # it names a repository, and so is not about the public registry
 
 
 class FeedBatch(NamedTuple):
@@ -72,14 +73,14 @@ def _unpacked(packed: bytes) -> FeedBatch:
 
 
 class _Package(msgspec.Struct, gc=False):
-    ecosystem: str = ""
-    name: str = ""
+    ecosystem: str | None = None
+    name: str | None = None
     purl: Any = None
 
 
 class _Range(msgspec.Struct, gc=False):
-    type: str
-    events: list[dict[str, Any]]
+    type: str | None = None
+    events: list[dict[str, Any]] | None = None
 
 
 class _Affected(msgspec.Struct, gc=False):
@@ -90,6 +91,14 @@ class _Affected(msgspec.Struct, gc=False):
 
 class _Specific(msgspec.Struct, gc=False):
     cwe_ids: Any = None
+
+
+class _Categories(msgspec.Struct, gc=False):
+    categories: list[Any] = []
+
+
+class _Categorized(msgspec.Struct, gc=False):
+    database_specific: _Categories
 
 
 class _Record(msgspec.Struct, gc=False):
@@ -106,6 +115,7 @@ class _Record(msgspec.Struct, gc=False):
 _decode_document = msgspec.json.Decoder(list[msgspec.Raw] | dict[str, msgspec.Raw]).decode
 _decode_list = msgspec.json.Decoder(list[msgspec.Raw]).decode
 _decode_record = msgspec.json.Decoder(_Record).decode
+_decode_categorized = msgspec.json.Decoder(_Categorized).decode
 _decode_affected = msgspec.json.Decoder(_Affected).decode
 
 
@@ -165,13 +175,16 @@ def _repaired(body: bytes) -> bytes:
 
 def _members(path: Path) -> Iterator[bytes]:
     with zipfile.ZipFile(path) as archive:
-        for member in archive.infolist():
-            if member.filename.endswith(".json"):
-                try:
-                    with archive.open(member) as file:
-                        yield file.read(MAX_RECORD_BYTES)
-                except _BAD_ARCHIVE:
-                    yield b""
+        files = [it for it in archive.infolist() if not it.is_dir()]
+        records = [it for it in files if it.filename.lower().endswith(".json")]
+        if files and not records:
+            raise ValueError("it holds no .json file")
+        for member in records:
+            try:
+                with archive.open(member) as file:
+                    yield file.read(MAX_RECORD_BYTES)
+            except _BAD_ARCHIVE:
+                yield b""
 
 
 def _record(document: bytes | msgspec.Raw) -> _Record | None:
@@ -201,7 +214,11 @@ def _advisory(record: _Record) -> Advisory:
     name = record.id.replace("/", "-")[:200]
     weaknesses = str(record.database_specific.cwe_ids) if record.database_specific else ""
     withdrawn = seconds_of(record.withdrawn.upper()) if record.withdrawn else 0
-    malware = name.startswith("MAL-") or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses
+    malware = (
+        name.startswith("MAL-")
+        or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses
+        or any(map(_is_marked_malicious, record.affected or ()))
+    )
     if 0 < withdrawn <= seconds_of(record.modified.upper()) or not (
         malware
         or _SUSPECT.search(f"{record.summary} {record.details} {record.aliases} {weaknesses}")
@@ -213,17 +230,19 @@ def _advisory(record: _Record) -> Advisory:
         flaws.append(f"{record.withdrawn[:80]!r} is no time of withdrawal")
     named: dict[tuple[str, str], tuple[dict[str, None], dict[Range, None]]] = {}
     unread = [] if record.affected else ["it names no package"]
+    located = False
     for raw in record.affected or ():
         try:
             affected = _decode_affected(raw)
-            target = _target(affected.package or _Package())
+            target = _target(package := affected.package or _Package())
         except (*_MALFORMED, KeelError) as error:
             unread.append(f"one of its packages is malformed: {error}")
             continue
         if target:
             versions, ranges = named.setdefault((target.ecosystem, target.project), ({}, {}))
+            located |= ":" in (package.ecosystem or "")
             if target.version:
-                versions[target.version] = None
+                affected.versions = [target.version, *(affected.versions or ())]
             _add_affected(ECOSYSTEMS[target.ecosystem], affected, versions, ranges, flaws)
     claims = tuple(Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
     if not malware:
@@ -236,12 +255,26 @@ def _advisory(record: _Record) -> Advisory:
         for it in claims
         if not (it.versions or it.ranges)
     )
-    return Advisory(name, reason, claims, withdrawn, next(iter(flaws + unread), ""), bool(unread))
+    flaw = next(iter(flaws + unread), "")
+    return Advisory(name, reason, claims, withdrawn, flaw, bool(unread), located=located)
+
+
+def _is_marked_malicious(affected: msgspec.Raw) -> bool:
+    """As RustSec does it, whose records have no CWE."""
+    try:
+        return "malicious" in _decode_categorized(affected).database_specific.categories
+    except _MALFORMED:
+        return False
+
+
+def ecosystem_named(text: str) -> str:
+    """In lower case, and without the repository that may follow, as in `Maven:URL`."""
+    return text.partition(":")[0].strip().lower()
 
 
 def _target(package: _Package) -> Target | None:
     """None for a package of another ecosystem. Raises KeelError."""
-    stated, name = package.ecosystem.strip().lower(), package.name.strip()
+    stated, name = ecosystem_named(package.ecosystem or ""), (package.name or "").strip()
     if name and (kind := BY_OTHERS_NAME.get(stated)):
         return Target(kind.name, kind.normalize(name))
     if purl := _PURL.match(str(package.purl).strip()):
@@ -260,7 +293,10 @@ def _add_affected(
 ) -> None:
     stated = affected.versions or []
     for each in affected.ranges or ():
-        if each.type.strip().upper() not in ("SEMVER", "ECOSYSTEM"):
+        if (order := (each.type or "").strip().upper()) == "GIT":
+            continue
+        if order not in ("SEMVER", "ECOSYSTEM") or not each.events:
+            flaws.append("a range has no events, or is of no known type")
             continue
         events = [(name, str(at).strip()) for event in each.events for name, at in event.items()]
         start = events[0][1] if events else "0"
@@ -271,7 +307,9 @@ def _add_affected(
     for version in stated:
         try:
             kind.check_version(version := str(version).strip())
-            versions[version] = None
+            versions[version] = None  # an old release may have just that name
+            if not kind.is_exact(version):
+                flaws.append(f"{version[:80]!r} is not one version, and is held only as spelled")
         except KeelError as error:
             flaws.append(str(error))
 

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 FEED_SECONDS = 30
 RETRY_SECONDS = 2  # while admissions wait
-MAX_LACKING = 100  # records, in a reading that counts as whole
+MAX_LACKING = 100  # records that the feed itself lacks, in a reading that counts as whole
 DOWNLOAD_SECONDS = 60  # that admissions wait for a feed's records to arrive
 
 FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
@@ -85,9 +85,10 @@ class FeedPoller:
         while True:
             try:
                 advisories = await self._news(feed)
-                # A few bad records must not stop admissions, once a second try has failed too.
+                # A few rows without a record must not stop admissions, once a second try agrees.
                 given |= bool(advisories)
-                whole = not feed.lacking or (given and feed.lacking == lacking <= MAX_LACKING)
+                few = feed.lacking == lacking <= MAX_LACKING and not feed.is_withholding
+                whole = not feed.lacking or (given and few)
                 stuck, lacking = not whole and feed.lacking == lacking, feed.lacking
                 self._note(feed, feed.trouble if stuck else "", outage=stuck)
                 await self._adviser.apply(feed.url, advisories, whole=whole)

@@ -77,13 +77,12 @@ class _Upstreams:
     async def base_of(self, project: Target) -> str | None:
         if not self.bases or self._registries.is_private(project):
             return None
-        candidates = [it.registry for it in self._registries.candidates(project)]
+        *earlier, last = self._registries.candidates(project)
         # A name that is not listed yet may be another upstream's, and so no business of the last.
-        for registry in candidates[:-1]:
-            with suppress(Absent):
-                await registry.page(project.project)
-                return registry.base
-        return candidates[-1].base
+        for upstream in earlier:
+            if await upstream.page_unless_lacking(project.project):
+                return upstream.registry.base
+        return last.registry.base
 
     async def record_of(self, base: str, file: Target) -> FileRecord | None:
         with suppress(Absent):

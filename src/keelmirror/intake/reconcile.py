@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.reserving import folded, reserved_start
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
@@ -34,10 +35,16 @@ class Changes(NamedTuple):
 class Reconciler:
     def __init__(self, signed_catalog: SignedCatalog, config: IntakeConfig, memory: Memory) -> None:
         self.signed_catalog, self.config, self.memory = signed_catalog, config, memory
-        self._reserved = tuple(map(_normal_prefix, config.reserved))
+        self._reserved: tuple[str, ...] = ()
+        for prefix in config.reserved:
+            try:
+                self._reserved += (reserved_start(prefix),)
+            except KeelError as error:
+                memory.trouble(f"reserved {prefix}", f"{error}, so it protects nothing")
 
     def is_reserved(self, target: Target) -> bool:
-        return f"{target.ecosystem}/{target.project}".lower().startswith(self._reserved)
+        starts = self._reserved
+        return bool(starts) and folded(target.ecosystem, target.project).startswith(starts)
 
     def project(self, target: Target) -> Project | None:
         for leaf in self.signed_catalog.view().at(own_key(target.whole.prefix)):
@@ -97,7 +104,7 @@ class Reconciler:
             for remote in remotes:
                 old = known.entries.get(remote.filename)
                 if old and remote.contradicts(old):
-                    self._changed(remote, old)
+                    self.note_changed(remote, old)
                 if not self.barred(remote) and (new := _relisted(old, remote)):
                     takes.append(Take(new, source))
                     contents[Blob.of(remote.manifest)] = remote.manifest
@@ -130,7 +137,7 @@ class Reconciler:
             contents[document] = page.document
         return Changes(ops, contents)
 
-    def _changed(self, remote: Remote, old: Entry) -> None:
+    def note_changed(self, remote: Remote, old: Entry) -> None:
         fate = "none had been admitted" if old.state is State.SEEN else "the admitted ones stay"
         self.memory.alert(
             f"changed {Target.of(old)} {remote.hashes}",
@@ -153,14 +160,6 @@ def dropping(known: KnownProject) -> list[AnyOp]:
     seen = (entry for entry in known.entries.values() if entry.state is State.SEEN)
     source = known.project.source if known.project else ""
     return [Take(replace(it, dropped=True, manifest=None), source) for it in seen]
-
-
-def _normal_prefix(reserved: str) -> str:
-    name, _, prefix = reserved.removesuffix("*").partition("/")
-    try:
-        return f"{name}/{ecosystem(name).normal_prefix(prefix).lower()}"
-    except KeelError:  # such as half a scope
-        return f"{name}/{prefix}"
 
 
 def _relisted(old: Entry | None, remote: Remote) -> Entry | None:

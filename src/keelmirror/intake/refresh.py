@@ -4,19 +4,20 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
+from keelmirror.authority.alarm import repaired_at
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage
 from keelmirror.errors import KeelError
-from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
+from keelmirror.intake.reconcile import Reconciler, dropping, release_id
+from keelmirror.intake.removals import Returns, missing_from, removed_in
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights
-from keelmirror.verify.leaves import Blob, Entry, HoldSource, Release, State
+from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire.writes import Removal
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,15 @@ class _Suspicion(NamedTuple):
     since: float = math.inf
 
 
+class _Compared(NamedTuple):
+    """An ETag counts only while the catalog is as it was then. A restore can take it back."""
+
+    files: int
+    document: Blob | None
+    removed: frozenset[Target]
+    repaired: int
+
+
 class Refresher:
     """A removal counts once it is seen twice, on an upstream that otherwise works."""
 
@@ -46,8 +56,8 @@ class Refresher:
         self._registry, self._schedule = upstream.registry, upstream.schedule
         self._witnesses = upstream.witnesses
         self._confirm_seconds = min(CONFIRM_SECONDS, period / 2)
-        # An ETag counts while the catalog has as many files, and the page, that it had then.
-        self._etags: dict[Target, tuple[str, int, Blob | None]] = {}
+        self._etags: dict[Target, tuple[str, _Compared]] = {}
+        self._returns = Returns(reconciler, upstream.registry)
         self._suspects: dict[Target, _Suspicion] = {}
         self._failures: dict[Target, str] = {}
         self._looks: Flights[int] = Flights(0)
@@ -66,7 +76,11 @@ class Refresher:
 
     def note_stored(self, project: Target, page: IndexPage) -> None:
         """So that the first look at a newly listed project need not download its page again."""
-        self._etags[project] = page.etag, len(page.files), Blob.of(page.document)
+        then = _Compared(len(page.files), Blob.of(page.document), frozenset(), self._repaired())
+        self._etags[project] = page.etag, then
+
+    def _repaired(self) -> int:
+        return repaired_at(self._reconciler.signed_catalog.view())
 
     async def revalidate(self, project: Target) -> int:
         """Look now, for a client that waits. Returns the index of a beat that has it, or 0."""
@@ -96,7 +110,7 @@ class Refresher:
             self._failures.pop(project, None)
         if failure:
             self._failures[project] = (
-                f"{name}'s listings are not refreshed; nothing is lost: {failure}"
+                f"{name}'s listings are not refreshed, so its removals are not noticed: {failure}"
             )
         self._reconciler.memory.trouble(name, next(reversed(self._failures.values()), ""))
         return index
@@ -109,14 +123,19 @@ class Refresher:
             return 0
         if reconciler.is_reserved(project):
             self._witnesses.forget(project.project)
+            if any(it.state is State.ALLOWED for it in known.entries.values()):
+                text = (
+                    f"{project} is reserved, and files that it had from upstream still install."
+                    " Their removal would not be noticed: hold or revoke them if they are not yours"
+                )
+                reconciler.memory.alert(f"reserved {project}", text)
             return await self._saver.save(dropping(known))
-        etag, *then = self._etags.pop(project, ("", 0, None))
+        now = _Compared(len(known.entries), leaf.document, removed_in(known), self._repaired())
+        etag, then = self._etags.pop(project, ("", None))
         suspicion = self._suspects.pop(project, _Suspicion())
-        page = await self._page(
-            project, etag if then == [len(known.entries), leaf.document] else ""
-        )
+        page = await self._page(project, etag if then == now else "")
         if page is None:
-            self._etags[project] = etag, len(known.entries), leaf.document
+            self._etags[project] = etag, now
             return 0
         if leaf.listed:
             files, changes = page.files, reconciler.whole_listing(project, known, page, source)
@@ -124,28 +143,26 @@ class Refresher:
             releases = {release_id(entry) for entry in known.entries.values()}
             files = [it for it in page.files if release_id(it) in releases]
             changes = reconciler.listing(project, known, files, source)
-        lacking = frozenset(_missing(known, page))
+        lacking = frozenset(missing_from(known, page))
         removals = await self._removals(project, page, lacking, suspicion)
-        ops = [*changes.ops, *_returned(known, page), *removals]
-        index = await self._saver.save(ops, changes.contents)
-        if not (lacking or any(map(reconciler.barred, files))):  # those may come of age
+        returns, unsettled = await self._returns.ops(known, page)
+        index = await self._saver.save([*changes.ops, *removals, *returns], changes.contents)
+        young = any(map(reconciler.barred, files))  # those may come of age
+        if not (lacking or returns or unsettled or young):
             stored = Blob.of(page.document) if leaf.listed and page.files else leaf.document
-            self._etags[project] = page.etag, len(known.entries), stored
+            self._etags[project] = page.etag, now._replace(document=stored)
         return index
 
     async def _page(self, project: Target, etag: str) -> IndexPage | None:
-        """For a 404, one with no files and no word of why."""
+        """For a 404, one with no files, no document and no word of why."""
         try:
-            page = await self._registry.page(project.project, etag)
+            page = await self._registry.look(project.project, etag)
         except Absent:
-            self._witnesses.forget(project.project)
-            return IndexPage([])
+            page = IndexPage([])
         if page is None or page.files:
             self._witnesses.answered(project.project, page.etag if page else etag)
-        elif page.emptied:
-            self._witnesses.forget(project.project)
         else:
-            raise Trouble(f"its listing of {project} is empty")
+            self._witnesses.forget(project.project)
         return page
 
     async def _removals(
@@ -156,14 +173,16 @@ class Refresher:
         if missing and page.open_ended and self._registry.closes_pages:
             raise Trouble(f"its listing of {project} stops short")
         if page.files and len(missing) <= FEW_MISSING:
-            # npm's cached packument can be minutes older than a version that was just admitted.
-            missing = frozenset([it for it in missing if not await self._still_there(it)])
+            has = self._registry.has_unlisted
+            missing = frozenset(
+                [it for it in missing if not await has(it.project, it.version or "")]
+            )
         due = now >= earlier.since + self._confirm_seconds
         confirmed = missing & earlier.missing if due else frozenset()
         if missing and vanished:
             self._witnesses.denied.add(project.project)
             if confirmed:
-                await self._confirm_gone(project)
+                await self._confirm_gone(project, blank=bool(page.document))
         if missing and not due and missing <= earlier.missing:
             self._suspects[project] = earlier
         elif missing - confirmed:
@@ -172,37 +191,10 @@ class Refresher:
             loop.call_later(1.1 * self._confirm_seconds, self._schedule.hurry, project)
         return [Removal(str(it), f"{page.emptied or 'removed'} upstream") for it in confirmed]
 
-    async def _still_there(self, release: Target) -> bool:
-        return bool(await self._registry.version(release.project, release.version or ""))
-
-    async def _confirm_gone(self, project: Target) -> None:
+    async def _confirm_gone(self, project: Target, *, blank: bool) -> None:
         """Raises Trouble unless another project answers, and this one is then denied again."""
-        await self._witnesses.confirm(project, known=True)
+        await self._witnesses.confirm_removal(blank=blank)
         with suppress(Absent):
-            await self._registry.page(project.project)
-            raise Trouble(f"it denied having {project} for a while")
+            if (page := await self._registry.look(project.project)) and page.files:
+                raise Trouble(f"it denied having {project} for a while")
         self._witnesses.forget(project.project)
-
-
-def _was_removed(leaf: Entry | Release) -> bool:
-    """Whether it has a removal's hold, even one that a person has ended."""
-    return any(hold.source is HoldSource.REMOVAL for hold in leaf.holds)
-
-
-def _missing(known: KnownProject, page: IndexPage) -> Iterator[Target]:
-    """The releases, or else single files, that a page lacks and that have no such hold yet."""
-    releases = {release_id(each) for each in page.files}
-    names = page.named | {each.filename for each in page.files}
-    for entry in known.entries.values():
-        if entry.state is State.REVOKED or entry.filename in names or entry.version in page.named:
-            continue
-        release = known.releases.get(release_id(entry))
-        if not (_was_removed(entry) or (release and _was_removed(release))):
-            yield Target.of(entry) if release_id(entry) in releases else Target.of(entry).release
-
-
-def _returned(known: KnownProject, page: IndexPage) -> Iterator[Removal]:
-    releases, names = {release_id(it) for it in page.files}, {it.filename for it in page.files}
-    present: list[Entry | Release] = [it for key, it in known.releases.items() if key in releases]
-    present += [it for name, it in known.entries.items() if name in names]
-    return (Removal(str(Target.of(leaf))) for leaf in present if _was_removed(leaf))

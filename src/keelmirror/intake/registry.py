@@ -18,7 +18,7 @@ from keelmirror.ecosystems.upstream import (
     TemplatedUpstream,
 )
 from keelmirror.intake.examining import examine
-from keelmirror.intake.web import Absent, NotFound, Trouble, Web, WebPage, shown
+from keelmirror.intake.web import Absent, Blocked, NotFound, Silent, Trouble, Web, WebPage, shown
 from keelmirror.intake.work import ProcessPool
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
@@ -55,6 +55,37 @@ class Registry:
             self._check_address(project, reply.url)
         self.closes_pages |= bool(page.files) and not page.open_ended
         return page
+
+    async def look(self, project: str, etag: str = "") -> IndexPage | None:
+        """As `page`, for a project that came from here, of which anything may be taken down.
+
+        A new name is never asked for in this way, lest a refusal pass it to the next upstream.
+        """
+        try:
+            return await self.page(project, etag)
+        except Blocked as error:
+            if error.status in self.protocol.TAKEDOWNS:
+                raise Absent(str(error)) from None
+            raise
+
+    async def has_unlisted(self, project: str, version: str) -> bool:
+        """Whether it has a version that a look lacks. npm's cached page can be minutes behind."""
+        return bool(await self.version(project, version))
+
+    async def names(self) -> list[str]:
+        """Its own list of its projects, or none. Raises Silent."""
+        for path in self.protocol.NAME_LISTS:
+            try:
+                reply = await self.web.page(
+                    self.base + path, self.protocol.ACCEPT, source=self.base
+                )
+                if names := await asyncio.to_thread(self.protocol.read_names, reply.body):
+                    return names
+            except Silent:
+                raise
+            except (Absent, Trouble, *MALFORMED):
+                continue
+        return []
 
     async def version(self, project: str, version: str) -> IndexPage | None:
         """A page with one version alone, where the registry has such a thing."""
@@ -100,7 +131,7 @@ class Registry:
             except Absent as error:
                 self._settings_due = 0.0
                 raise Trouble(f"{error}, although it is listed") from None
-            yield await self._workers.run(examine, remote, path, reply.gzipped), path
+            yield await self._workers.run(examine, remote, path, reply.encoding), path
         finally:
             path.unlink(missing_ok=True)
 

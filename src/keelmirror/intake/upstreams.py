@@ -1,14 +1,16 @@
 """The configured upstreams, and which of them a project comes from."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import IndexPage
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.schedule import IN_USE_SECONDS, Schedule
-from keelmirror.intake.web import Trouble
+from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.witnesses import Witnesses
 
 
@@ -20,6 +22,21 @@ class Followed:
     schedule: Schedule
     witnesses: Witnesses
 
+    async def page(self, project: str) -> IndexPage | None:
+        """None for a 404 or a blank page, which is yet to be confirmed. Raises Trouble."""
+        with suppress(Absent):
+            if (page := await self.registry.page(project)) and not page.is_blank:
+                return page
+        return None
+
+    async def page_unless_lacking(self, project: str) -> IndexPage | None:
+        """None if the next upstream may be asked. Raises Trouble."""
+        return await self.witnesses.find(lambda: self.page(project))
+
+    async def is_private(self) -> bool:
+        """Whether it has projects of its own only, and is no proxy too. Raises Trouble."""
+        return not await self.page_unless_lacking(self.registry.protocol.WITNESS)
+
 
 class Registries:
     """A project stays with the upstream that it first came from, whatever the others have."""
@@ -30,7 +47,9 @@ class Registries:
         period = refresh or reconciler.signed_catalog.config.max_age
         periods = period, refresh or min(period, IN_USE_SECONDS)
         self._all = {
-            (it.ecosystem, it.source): Followed(it, Schedule(*periods), Witnesses(it))
+            (it.ecosystem, it.source): Followed(
+                it, Schedule(*periods), Witnesses(it, reconciler.memory, self.is_private)
+            )
             for it in sorted(registries, key=lambda it: not it.source)
         }
 

@@ -43,6 +43,14 @@ class Silent(Trouble):
     """Nothing came within a timeout that the user has set."""
 
 
+class Blocked(Trouble):
+    """A 403 or a 451: a takedown, or else a refusal of this caller."""
+
+    def __init__(self, message: str, status: int) -> None:
+        super().__init__(message)
+        self.status = status
+
+
 class Absent(KeelError):
     """An upstream does not have something, or it is not to be taken from there."""
 
@@ -68,7 +76,7 @@ class _Paused(Trouble):
 class WebPage(NamedTuple):
     url: str  # after redirects
     etag: str
-    gzipped: bool = False  # so says Content-Encoding, which servers also say of a plain .tar.gz
+    encoding: str = ""  # its Content-Encoding. Servers also say gzip of a plain .tar.gz
     unchanged: bool = False
     body: bytes = b""
 
@@ -225,7 +233,7 @@ class Web:
                 raise Trouble(f"it sends more than {limit:,} bytes")
         encoding = response.headers.get("Content-Encoding", "").lower()
         etag = response.headers.get("ETag", "")
-        return WebPage(str(response.url), etag, "gzip" in encoding, response.status == 304)
+        return WebPage(str(response.url), etag, encoding, response.status == 304)
 
     async def _insist(self, url: str, attempt: Callable[[], Awaitable[T]]) -> T:
         failures, end = 0, time.monotonic() + RATE_LIMIT_SECONDS
@@ -248,6 +256,8 @@ class Web:
                         said = cannot_connect(error.host, error.port, error.os_error)
                     raise Trouble(f"{shown(url)}: {said or describe(error)}") from None
                 await asyncio.sleep(0.05 * 2**failures)
+            except Blocked as error:
+                raise Blocked(f"{shown(url)}: {error}", error.status) from None
             except Trouble as error:
                 raise Trouble(f"{shown(url)}: {error}") from None
 
@@ -315,6 +325,8 @@ class Web:
             return
         if status in (404, 410):
             raise NotFound(response.url)
+        if status in (403, 451):
+            raise Blocked(f"HTTP {status}", status)
         delay = _retry_after(response.headers)
         if status == 429 or (status == 503 and delay is not None):
             seconds = 1 if delay is None else min(max(delay, 0.2), MAX_PAUSE_SECONDS)

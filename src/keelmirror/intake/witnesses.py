@@ -1,63 +1,159 @@
-"""Telling a 404 that is about one project from an upstream that answers 404 for everything."""
+"""Telling an absence that is about one project from an upstream that denies having any."""
 
+import asyncio
+import random
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from itertools import islice
+from typing import NamedTuple, TypeVar
 
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
+from keelmirror.intake.memory import Memory
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights
 
+T = TypeVar("T")
+
 WITNESSES = 3
+SAMPLED_NAMES = 100
+
+
+class _Signs(NamedTuple):
+    """What one round of asking has shown. The other fields matter only without a witness."""
+
+    witness: bool
+    first_page: bool = False
+    lists_names: bool = False
+    was_new: bool = False  # no project had come from it when the round began
 
 
 class Witnesses:
-    """A witness is another project of the same upstream, which is asked for after the 404."""
+    """A witness is another project of the same upstream, which is asked for after an absence."""
 
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
+    def __init__(
+        self, registry: Registry, memory: Memory, is_private: Callable[[Target], bool]
+    ) -> None:
+        self._registry, self._memory, self._is_private = registry, memory, is_private
         self._answering: dict[str, str] = {}  # projects and their ETags, the likeliest last
         self.denied: set[str] = set()  # known projects that it denies, and that are not yet held
-        self._was_up = False
-        self._asking: Flights[bool] = Flights(0)
+        self.loaded = asyncio.Event()  # `answered` has been told of all that the catalog has
+        self._listed = ""  # the last witness from its own list of names
+        self._had_projects = self._had_witness = self._was_up = False
+        self._asking: Flights[_Signs] = Flights(0)
+        self._round, self._turn = 0, asyncio.Lock()
 
     def answered(self, project: str, etag: str = "") -> None:
         self.forget(project)
         self._answering[project] = etag
+        self._had_projects = True
 
     def forget(self, project: str) -> None:
         self._answering.pop(project, None)
         self.denied.discard(project)
 
-    async def confirm(self, project: Target, *, known: bool) -> None:
-        """Raises Trouble unless a project's 404 is to be believed.
+    async def confirm_unknown(self, project: Target) -> None:
+        """Raises Trouble unless a client may be told that it lacks a project.
 
-        For a project that is not `known`, it is enough that the upstream never had a witness.
+        One that has never shown a sign of life is believed, or it could never lack a name.
         """
-        if await self._asking.run(None, self._has_witness):
+        signs = await self._signs()
+        if signs.witness or (signs.first_page and (signs.was_new or self._denies_only_one())):
             return
-        others = self._answering or self.denied - {project.project}
-        if len(self.denied) <= 1 and not self._answering and await self._registry.is_up():
-            self._was_up = True
-            return
-        if known or others:
-            raise Trouble(f"it denies having {len(self.denied):,} known projects")
-        if self._was_up:
+        if not signs.was_new and (self._answering or self.denied - {project.project}):
+            raise self._denies_all()
+        if self._was_up or self._had_witness:
             raise Trouble("it answers 404 even for its own first page")
 
-    async def _has_witness(self) -> bool:
+    async def confirm_removal(self, *, blank: bool) -> None:
+        """Raises Trouble unless a project that came from it is to be held as removed.
+
+        An index that has lost its storage gives `blank` pages, and an empty first page too.
+        """
+        signs = await self._signs()
+        is_up = signs.first_page and (signs.lists_names or not blank)
+        if not (signs.witness or (is_up and self._denies_only_one())):
+            raise self._denies_all()
+
+    async def find(self, ask: Callable[[], Awaitable[T | None]]) -> T | None:
+        """None only if it surely lacks something, so that another upstream may supply the name.
+
+        That is for good, so it must be denied both before and after a witness has answered.
+        """
+        name, trouble = self._registry.name, ""
+        if (found := await ask()) is None:
+            signs = await self._signs()
+            is_empty = signs.first_page and signs.was_new and not signs.lists_names
+            if signs.witness or (is_empty and not self._had_witness):
+                found = await ask()
+            else:
+                trouble = (
+                    f"the upstream {name} shows no project, so no new name comes from those after"
+                    " it: check its credentials, `keel fetch` a package that it has, or remove it"
+                )
+        self._memory.trouble(f"witness {name}", trouble)
+        if trouble:
+            raise Trouble(trouble)
+        return found
+
+    def _denies_only_one(self) -> bool:
+        return len(self.denied) <= 1 and not self._answering
+
+    def _denies_all(self) -> Trouble:
+        return Trouble(f"it denies having {len(self.denied):,} known projects")
+
+    async def _signs(self) -> _Signs:
+        """Callers share a round only until it begins, so no answer is older than their question."""
+
+        async def one_round() -> _Signs:
+            async with self._turn:
+                self._round += 1
+                return await self._ask()
+
+        await self.loaded.wait()
+        return await self._asking.run(self._round, one_round)
+
+    async def _ask(self) -> _Signs:
+        was_new, registry = not self._had_projects, self._registry
         known = [*islice(reversed(self._answering), WITNESSES), *islice(self.denied, 1)]
-        for name in (*known, self._registry.protocol.WITNESS):
-            etag = self._answering.get(name, "")
-            with suppress(Trouble):
-                try:
+        if await self._first_answering([*known, self._listed, registry.protocol.WITNESS]):
+            return _Signs(True)
+        names = self._some_of(await registry.names())
+        others = [it for it in names if it not in self.denied]
+        self._listed = await self._first_answering(others[:WITNESSES])
+        if self._listed:
+            return _Signs(True)
+        self._was_up |= (first_page := await registry.is_up())
+        # A project may have come from it meanwhile.
+        late = [it for it in islice(reversed(self._answering), 1) if it not in known]
+        return _Signs(bool(await self._first_answering(late)), first_page, bool(names), was_new)
+
+    def _some_of(self, names: list[str]) -> list[str]:
+        """Those that may be taken from it, in their normal form."""
+        kind, usable = ecosystem(self._registry.ecosystem), []
+        for name in random.sample(names, min(len(names), SAMPLED_NAMES)):
+            with suppress(KeelError):
+                project = Target(kind.name, kind.normalize(name))
+                if not self._is_private(project):
+                    usable.append(project.project)
+        return usable
+
+    async def _first_answering(self, names: Iterable[str]) -> str:
+        for name in filter(None, names):
+            etag, answers = self._answering.get(name, ""), False
+            try:
+                with suppress(Absent):
                     page = await self._registry.page(name, etag)
-                except Absent:
-                    if self._answering.pop(name, None) is not None:
-                        self.denied.add(name)
-                    continue
-                if page is None or page.files:
-                    if name in known:
-                        self.answered(name, page.etag if page else etag)
-                    return True
-        return False
+                    answers = page is None or bool(page.files)
+            except Trouble:
+                continue
+            if answers:
+                if name in self._answering or name in self.denied:
+                    self.answered(name, page.etag if page else etag)
+                self._had_witness = True
+                return name
+            if self._answering.pop(name, None) is not None:
+                self.denied.add(name)
+        return ""

@@ -185,6 +185,7 @@ class _Reader:
             held = [finding for finding in held if finding.hold in covering]
         await Coverage(leaf, held, scope, self.pace).measure(self._view)
         for it in held:
+            it.source = leaf.source if type(leaf) is Project else ""
             if it.hold.versions and not (it.hold.ranges or it.versions or it.files):
                 it.standing = "settled"
         return held

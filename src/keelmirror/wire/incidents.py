@@ -125,6 +125,7 @@ class Finding(msgspec.Struct, array_like=True, gc=False):
     # What an advisory holds that is not revoked, each with whether it has admitted files:
     versions: dict[str, bool] = {}
     files: dict[str, bool] = {}  # as package URLs, where that is not all of their version
+    source: str = ""  # the named upstream of its project, which may only share a public name
 
     @property
     def scope(self) -> str:
@@ -176,7 +177,7 @@ def merged(findings: Iterable[Finding]) -> list[Finding]:
             versions, files = old.versions | it.versions, old.files | it.files
             admitted = max(old.admitted, it.admitted, sum(versions.values()), sum(files.values()))
             standing = old.standing if it.standing == "settled" else it.standing
-            found[key] = Finding(it.target, standing, it.hold, admitted, versions, files)
+            found[key] = Finding(it.target, standing, it.hold, admitted, versions, files, it.source)
         else:
             found[key] = it
     return list(found.values())

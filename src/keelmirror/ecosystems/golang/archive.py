@@ -97,7 +97,7 @@ def check_text(path: Path, file: Target) -> None:
     """Of a .mod or an .info: that it is no error page. The go command forgives much in them."""
     data = _read(path)
     if str(file.filename).endswith(".mod"):
-        if data.lstrip().startswith((b"<", b"{")):
+        if data.lstrip().startswith((b"<", b"{", b"\x1f\x8b")):
             raise KeelError("it is no go.mod")
     elif version_in(data) != file.version:
         raise KeelError(f"it does not describe {file.version}")

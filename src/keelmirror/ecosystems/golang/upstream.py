@@ -31,6 +31,7 @@ def _url(base: str, path: str) -> str:
 
 
 class GoProxy(AddressedUpstream):
+    TAKEDOWNS = (403, 451)  # proxy.golang.org blocks malware with the first
     WITNESS = "golang.org/x/text"
 
     def page_url(self, base: str, project: str) -> str:

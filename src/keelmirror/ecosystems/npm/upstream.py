@@ -33,6 +33,8 @@ ACCEPT = "application/json"
 PROBE = "/-/ping"
 NAME_LISTS: tuple[str, ...] = ("/-/verdaccio/data/packages", "/-/all")  # npm once had the second
 PUBLIC_CHANGES = "https://replicate.npmjs.com/registry"
+TAKEDOWNS: tuple[int, ...] = (451,)
+ALIKE = ""
 WITNESS = "ms"
 MAX_TAGS = 500
 _VOLATILE = {"_rev", "users", "_attachments", "_uplinks", "_distfiles"}
@@ -110,9 +112,13 @@ def read_changes(body: bytes, cursor: str) -> tuple[list[str], str]:
 
 def read_archive(remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes]]:
     try:
-        manifest = ecosystem("npm").describe(path, remote.filename).manifest
+        found = ecosystem("npm").describe(path, remote.filename)
     except KeelError as error:
         raise KeelError(f"{remote.filename} cannot be read for what it bundles: {error}") from None
+    manifest, inner = found.manifest, (found.project, found.version)
+    if all(inner) and inner != (remote.project, remote.version) and not remote.internal:
+        # It may be a copy of a release that is stopped by its name alone, with no known digest.
+        manifest = replace(manifest, bundled=tuple(sorted({*manifest.bundled, inner})))
     blob, chunks = hash_file(path)
     # An import has no stored page, so the fields that no resolver reads come from the tarball.
     resolved = version_document(manifest.document)

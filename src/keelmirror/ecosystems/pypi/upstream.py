@@ -35,6 +35,8 @@ ACCEPT = "application/vnd.pypi.simple.v1+json, application/vnd.pypi.simple.v1+ht
 PROBE = "/"
 NAME_LISTS: tuple[str, ...] = (PROBE,)
 PUBLIC_CHANGES = "https://pypi.org/pypi"
+TAKEDOWNS: tuple[int, ...] = (451,)
+ALIKE = ""
 WITNESS = "six"
 
 # No installer takes the eggs, RPMs and Windows programs that old projects also have.

@@ -1,0 +1,41 @@
+# Reading names, records and bytes by their own rules
+
+Intake applied what it knew of PyPI and npm to everything, and took what it did not know for nothing:
+RustSec's category, `Maven:URL`, a version `*`, a prefix that no name has, gzip around a text. Each is now read, refused or reported.
+
+## A record about a public namesake
+
+Feeds name a dependency confusion by the whole project. That held 2 of the team's 2 packages, and
+`keel review --revoke` erased them.
+
+| Option | Trouble |
+|---|---|
+| Advisories skip named upstreams | Gradle's portal and a merged repository are named upstreams too. |
+| Only ranges without an end skip them | Much npm malware is named in just that way, so a merged repository would lose its feed. |
+| The same, unless that upstream serves a well-known public project | Chosen. A proxy that filters out `ms` passes for private, with an alert. |
+
+The question is asked anew whenever such a record is applied, after all other holds are saved. While
+the upstream is silent the range stays as the catalog has it, so a restart during an outage changes nothing.
+Listed versions are still held, which can be undone, and a review revokes nothing of a named upstream.
+
+A record that comes before the project is not solved: clients ask intake for nothing that is held,
+and asking each named upstream about every name in a feed would be 220,000 requests. A person must overrule it.
+
+## Records that cannot be fetched
+
+Up to 100 were forgiven, so that one bad row could not stop a new cluster. But a record whose address
+fails may name what is being asked for. Such records are now sought in `all.zip`, at once and then every ten
+minutes, and one that still fails keeps a first reading from counting. Only rows that the feed itself does not find,
+or has in an older form, are forgiven. The price: one garbled record stops a new cluster's admissions, and the error names it.
+
+## Copies of what is held by name
+
+Learning the digests of all that a feed names means downloading all its malware. A copy of an npm tarball
+carries the original's name, so admission notes that as bundled, and clients judge it as they do any bundle.
+That verdict spares what is published here, and an import notes nothing. Copies that were admitted earlier, and
+those of other ecosystems, are not covered.
+
+## Reserved prefixes
+
+Cargo's normal form is in the catalog's keys, so `-` and `_` are joined only in the comparison. A prefix
+is checked where it is given. A saved one that is bad gives a warning, since a node must start after an upgrade.

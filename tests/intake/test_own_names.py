@@ -1,0 +1,62 @@
+"""A name that is reserved or imported does not stay with an upstream unnoticed."""
+
+import json
+
+import pytest
+
+from tests.intake.test_upstreams import reconfigure
+from tests.support import packages
+from tests.support.cluster import running_cluster
+
+TYPOS = "pypi/acme-,npm/@acme/", "npm/%40acme/", "npm/acme/", "pypi/ acme-", "npm/@ac me"
+
+
+@pytest.mark.parametrize("prefix", TYPOS)
+def test_a_prefix_that_no_name_has_is_refused(tmp_path, prefix):
+    options = {"upstream": "npm=http://127.0.0.1:9", "reserve": prefix}
+    with running_cluster(tmp_path, start=False, **options) as cluster:
+        assert "is not how any" in cluster.up(code=2).output
+
+
+def test_such_a_prefix_in_a_saved_file_gives_a_warning_and_the_others_count(make_site):
+    site = make_site()
+    site.upstream.add_npm("@acme-labs/lib")
+    reconfigure(site, reserved=(TYPOS[1], "npm/@acme*"))
+    site.warns("protects nothing")
+    assert "reserved" in site.fetch("pkg:npm/@acme-labs/lib@1.0.0", code=5).json["reason"]
+
+
+def test_a_reserved_crate_is_reserved_in_both_spellings(make_site, team):
+    site = make_site(upstream=f"cargo={team.url}", reserve=["cargo/acme-", "cargo/corp_"])
+    for name in ("acme_billing", "acme-billing", "corp-billing"):
+        assert "reserved" in site.fetch(f"pkg:cargo/{name}@1.0.0", code=5).json["reason"]
+    assert not [path for path in team.hits if "billing" in path]
+
+
+def test_files_that_were_admitted_before_their_name_was_reserved_raise_an_alert(make_site):
+    site = make_site()
+    site.upstream.add_python("acme-billing")
+    site.fetch("pkg:pypi/acme-billing@1.0")
+    reconfigure(site, reserved=("pypi/acme-",))
+    site.warns("pkg:pypi/acme-billing is reserved, and files")
+
+
+def test_an_import_names_a_file_whose_project_stays_with_its_upstream(make_site, tmp_path):
+    site, used = make_site(), packages.wheel(tmp_path, "billing")
+    packages.wheel(tmp_path, "ledger")
+    site.upstream.add_file("billing", used.name, used.read_bytes())
+    site.fetch("pkg:pypi/billing@1.0")
+    for _ in range(2):
+        report = site.keel("import", "--json", tmp_path, code=1).json
+        (problem,) = report["problems"]
+        assert used.name in problem and "came from an upstream" in problem
+    assert (report["imported"], report["present"]) == (0, 1)
+
+
+def test_a_saved_topology_with_the_limits_of_earlier_releases_opens(make_site):
+    site = make_site()
+    before, path = site.cluster.deployment.topology, site.cluster.folder / "deployment.json"
+    record = json.loads(path.read_text())
+    record["topology"]["intake"] |= {"max-revoked": 5, "max-revoked-admitted": 1}
+    path.write_text(json.dumps(record | {"before": record}))
+    assert site.cluster.deployment.topology == before
