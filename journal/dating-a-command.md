@@ -39,6 +39,14 @@ A leader of 0.3.0 gives no ages, and the command is then dated by its answer.
 The earlier entry held that a repeated hold need not renew its version, since the ticket refuses a late release. The
 ticket does so only once its sender has given up. A repeated hold now renews it, unless an attempt of the same command has.
 
+## All versions
+
+`keel revoke --all-versions` was taken for safe to repeat, but each attempt worked out the versions anew, and so destroyed a fix that
+was published in between. It is now dated too. The leader reads the audit log's lines in the deltas since then, and leaves
+out the versions that were published. A record under the ticket would have missed the command's second write, and a
+file's own date has only whole seconds. The cost: a version that is published while the first attempt is on its way is left out
+as well, so the command lists it.
+
 ## Older leaders
 
 A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by

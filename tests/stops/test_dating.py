@@ -139,3 +139,19 @@ def test_a_forgotten_decision_is_never_taken_for_an_earlier_one(tmp_path, monkey
         dates.note(plan := DeltaPlan(offline.catalog.view(), ROOT, NOW))
         offline.put(plan.changes)
     assert dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW)) == [(2, 2), (8, 1), (9, 0)]
+
+
+def test_revoking_all_versions_again_spares_the_fix_that_was_published_since(make_cluster):
+    async def twice():
+        async with Writer(cluster.admin_config, 120) as writer:
+            ops = await writer.dated([Stop("revoke", PROJECT, "worm", all_versions=True)], now())
+            await writer.write(ops)
+            await writer.publish([upload("lib", "1.1")])
+            return await writer.write(ops)
+
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [upload("lib")])
+    again = asyncio.run(twice())
+    assert [it.version for it in again.hits] == ["1.0"]
+    assert again.spared == [f"{PROJECT}@1.1"]
+    assert write(cluster, Stop("revoke", PROJECT, "worm", all_versions=True)).changed == 1

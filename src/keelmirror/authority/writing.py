@@ -8,7 +8,7 @@ from typing import TypeGuard
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.authority import migration, stopping, survey
+from keelmirror.authority import late_publishes, migration, stopping, survey
 from keelmirror.authority.deferral import Deferral, count
 from keelmirror.authority.origin import NoRoom
 from keelmirror.authority.overlay import Tally
@@ -119,6 +119,7 @@ class Writing:
         self._places: list[bytes] = []  # for each revocation, a key that it will change
         self._releases: dict[int, StopStep] = {}  # by position
         self._holds: dict[int, Target] = {}
+        self._late: dict[int, late_publishes.Published] = {}  # by the date of an op
         self._report = Outcome()  # of the targets of its Stop ops
 
     async def run(self, write: Write, grant: Grant, burst: object) -> Outcome:
@@ -203,6 +204,9 @@ class Writing:
                 continue
             try:
                 step = step_of(op, grant, write.ops)
+                if type(op) is Stop and op.all_versions and op.seen and op.seen not in self._late:
+                    late = await late_publishes.published_after(plan.view, op.seen, pace)
+                    self._late[op.seen] = late
                 new = (
                     self._survey(plan, position, step, write) if type(step) is StopStep else [step]
                 )
@@ -270,6 +274,8 @@ class Writing:
         if op.action != "revoke":
             return [step]
         if target.project and target.version is None:
+            files, spared = late_publishes.split(files, self._late.get(op.seen, set()))
+            self._report.spared.extend(spared[: MAX_LISTED - len(self._report.spared)])
             versions = stopping.each_version(step, files)
             self._places += [each.prefix for each in versions]
             return [*versions]

@@ -56,6 +56,9 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
         found += ["By target:", *rows, *rest]
     elif outcome.unheld and not (outcome.blocked or outcome.unlisted):
         found.append(f"No hold to end on {ops[0].target}.")
+    if outcome.spared:
+        found.append("Not revoked, since they were published after this command started:")
+        found += [f"  {it}" for it in outcome.spared]
     if outcome.awaiting:
         targets = count(len(outcome.awaiting), "target")
         found.append(
@@ -82,6 +85,7 @@ def fields(ops: Sequence[Stop], saved: SavedStops) -> dict[str, object]:
         "results": dict(zip((op.target for op in ops), results(ops, outcome), strict=True)),
         "by_name": [ops[at].target for at in outcome.by_name],
         "awaiting": [ops[at].target for at in outcome.awaiting],
+        "published_since": outcome.spared,
         "still_stopped": [
             {"package": it.target, "state": it.state.name.lower(), "reason": it.reason}
             for it in outcome.stopped

@@ -15,8 +15,8 @@ def now() -> float:
 
 
 def is_undated(op: AnyOp) -> bool:
-    """A revocation can come at any time, since nothing undoes it."""
-    return type(op) is Stop and op.action != "revoke" and not op.seen
+    """A revocation that names its versions means the same at any time."""
+    return type(op) is Stop and (op.action != "revoke" or op.all_versions) and not op.seen
 
 
 async def version_at(started: float, ask: Callable[[], Awaitable[Outcome]]) -> int:

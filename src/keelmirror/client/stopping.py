@@ -63,6 +63,7 @@ def _joined(first: SavedStops, second: SavedStops, offset: int) -> SavedStops:
         changed=one.changed + other.changed,
         hits=(one.hits + other.hits)[:MAX_LISTED],
         twins=(one.twins + other.twins)[:MAX_LISTED],
+        spared=(one.spared + other.spared)[:MAX_LISTED],
         hit_count=one.hit_count + other.hit_count,
         stopped=(one.stopped + stopped)[:MAX_LISTED],
         stopped_count=one.stopped_count + other.stopped_count,

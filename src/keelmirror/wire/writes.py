@@ -224,6 +224,7 @@ class Outcome(msgspec.Struct, frozen=True):
     overtaken: list[int] = []  # holds that someone released, or a part of them, after they began
     awaiting: list[int] = []  # revocations that are holds until a second person asks too
     twins: list[Entry] = []  # the first thousand hits that only have the same bytes as a target
+    spared: list[str] = []  # the first thousand versions that were published after `all_versions`
     # For a write with no ops: the latest versions with holds or releases, with ages in seconds.
     decided: list[tuple[int, float]] = []
 
