@@ -30,7 +30,14 @@ is at least as new as the lockfile. It replaced a reading of ranges that was wro
 A package is taken out only if its folder changed after the command began. The installer's notes that the tree is whole go with it, or the
 next install would say "up to date" of a tree with a hole. A command that removes packages answers only for what it has brought in.
 
+A command that narrows its install, as `uv sync --package` and `bun install --production` do, now starts as well. If it does ask for a
+stopped file that it was excused, the agent's refusal of that request makes it exit 3.
+
 ## What went wrong on the way
+
+- At first every judgement told later ones where to begin, also one that had read only what was new. So a `uv --version` after an unseen
+  install hid that install from the `keel run` above. Only a reading of a whole folder counts now.
+- Yarn 1 was let through with `--production`, and failed: it downloads development dependencies all the same. It is refused beforehand again.
 
 - `keel check`'s walk counts everything in `node_modules/.pnpm`. pnpm keeps what nothing links to for seven days, so by reading, a
   project that had left a release would have been refused for a week. This walk follows links as Node does, and shares the reading of
@@ -48,3 +55,13 @@ next install would say "up to date" of a tree with a hole. A command that remove
   may write anywhere. Variables are all that an unprivileged process can hand to a child, so only namespaces can stop it, which is
   `--isolate`. The last row of the table catches what lands in the project, but not an environment elsewhere.
 - In a shell from `keel setup` no `keel run` is above a paused installer. The refusal is printed, and the exit code stays 0.
+
+## Refusals of valid work that remain
+
+| Bug | What is left, and why |
+|---|---|
+| run-unneeded-stop-refuses | Yarn 1, as above. And uv is still refused for any stopped file in a folder of links: it would build with one before anything could be judged |
+| run-ordinary-forms-refused | A constraints file at an address, which the proxy takes for a package that the catalog lacks |
+| run-pythonpath-fails-valid-installs | `pip --python`, and a Poetry that is started by its path, with `PYTHONPATH` replaced. No hook runs in them, so they meet the tripwire |
+| run-pnpm-needs-upstream-for-admitted | `trustLockfile` would mend it, but would turn off pnpm's check of locked entries for everyone |
+| run-uv-proxy-setting-refuses, run-old-pip-is-refused, run-documented-refusals | Not attempted |

@@ -21,7 +21,9 @@ Erasing each installer's folder whole at every stop needs no knowledge of layout
 install, since it would fail running installs of valid packages. pnpm's store keeps only the files that go by their hash, which are of no
 use without an index. Where a layout is still misjudged, [the tree is judged afterwards](judging-what-is-left.md).
 
-Nothing of pnpm's or Bun's runs from the vetted folder any more, since their global stores are turned off.
+Nothing of pnpm's or Bun's runs from the vetted folder any more, since their global stores are turned off. pnpm 10 needs that as an
+option, since there a project's setting outranks the variable. Yarn's Plug'n'Play gets the project's own cache. `uvx` and `uv run --with` do
+still run from there, so uv's cache is erased by name and version, and no longer by name.
 
 ## Restored caches
 

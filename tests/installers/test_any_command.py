@@ -378,9 +378,13 @@ def test_isolation_leaves_no_way_to_a_registry_or_an_old_cache(py, web):
     trial.revoke()
     assert "installed" in trial.run(*evading).stdout, "the control did not leak"
     assert "Connection refused" in trial.keel("run", "--isolate", "--", *evading, code=1).stderr
-    (trial.user / ".cache/ms-playwright").mkdir()
+    (trial.user / ".cache/ms-playwright/browser").touch()
     with shell(trial, "--isolate") as run:
-        assert run("ls ~/.cache") == (0, "ms-playwright\nended 0\n")
+        assert run("cd ~/.cache; find . ! -type d; cd - >/dev/null") == (
+            0,
+            "./ms-playwright/browser\nended 0\n",
+        )
+        assert run("test -e ~/.cache/novel")[0] == 1
         assert run("umount ~/.cache")[0] != 0
         assert run(curl(web))[1].startswith("a note")
         assert REASON in run(curl(py.url))[1]

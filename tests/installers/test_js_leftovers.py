@@ -174,3 +174,19 @@ def test_an_install_is_judged_by_a_new_agent_if_its_own_was_stopped(js):
     js.manifest({"plain": f"file:{packed}"}, scripts={"postinstall": f"{BIN}/keel agent --stop"})
     js.trial.run(*js.install)
     assert "stopped the agent" in js.trial.keel("agent", "--stop").output
+
+
+@using("npm", "pnpm10", "yarn1")
+def test_adding_a_global_tool_again_does_not_pass_with_its_revoked_dependency(js):
+    tool, trial = js.publish_with_parent(), js.trial
+    js.publish(version="1.1.0")
+    trial.env |= dict.fromkeys(("PNPM_HOME", "npm_config_prefix", "XDG_DATA_HOME"), str(js.project))
+    trial.env["PATH"] += f":{js.project}"
+    command = ["yarn", "global", "add"] if js.program == "yarn" else [*js.add, "--global"]
+    trial.run(*command, tool)
+    trial.victim = f"pkg:npm/{js.name}@1.1.0"
+    trial.revoke()
+    result = trial.run(*command, tool, code=None)
+    folder = next(js.project.glob(f"**/node_modules/{tool}")).resolve()
+    loads = trial.plain("node", "-p", f"require('{js.name}').version", cwd=folder).stdout
+    assert result.returncode == 3 or loads == "1.0.0\n"

@@ -215,6 +215,7 @@ def test_a_tox_without_the_hook_is_told_to_pass_on_what_makes_uv_wait(py):
 def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_ends(py):
     archive, good = py.bad_wheel(), wheel(py.trial.dist, "good")
     py.trial.revoke()
-    result = py.trial.run("env", "-i", BIN / "uv", "pip", "install", "-n", archive, good, code=3)
+    script = f"env -i {BIN}/uv pip install -n {archive} {good}; uv --version"
+    result = py.trial.run("sh", "-c", script, code=3)
     assert REASON in result.stderr and py.has("good")
     assert not list(py.venv.rglob(f"{py.name}*"))

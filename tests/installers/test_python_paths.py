@@ -464,8 +464,7 @@ def isolated_python_and_pip(py):
 @only("uv")
 def piped_requirements(py):
     """Requirements from a pipe."""
-    attempt = py.attempt(*py.install, "-r", "-", input=str(py.bad_wheel()))
-    return attempt._replace(refused_anyway=True)
+    return py.attempt(*py.install, "-r", "-", input=str(py.bad_wheel()))
 
 
 @path

@@ -3,6 +3,7 @@
 import http.client
 import os
 import pty
+import re
 import signal
 import ssl
 import subprocess
@@ -11,6 +12,7 @@ from contextlib import closing
 
 import pytest
 
+from keelmirror.ecosystems.npm.installers.common import PRELOAD
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
 from tests.support.paths import Trial
@@ -42,6 +44,43 @@ def test_an_interrupt_that_is_sent_to_keel_is_passed_on(trial):
         process.stdout.readline()
         process.send_signal(signal.SIGINT)
         assert process.wait(60) == 41
+
+
+def test_an_interrupt_that_is_sent_to_the_whole_group_arrives_once(trial):
+    code = COUNT_INTERRUPTS.replace("signal.sigwait(", "os.killpg(0, 2); signal.sigwait(")
+    for _ in range(3):
+        trial.run(
+            "python", "-c", f"import time; time.sleep(0.5)\n{code}", start_new_session=True, code=41
+        )
+
+
+def test_an_installer_starts_behind_a_version_manager_that_takes_the_next_on_the_path(trial):
+    (manager := trial.folder / "manager/pip").parent.mkdir()
+    manager.write_text(
+        '#!/bin/sh\nexport DEPTH=x$DEPTH; [ "$DEPTH" != xxxxx ] || exit 99\n'
+        f'exec "$(PATH=$(echo "$PATH" | sed "s|{manager.parent}:||") command -v pip)" "$@"\n'
+    )
+    manager.chmod(0o755)
+    env = {"PATH": f"{manager.parent}:{trial.env['PATH']}"}
+    assert trial.run("pip", "--version", env=env).stdout.startswith("pip ")
+
+
+@pytest.mark.parametrize("named", ["certs/0123abcd.0", "certs"])
+def test_the_users_own_certificates_are_found_from_the_commands_folder(trial, named):
+    (trial.project / "certs").mkdir()
+    (trial.project / "certs/0123abcd.0").write_text("the company")
+    script = "cd /; keel run -- sh -c 'cat \"$REQUESTS_CA_BUNDLE\"'"
+    assert "the company" in trial.run("sh", "-c", script, env={"REQUESTS_CA_BUNDLE": named}).stdout
+
+
+def test_a_home_whose_name_is_no_utf_8_works(trial):
+    env = {"KEEL_HOME": str(trial.folder / os.fsdecode(b"caf\xe9"))}
+    trial.stack.callback(trial.keel, "agent", "--stop", env=env, code=None)
+    assert trial.run("uv", "--version", env=env).stdout.startswith("uv ")
+
+
+def test_the_preloaded_script_has_no_syntax_that_an_old_node_dies_of():
+    assert not re.search(r"\?[?.]|(\|\||&&)=", PRELOAD.read_text())
 
 
 @pytest.mark.parametrize("env", [{}, {"KEEL_RUN": "1"}], ids=["alone", "nested"])

@@ -197,3 +197,19 @@ def test_a_scope_that_is_pinned_to_a_registry_gets_no_public_package(
     said = site.npm(folder, "install", *[f"--{pin}"] * (not in_file), code=1).output
     assert ("E404" if way == "lacks it" else "--upstream npm:NAME=") in said
     assert not (folder / "node_modules" / name).exists()
+
+
+def test_npms_login_reaches_the_registry_that_it_is_for(site, upstream):
+    upstream.add_npm("behind-a-login", "1.0.0")
+    folder, logins = site.folder(), set()
+
+    class Registry(SimpleHTTPRequestHandler):
+        def send_head(self):
+            logins.add(self.headers["Authorization"])
+            self.send_error(404)
+
+    with file_server(folder, Registry) as url:
+        login = f"{url.removeprefix('http:')}/:_authToken=secret"
+        (folder / ".npmrc").write_text(f"registry={url}/\n{login}\nupdate-notifier=false\n")
+        site.npm(folder, "view", "behind-a-login", code=None)
+    assert logins == {"Bearer secret"}

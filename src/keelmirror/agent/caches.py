@@ -240,7 +240,9 @@ class Caches(dict[str, InstallerCache]):
         if not self._watchdog or self._watchdog.poll() is not None:
             script = Path(__file__).with_name("watchdog.py")
             command = [sys.executable, "-IS", str(script), str(self.link), _VETTED, _ORPHANED]
-            self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+            self._watchdog = subprocess.Popen(
+                command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True
+            )
         assert self._watchdog.stdin
         os.set_blocking(self._watchdog.stdin.fileno(), False)
         self._watchdog.stdin.write(b"%f\n" % seconds)

@@ -94,6 +94,10 @@ class Plan:
     mend: Callable[[Holding, list[Target]], bool] | None = None
     # Reads what it has left, once it has ended. So a wrong guess in `mend` never gives exit 0.
     left: Callable[[], list[Holding]] | None = None
+    left_is_new: bool = False  # `left` reads only what this command has brought
+    # It chooses among the files that a lockfile has for a release, so one stopped file is no reason
+    # to refuse it. The agent refuses that file, if it is the choice.
+    chooses_files: bool = False
     # It will take just the locked versions of what `check` locks, and compare their hashes itself.
     # So their listings need not be brought up to date.
     settled: bool = False
@@ -136,6 +140,9 @@ class Installer(ABC):
     hooked = False  # it is vetted from inside, once it has started
     pauses = False  # it opens the checkpoint before it installs, as by reading all SSL_CERT_DIR
     vetted_again = False  # at the checkpoint, also after its shim
+    # A stop ends it if it has only asked for that project's listing, since its cache may have
+    # answered for the file. If not, that is found in what it leaves.
+    ends_for_listing = True
     skips_indexes = False  # it passes over an index that refuses, and takes another's namesake
     own_options: tuple[str, ...] = ()  # those that a plan takes out of its arguments
     own_variables: tuple[str, ...] = ()  # those of its baseline that safety depends on
@@ -156,13 +163,6 @@ class Installer(ABC):
 
     def hides_output(self, env: Mapping[str, str]) -> bool:
         """Whether it has started the program that has this environment, and hides what it says."""
-        return False
-
-    def pins_source(self, key: str, before: str) -> bool:
-        """Whether a setting makes an address the source of certain packages, and no mere default.
-
-        `before` is the text that leads up to the address.
-        """
         return False
 
     def is_running(self, call: Invocation) -> bool:

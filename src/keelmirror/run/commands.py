@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -24,6 +25,8 @@ class Command:
     config: str = ""  # the path of its configuration
     call: Invocation | None = None  # of a launcher's command
     installer: Installer | None = None
+    started: Sequence[str] = ()  # the arguments that its program was given
+    tried: tuple[Path, ...] = ()  # that program, and those before it that have led back to a shim
     plan: Plan | None = None  # once an installer has been let through
     runs: bool = False  # it is there to run what is installed, which a stop does not end
     began: float = field(default_factory=time.monotonic)
@@ -40,6 +43,13 @@ class Command:
     @property
     def installs(self) -> bool:
         return self.plan is not None and not self.runs
+
+    def pins_another(self, release: Target) -> bool:
+        pins = (pin for it in (self.plan.check if self.plan else ()) for pin in it.pins)
+        named = {
+            it.release.version for it in pins if it.release and it.release.whole == release.whole
+        }
+        return bool(named - {None}) and release.version not in named
 
 
 class Commands:
@@ -77,17 +87,25 @@ class Commands:
         return [each for each in self._running.values() if each.installs]
 
     def note_request(self, path: str) -> None:
-        """With one installer running, it is not worth asking the kernel whose request it is."""
         installing, caller = self.installing(), CALLER.get()
-        for command in installing if caller else ():
-            if caller and (len(installing) == 1 or command.process.pid in caller.pids):
-                command.asked.add(path)
+        for command in installing:
+            if caller and command.process.pid in caller.pids:
+                command.asked.add(path.rstrip("/"))
 
     def end_those_that_asked(self, file: Target, refusal: Refusal) -> None:
-        """For the file or its listing, after which its cache may have answered."""
-        ends = (f"/{file.project}", ecosystem(file.ecosystem).path_end(file))
+        """For the file, or for its listing without having settled on another release."""
         for command in self.installing():
-            if any(path.rstrip("/").endswith(ends) for path in command.asked):
+            if not command.installer or command.installer.ecosystem != file.ecosystem:
+                continue
+            ends = [ecosystem(file.ecosystem).path_end(file)]
+            if command.installer.ends_for_listing and not command.pins_another(file):
+                ends.append(f"/{file.project}")
+            starts = (
+                it.removesuffix(end) for it in command.asked for end in ends if it.endswith(end)
+            )
+            if any(
+                not it.rpartition("/")[2].startswith("@") for it in starts
+            ):  # a namesake's scope
                 self.end(command, Refused([refusal]))
 
     def end(self, command: Command, error: KeelError) -> None:

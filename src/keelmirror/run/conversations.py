@@ -186,7 +186,7 @@ class Conversations:
             return b""
         if above and above.installer is installer and not installer.vetted_again:
             return b""
-        command, settings = Command(process, launcher=False), b""
+        command, settings = Command(process, launcher=False, installer=installer), b""
         try:
             settings = await asyncio.to_thread(installer.settings, process.call)
             if PROXY not in process.env or not installer.installs(process.call):
@@ -256,7 +256,9 @@ class Conversations:
                     place = Path(request.cwd), request.env, list(map(Path, request.sites))
                     question = HookQuestion(request.how, request.argv, *place)
                     return dict(await toolchain.answer(service, question))
-            env = environment.baseline(request.env, self._access, self._guard.caches.link)
+            env = environment.baseline(
+                request.env, self._access, self._guard.caches.link, Path(request.cwd)
+            )
             if request.how != "setup":
                 return await self._launch(request, service, command, env)
         except Refused as error:
@@ -276,12 +278,16 @@ class Conversations:
     ) -> Message:
         if request.how == "isolate" and launcher.ISOLATED not in env:
             inside = [sys.executable, "-IS", str(LAUNCHER.with_name("isolation.py"))]
-            spared = [it for each in TOOLCHAINS.values() for it in each.unnamed_caches]
+            spared = environment.not_packages(env)
             inside += map(os.pathsep.join, (environment.own_caches(env, Path(request.cwd)), spared))
             request.argv = [*inside, *request.argv]
             env[launcher.ISOLATED] = "1"
         (word, *arguments), cwd, hook = request.argv, Path(request.cwd), request.how == "hook"
-        program = Path(word) if hook else environment.real_program(word, env, cwd)
+        # A version manager may hand over to the next on the PATH, which is the shim again.
+        above = self._guard.commands.launcher(command.process.parent)
+        if above and above.call and [above.call.name, *above.started] == request.argv:
+            command.tried = above.tried
+        program = Path(word) if hook else environment.real_program(word, env, cwd, command.tried)
         if program is None:
             raise UsageError(f"cannot run {word}: no such command")
         name, sites = Path(word).name, tuple(map(Path, request.sites))
@@ -306,10 +312,12 @@ class Conversations:
                 self._guard.commands.end(command, error)
         if not hook:
             env.setdefault(COMMAND, f"{command.process.pid}-{time.time_ns()}")
+        command.tried += (program,)
+        command.started = arguments if plan.arguments is None else plan.arguments
         program = plan.program or program
         return {
             "program": str(program),
-            "argv": [str(program), *(arguments if plan.arguments is None else plan.arguments)],
+            "argv": [str(program), *command.started],
             "env": environment.changed(env, plan.env),
             "watch": plan.watch,
             "first": list(plan.first),
@@ -350,6 +358,11 @@ def _closing_words(
     """What a launcher says once its command has ended. The outermost speaks for those below."""
     if code and command.failure:
         return {"exit": command.failure.exit_code, "lines": error_lines(command.failure)}
+    # It was let through in the hope that it would do without these.
+    excused = {str(it.release) for it in command.excused}
+    refused = service.withheld.since(mark, command.process.pid)[0] if excused else []
+    if code >= 0 and (needed := [it for it in refused if it.package.split("?")[0] in excused]):
+        return {"exit": int(Cause.REVOKED), "lines": error_lines(Refused(needed))}
     if code > 0 and command.offline:
         return {"lines": error_lines(Refused([OFFLINE]))}
     if COMMAND in request.env or not command.launcher:

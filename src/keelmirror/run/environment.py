@@ -4,7 +4,7 @@ import os
 import shlex
 import ssl
 import sys
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import lru_cache
 from hashlib import sha256
 from pathlib import Path
@@ -34,7 +34,9 @@ from keelmirror.run.installers import INSTALLERS, TOOLCHAINS
 PROXIES = ("http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY")
 _EXEMPTIONS = ("no_proxy", "NO_PROXY", "all_proxy", "ALL_PROXY")
 _BUNDLES = ("SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE")
+_CERTIFICATES = (*_BUNDLES, *(it for each in TOOLCHAINS.values() for it in each.ca_variables))
 _SYSTEM_BUNDLES = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt")
+_HASHED = f"{'[0-9a-f]' * 8}.[0-9]"  # the names by which OpenSSL finds certificates in a folder
 _SYSTEM_FOLDER = "/etc/ssl/certs"
 # What is in the user's cache folder and is no package stays there.
 _NOT_PACKAGES = {
@@ -52,12 +54,16 @@ def changed(env: Mapping[str, str], changes: Changes) -> dict[str, str]:
     return {name: value for name, value in {**env, **changes}.items() if value is not None}
 
 
-def baseline(env: Mapping[str, str], access: AgentAccess, caches: Path) -> dict[str, str]:
+def baseline(
+    env: Mapping[str, str], access: AgentAccess, caches: Path, cwd: Path = Path()
+) -> dict[str, str]:
     """It may be applied over itself. The user's own values are kept beside those that it sets."""
 
     def own(name: str) -> str | None:
         values = (env[it] for it in spellings(env, name))
-        return next((it for it in values if not _is_ours(it, env, access)), own_value(env, name))
+        value = next((it for it in values if not _is_ours(it, env, access)), own_value(env, name))
+        # The agent reads those, and a command below this one may run in another folder.
+        return str(cwd / value) if value and name in _CERTIFICATES else value
 
     usual = user_folder(
         {**env, "XDG_CACHE_HOME": own("XDG_CACHE_HOME") or ""}, "XDG_CACHE_HOME", ".cache"
@@ -100,6 +106,14 @@ def own_caches(env: Mapping[str, str], cwd: Path) -> list[str]:
     return sorted(folders)
 
 
+def not_packages(env: Mapping[str, str]) -> list[str]:
+    """The folders among a baseline's user's caches that programs must be able to keep things in."""
+    own = {**env, "XDG_CACHE_HOME": own_value(env, "XDG_CACHE_HOME") or ""}
+    usual = user_folder(own, "XDG_CACHE_HOME", ".cache")
+    unnamed = (str(usual / it) for each in TOOLCHAINS.values() for it in each.unnamed_caches)
+    return [*(env[name] for name in _NOT_PACKAGES), *unnamed]
+
+
 def trusted_by(call: Invocation) -> bytes:
     """The certificates that a program would trust if no setting led it to the leased bundle."""
     paths = [call.env.get("SSL_CERT_FILE") or _system_bundle()]
@@ -128,8 +142,8 @@ def _system_bundle() -> str:
 
 
 def _with_ca(bundle: str, access: AgentAccess) -> str:
-    """A copy of a file of certificates, with the agent's added."""
-    if not os.path.isfile(bundle):
+    """A copy of a file or a folder of certificates, with the agent's added."""
+    if not (os.path.isfile(bundle) or os.path.isdir(bundle)):
         return str(access.ca)
     return _copy_with_ca(bundle, os.stat(bundle).st_mtime_ns, access.ca)
 
@@ -137,7 +151,9 @@ def _with_ca(bundle: str, access: AgentAccess) -> str:
 @lru_cache(maxsize=16)
 def _copy_with_ca(bundle: str, _modified: int, ca: Path) -> str:
     path = ca.with_name(f"{sha256(os.fsencode(bundle)).hexdigest()[:16]}.pem")
-    replace_file(path, ca.read_bytes() + Path(bundle).read_bytes(), sync=False)
+    files = Path(bundle).glob(_HASHED) if os.path.isdir(bundle) else [Path(bundle)]
+    certificates = (it.read_bytes() for it in (ca, *files) if it.is_file())
+    replace_file(path, b"\n".join(certificates), sync=False)
     return str(path)
 
 
@@ -153,7 +169,9 @@ def _shims(env: Mapping[str, str], access: AgentAccess) -> list[str]:
     return folders
 
 
-def real_program(word: str, env: Mapping[str, str], cwd: Path | None = None) -> Path | None:
+def real_program(
+    word: str, env: Mapping[str, str], cwd: Path | None = None, but: Collection[Path] = ()
+) -> Path | None:
     """What a command's first word names, passing over the shims of any home."""
     if "/" in word:
         if Path(word).parent.parent.name != launcher.SHIMS:
@@ -161,7 +179,7 @@ def real_program(word: str, env: Mapping[str, str], cwd: Path | None = None) -> 
         word = Path(word).name
     for folder in _real_path(env):
         path = os.path.join(cwd or "/", folder, word)
-        if os.access(path, os.X_OK) and os.path.isfile(path):
+        if os.access(path, os.X_OK) and os.path.isfile(path) and Path(path) not in but:
             return Path(path)
     return None
 

@@ -68,7 +68,10 @@ def _unshare(flags: int) -> None:
 def _hide(folder: str, spared: list[str]) -> None:
     """But for the folders in it that a variable names, such as KEEL_HOME or a browser's cache."""
     named = {it for name, it in os.environ.items() if not name.endswith(launcher.KEPT)}
-    named |= {os.getcwd(), *(os.path.join(folder, it) for it in spared if it)}
+    named |= {os.getcwd(), *spared}
+    for path in (it for it in spared if it.startswith(f"{folder}/")):
+        with suppress(OSError):  # or what is put there on its first use would be lost
+            os.makedirs(path, exist_ok=True)
     inside = sorted(it for it in named if it.startswith(f"{folder}/") and os.path.isdir(it))
     kept = {path: os.open(path, os.O_PATH) for path in inside}
     _check(_libc.mount(b"keel", os.fsencode(folder), b"tmpfs", ctypes.c_ulong(0), b"mode=700"))

@@ -32,7 +32,7 @@ PATIENCE = 300.0
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps a tripwire's own value
 ISOLATED = "KEEL_ISOLATED"
 _REVIVALS = 3
-_SI_KERNEL = 0x80
+_MOST_DESCRIPTORS = 1024
 _SHELL = "/bin/sh"
 
 
@@ -315,6 +315,7 @@ def _wait_for(
     except OSError:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         raise
+    witness = _Witness()
     agent.keep_alive()
     while True:
         got = signal.sigwaitinfo({*passed, signal.SIGCHLD, signal.SIGIO})
@@ -323,10 +324,40 @@ def _wait_for(
         elif got.si_signo == signal.SIGCHLD:
             ended, status = os.waitpid(child, os.WNOHANG)
             if ended:
+                witness.close()
                 return os.WEXITSTATUS(status) if os.WIFEXITED(status) else -os.WTERMSIG(status)
-        # A terminal sends its keys' signals to the command as well.
-        elif got.si_code != _SI_KERNEL or got.si_signo == signal.SIGHUP:
+        elif not (witness.has(got.si_signo) and os.getpgid(child) == os.getpgrp()):
             os.kill(child, got.si_signo)
+
+
+class _Witness:
+    """An idle process in the launcher's group. A signal does not say whether it was sent to the
+    whole group, as a terminal's are, and so has reached the command already.
+    """
+
+    def __init__(self) -> None:
+        theirs, self._socket = socket.socketpair()
+        self._pid = os.fork()
+        if not self._pid:  # with the launcher's signals blocked, so they stay pending
+            try:
+                os.dup2(theirs.fileno(), 0)
+                os.closerange(1, _MOST_DESCRIPTORS)
+                while asked := os.read(0, 1):
+                    os.write(0, b"+" if signal.sigtimedwait([asked[0]], 0) else b"-")
+            finally:
+                os._exit(0)
+        theirs.close()
+
+    def has(self, number: int) -> bool:
+        try:
+            self._socket.send(bytes([number]))
+            return self._socket.recv(1) == b"+"
+        except OSError:
+            return False
+
+    def close(self) -> None:
+        os.kill(self._pid, signal.SIGKILL)
+        os.waitpid(self._pid, 0)
 
 
 def start_elsewhere(python: str = "") -> None:

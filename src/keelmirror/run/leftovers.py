@@ -36,7 +36,8 @@ class Leftovers:
         else:
             return []
         holdings = await asyncio.to_thread(read)
-        for holding in holdings:
+        is_whole = command.plan and command.plan.left and not command.plan.left_is_new
+        for holding in holdings if is_whole else ():
             self._judged[holding.path] = now
             self._judged.move_to_end(holding.path)
         while len(self._judged) > _REMEMBERED:

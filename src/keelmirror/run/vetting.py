@@ -94,7 +94,7 @@ class CommandVetter:
         try:
             await self.vet(service, installer, call, command)
         except NeedsInput:
-            raise unsafe(f"this {call.name}", "its script comes from a pipe", way_out) from None
+            raise unsafe(f"this {call.name}", "its input comes from a pipe", way_out) from None
 
     def _escape(self, installer: Installer, call: Invocation) -> str | None:
         """A setting that leads past the proxy or the vetted caches."""
@@ -197,6 +197,8 @@ class CommandVetter:
     async def _require_clear(self, service: Service, plan: Plan) -> set[Pin]:
         """Gives the stopped packages that the command is about to replace."""
         found = await service.judge.stopped(await service.as_listed(plan.check), every_digest=False)
+        partly = [it for it in found if plan.chooses_files and await _has_choice(service, it.pin)]
+        found = [it for it in found if it not in partly]
         stopped = {it.pin.release: it.refusal for it in found if it.pin.release}
         self._guard.known.update(stopped, cleared=self._guard.known.among(plan.check))
         by_holding: dict[int, tuple[Holding, list[Found]]] = {}
@@ -212,7 +214,7 @@ class CommandVetter:
                 refusals += [each.located for each in founds]
         if refusals:
             raise Refused(refusals)
-        return {each.pin for each in found}
+        return {each.pin for each in (*found, *partly)}
 
     def start(self, work: Coroutine[None, None, T]) -> asyncio.Task[T]:
         """In the background, until the agent ends."""
@@ -225,6 +227,14 @@ class CommandVetter:
         self._background.add(task := asyncio.create_task(work))
         task.add_done_callback(ended)
         return task
+
+
+async def _has_choice(service: Service, pin: Pin) -> bool:
+    """Whether it is only locked, and one of its files is allowed."""
+    if not pin.release or pin.local or pin.installed or len(pin.digests) < 2:
+        return False
+    files = [pin.release.with_digest(it) for it in pin.digests]
+    return len({it.position for it in await service.client.verdicts(files)}) < len(files)
 
 
 async def _prefetch(service: Service, toolchain: Toolchain, plan: Plan) -> None:

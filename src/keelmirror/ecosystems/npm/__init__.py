@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from keelmirror.ecosystems.manifest import Description, Manifest
     from keelmirror.ecosystems.queries import Query
     from keelmirror.ecosystems.registry import Route
+    from keelmirror.ecosystems.targets import Target
     from keelmirror.ecosystems.toolchain import Toolchain
     from keelmirror.ecosystems.upstream import UpstreamProtocol
 
@@ -81,6 +82,9 @@ class Npm(Ecosystem):
         from keelmirror.ecosystems.npm.packument import dist_tags
 
         return dist_tags(stated, versions)
+
+    def path_end(self, file: "Target") -> str:
+        return f"/{file.project}/-/{file.filename}"
 
     def describe(self, path: Path, filename: str) -> "Description":
         from keelmirror.ecosystems.npm.archive import describe

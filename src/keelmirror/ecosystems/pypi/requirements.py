@@ -89,35 +89,51 @@ class WantedPackages:
 
         Without `pinned` only its places count, as for constraints.
         """
-        queue = [(path, pinned)]
+        self._add([(path, pinned)], cwd, env)
+
+    def add_text(self, text: str, cwd: Path, env: Mapping[str, str], pinned: bool = True) -> None:
+        """As `add_file`, for requirements on standard input."""
+        lines = _requirement_lines(split_lines(text), env)
+        self._add(self._add_lines(lines, cwd / "standard input", cwd, env, pinned), cwd, env)
+
+    def _add(self, queue: list[tuple[Path, bool]], cwd: Path, env: Mapping[str, str]) -> None:
         while queue:
             path, pinned = queue.pop()
             if (key := (path.resolve(), pinned)) in self._seen:
                 continue
             self._seen.add(key)
-            pins: list[Pin] = []
-            folders = [cwd, path.parent]  # installers differ on where paths start
-            if holds_lock(path):
-                lock = read_lock(path)
-                pins += lock.pins()
-                self.add_places(lock.paths(), [path.parent])
-                self.versions |= {
-                    pin.release.project: f"=={pin.release.version}" for pin in pins if pin.release
-                }
-            else:
-                for line in read_requirements(path, env):
-                    if not line.option:
-                        pins += filter(None, [self._requirement(line.value, line.digests, folders)])
-                    elif line.option in EDITABLES + INDEXES:
-                        places = _readings(line, env)
-                        self.add_places(places, folders, indexes=line.option in INDEXES)
-                    elif line.option in INCLUDES + CONSTRAINTS:
-                        files = [local_path(it, path.parent) for it in _readings(line, env)]
-                        found = [it for it in files if it and os.path.exists(it)] or files[:1]
-                        queue += ((it, pinned and line.option in INCLUDES) for it in found if it)
-            if pinned:
-                way_out = f"choose another version of {{name}} in {path.name}"
-                self.holdings.append(Holding(path, tuple(pins), way_out))
+            if not holds_lock(path):
+                queue += self._add_lines(read_requirements(path, env), path, cwd, env, pinned)
+                continue
+            pins = list((lock := read_lock(path)).pins())
+            self.add_places(lock.paths(), [path.parent])
+            releases = (pin.release for pin in pins if pin.release)
+            self.versions |= {it.project: f"=={it.version}" for it in releases}
+            self.holdings += [_holding(path, pins)] if pinned else []
+
+    def _add_lines(
+        self,
+        lines: Iterable[RequirementLine],
+        path: Path,
+        cwd: Path,
+        env: Mapping[str, str],
+        pinned: bool,
+    ) -> list[tuple[Path, bool]]:
+        """Gives the files that they include, and whether each is pinned."""
+        pins: list[Pin] = []
+        included: list[tuple[Path, bool]] = []
+        folders = [cwd, path.parent]  # installers differ on where paths start
+        for line in lines:
+            if not line.option:
+                pins += filter(None, [self._requirement(line.value, line.digests, folders)])
+            elif line.option in EDITABLES + INDEXES:
+                self.add_places(_readings(line, env), folders, indexes=line.option in INDEXES)
+            elif line.option in INCLUDES + CONSTRAINTS:
+                files = [local_path(it, path.parent) for it in _readings(line, env)]
+                found = [it for it in files if it and os.path.exists(it)] or files[:1]
+                included += ((it, pinned and line.option in INCLUDES) for it in found if it)
+        self.holdings += [_holding(path, pins)] if pinned else []
+        return included
 
     def add_places(
         self, places: Iterable[str], folders: list[Path], *, indexes: bool = False
@@ -149,6 +165,10 @@ class WantedPackages:
         return Pin(file.release, digests or digests_in(place), (filename_in(place),))
 
 
+def _holding(path: Path, pins: Iterable[Pin]) -> Holding:
+    return Holding(path, tuple(pins), f"choose another version of {{name}} in {path.name}")
+
+
 def _readings(line: RequirementLine, env: Mapping[str, str]) -> list[str]:
     """An option's value as pip reads it, and as uv does, which takes all the rest of the line."""
     rest = _OPTION.fullmatch(expanded(line.written, env))
@@ -174,7 +194,13 @@ def holds_lock(path: Path) -> bool:
 
 def read_requirements(path: Path, env: Mapping[str, str]) -> Iterator[RequirementLine]:
     """One file's own lines. An option that is garbled comes as "-"."""
-    for written, own_options in _read_lines(path):
+    yield from _requirement_lines(_read_lines(path), env)
+
+
+def _requirement_lines(
+    lines: Iterable[tuple[str, str]], env: Mapping[str, str]
+) -> Iterator[RequirementLine]:
+    for written, own_options in lines:
         text = expanded(written, env)
         if text.startswith("-"):
             options = list(_options_in(f"{text} {expanded(own_options, env)}")) or [("-", "")]

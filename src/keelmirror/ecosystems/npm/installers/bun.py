@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
@@ -18,6 +19,7 @@ from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
+    may_leave_out,
     named,
     project_at,
 )
@@ -30,6 +32,7 @@ _VALUED = (*_OURS, "--cwd", "--registry", "--filter", "-F", "--package", "--link
 _ADDS = ("install", "i", "add", "a", "ci")
 _REPAIRS = ("update", "remove", "rm", "uninstall", "audit", "outdated", "why")
 _OTHERS = ("x", "create", "c", "init", "link", "patch", "info")
+_NARROWING = ("--production", "-p", "--omit", "--filter", "-F")
 _COMMANDS = (*_ADDS, *_REPAIRS, *_OTHERS)
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
 
@@ -105,6 +108,7 @@ class Bun(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=frozen,
+            is_left_out=partial(may_leave_out, words.has(*_NARROWING), project),
         )
         if words.has("--lockfile-only"):
             plan.left = None

@@ -47,6 +47,7 @@ _COREPACK = r"/corepack/dist/\w+\.js$"  # all its commands lead there. Node read
 
 class JsInstaller(Installer):
     ecosystem = "npm"
+    ends_for_listing = False
     pauses = True  # at its file of certificates, but for Yarn 2 and later
     # Archives of git commits, and Node itself.
     other_hosts = ("codeload.github.com", "api.github.com", "bitbucket.org", "nodejs.org")
@@ -216,8 +217,8 @@ def judge_project(
         plan.wants += project.wants()
     if command in _REPORTS and "fix" not in adds:
         return locks
-    since = time.time() if command in _REMOVES else 0
-    plan.left = partial(trees.installed, project.members, since)
+    plan.left_is_new = command in _REMOVES
+    plan.left = partial(trees.installed, project.members, time.time() if plan.left_is_new else 0)
     if call.paused and _is_node(call):  # so it may have a cache that no stop reaches
         plan.check += [holding for holding, _ in found] or trees.installed(project.members)
         plan.check += holdings.local_files(project.tarballs())
@@ -266,6 +267,13 @@ def leaves_out(
     omitted = left_out(lock.path, words, call.env)
     is_omitted = all((it.project, it.version) in omitted for it in stopped)
     return is_omitted and not _has_any(staying, stopped)
+
+
+def may_leave_out(
+    narrows: bool, project: NpmProject, _lock: Holding, stopped: Sequence[Target]
+) -> bool:
+    """For a command that `narrows` the install. If it does need one, the agent refuses that."""
+    return narrows and not _has_any(project.members, stopped)
 
 
 def _has_any(projects: Sequence[Path], releases: Sequence[Target]) -> bool:

@@ -126,6 +126,9 @@ class NpmCli(JsInstaller):
         plan = self.start(call, access, arguments, {})
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         prefix = words.value("--prefix", "-C")
+        if words.plain and re.fullmatch(self.passive, f"npm {command}"):  # after an option
+            plan.offline = {}
+            return plan
         if command in ("exec", "x", "init", "create"):
             specs = words.values("--package", "-p") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd / prefix, specs)]
@@ -160,6 +163,7 @@ class NpmCli(JsInstaller):
             plan.left = None
         elif _is_unknown(call):  # as likely as not, it runs a script for long
             plan.left, plan.offline = partial(trees.installed, project.members, time.time()), {}
+            plan.left_is_new = True
         if lock_only or command not in (*_CLEAN, *_ADDS, "update"):
             plan.prefetch, plan.wants = [], []
         ignored = words.has("--no-package-lock") or words.value("--package-lock") == "false"

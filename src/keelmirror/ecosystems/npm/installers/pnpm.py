@@ -27,6 +27,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
     leaves_out,
+    may_leave_out,
     named,
     project_at,
 )
@@ -136,6 +137,7 @@ class Pnpm(JsInstaller):
         # pnpm 10 takes them only from its arguments.
         options = [f"--config.store-dir={store}", f"--config.cache-dir={cache / 'pnpm-cache'}"]
         options.append(f"--config.package-import-method={_COPYING}")
+        options.append("--config.enable-global-virtual-store=false")
         plan = self.start(call, access, [*options, *words.rewritten(without=ours)], {})
         if command not in (*_INSTALLS, *_REPAIRS, "store"):
             plan.offline = dict.fromkeys(("pnpm_config_offline", "npm_config_offline"), "true")
@@ -173,7 +175,10 @@ class Pnpm(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=frozen,
-            is_left_out=partial(leaves_out, words, call, project.members),
+            # Before a script it installs by starting another pnpm, which is vetted in turn.
+            is_left_out=partial(leaves_out, words, call, project.members)
+            if plan.offline is None
+            else partial(may_leave_out, True, project),
             past_stop=_PAST_STOP,
         )
         if lock_only or plan.offline is not None:

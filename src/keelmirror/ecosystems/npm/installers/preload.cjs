@@ -1,10 +1,11 @@
 // Loaded into every Node process under `keel run`, and idle in all but npm, pnpm, Yarn and Corepack.
 //
 // It sends their downloads to the agent without the cost of TLS, and asks the agent about each
-// local archive that they open, whatever led them there.
+// local archive that they open, whatever led them there. Every Node must be able to parse it, so it
+// has no syntax that Node 10 lacks.
 'use strict'
 
-const SETTINGS = JSON.parse(process.env.KEEL_NODE_SETTINGS ?? '{}')
+const SETTINGS = JSON.parse(process.env.KEEL_NODE_SETTINGS || '{}')
 const fs = require('fs')
 
 function recognise(script) {
@@ -20,7 +21,7 @@ function isCorepack(script) {
 }
 
 function isPassive(installer, script, args) {
-  return new RegExp(`^(${installer.passive})$`).test(`${script.split('/').pop()} ${args[0] ?? ''}`)
+  return new RegExp(`^(${installer.passive})$`).test(`${script.split('/').pop()} ${args[0] || ''}`)
 }
 
 function keel(args, options) {
@@ -30,7 +31,7 @@ function keel(args, options) {
   if (error) throw error
   if (signal) process.kill(process.pid, signal)
   // npm's listener would call this a fault of its own.
-  if (status !== 0) process.removeAllListeners('exit').exit(status ?? 1)
+  if (status !== 0) process.removeAllListeners('exit').exit(status || 1)
   return stdout
 }
 
@@ -44,7 +45,7 @@ function ask(...question) {
 function startAgainThroughKeel(script, args) {
   const env = { ...process.env, KEEL_JS_NODE: process.execPath }
   // Since Node 22.15. Signals that are meant for the installer then reach it.
-  process.execve?.(SETTINGS.keel[0], [...SETTINGS.keel, script, ...args], env)
+  if (process.execve) process.execve(SETTINGS.keel[0], [...SETTINGS.keel, script, ...args], env)
   keel([script, ...args], { stdio: 'inherit', env })
   process.exit(0)
 }
@@ -53,7 +54,7 @@ function startAgainThroughKeel(script, args) {
 function route(address) {
   const http = require('http')
   const https = require('https')
-  const { urlToHttpOptions } = require('url')
+  const { parse, urlToHttpOptions = (url) => parse(url.href) } = require('url') // since Node 14.18
   const send = http.request
   const agent = new http.Agent({ keepAlive: true, maxSockets: 64 })
 
@@ -83,9 +84,9 @@ function route(address) {
         ...(named ? urlToHttpOptions(new URL(rest.shift())) : {}),
         ...(typeof rest[0] === 'object' ? rest.shift() : {}),
       }
-      const method = (options.method ?? 'GET').toUpperCase()
-      const host = (options.hostname ?? options.host ?? 'localhost').replace(/^([^[].*:.*:.*|::.*)$/, '[$1]')
-      const path = options.path ?? '/'
+      const method = (options.method || 'GET').toUpperCase()
+      const host = (options.hostname || options.host || 'localhost').replace(/^([^[].*:.*:.*|::.*)$/, '[$1]')
+      const path = options.path || '/'
       const origin = `${scheme}//${host}${options.port ? `:${options.port}` : ''}`
       const url = new URL(path.startsWith('/') || method === 'CONNECT' ? `${origin}/${path.slice(1)}` : path)
       return isOurs(method, url) ? toAgent(url, method, options, ...rest) : direct.apply(this, given)
@@ -148,7 +149,7 @@ function watchArchives({ caches = [], lockfile }) {
 // Corepack downloads an installer, and then loads it into its own process.
 function overseeCorepack() {
   let address
-  route(() => (address ??= ask('address').url))
+  route(() => (address = address === undefined ? ask('address').url : address))
   const { fetch } = globalThis
   globalThis.fetch = async (...given) => {
     const reply = await fetch(...given)
@@ -159,8 +160,8 @@ function overseeCorepack() {
   }
   // With a registry named, it takes Yarn from there too. The catalog's signatures stand in for
   // the registry's, which it does not keep, and a hash in `packageManager` is still checked.
-  process.env.COREPACK_NPM_REGISTRY ||= 'https://registry.npmjs.org'
-  process.env.COREPACK_INTEGRITY_KEYS ??= '0'
+  process.env.COREPACK_NPM_REGISTRY = process.env.COREPACK_NPM_REGISTRY || 'https://registry.npmjs.org'
+  if (!('COREPACK_INTEGRITY_KEYS' in process.env)) process.env.COREPACK_INTEGRITY_KEYS = '0'
   const modules = require('module')
   const { runMain } = modules
   modules.runMain = (script, ...rest) => {
@@ -175,7 +176,7 @@ function overseeCorepack() {
 }
 
 function takePlan() {
-  const plan = JSON.parse(process.env.KEEL_JS_PLAN ?? '{}')
+  const plan = JSON.parse(process.env.KEEL_JS_PLAN || '{}')
   // What this installer starts in turn needs a plan of its own.
   delete process.env.KEEL_JS_PLAN
   Object.assign(process.env, plan.env)
@@ -188,7 +189,7 @@ function loadAhead(pipe) {
   route(() => plan.agent)
   watchArchives({})
   try {
-    require('module').enableCompileCache?.()
+    if (require('module').enableCompileCache) require('module').enableCompileCache()
     const load = require('module').createRequire(fs.realpathSync(ENTRY))
     load('graceful-fs').gracefulify(fs) // as npm does before anything else
     for (const name of ['../lib/npm.js', '@npmcli/arborist', '../lib/commands/ci.js']) load(name)
@@ -214,7 +215,7 @@ if (process.env.KEEL_JS_AHEAD) {
   loadAhead(Number(process.env.KEEL_JS_AHEAD))
 } else if ((corepack || installer) && require('worker_threads').isMainThread) {
   const plan = takePlan()
-  if (installer?.family === 'npm') delete process.env.npm_config_store_dir // or it would warn
+  if (installer && installer.family === 'npm') delete process.env.npm_config_store_dir // or it would warn
   if (corepack) {
     overseeCorepack()
   } else if (plan.family !== installer.family) {

@@ -83,3 +83,4 @@ def _packages(modules: Path, seen: set[str]) -> Iterator[str]:
                 pending.append(f"{package}/{MODULES}")
                 if package != entry.path:
                     pending.append(f"{package.rpartition(f'/{MODULES}/')[0]}/{MODULES}")
+                    pending.append(f"{os.path.dirname(package)}/{MODULES}")  # in Yarn's store

@@ -3,6 +3,8 @@
 import os
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
@@ -15,12 +17,15 @@ from keelmirror.ecosystems.installer import (
     all_but,
     named_copies,
     own_value,
+    spellings,
     unsafe,
 )
 from keelmirror.ecosystems.npm.installed import read_project_cache
+from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
+    may_leave_out,
     named,
     project_at,
 )
@@ -59,9 +64,6 @@ class Yarn(JsInstaller):
 
     def hides_output(self, env: Mapping[str, str]) -> bool:
         return "BERRY_BIN_FOLDER" in env  # Yarn 4 puts it in a log
-
-    def pins_source(self, key: str, before: str) -> bool:
-        return key == "npmRegistryServer" and "npmScopes" in before
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"YARN_GLOBAL_FOLDER": cache / "yarn"}  # Yarn 1 follows XDG_CACHE_HOME
@@ -114,8 +116,19 @@ class Yarn(JsInstaller):
         env: Changes = {"YARN_CACHE_FOLDER": vetted if is_classic else None}
         if is_classic or command == "global":  # Yarn 1 keeps no cache there, but its packages
             env["YARN_GLOBAL_FOLDER"] = own_value(call.env, "YARN_GLOBAL_FOLDER")
-        if any(rc.get("nmMode") == "hardlinks-global" for _, rc in modern):
+
+        def setting(variable: str, key: str) -> str:
+            stated = (call.env[it] for it in spellings(call.env, variable))
+            return next(stated, "") or next((str(rc[key]) for _, rc in modern if key in rc), "")
+
+        linker = setting("YARN_NODE_LINKER", "nodeLinker") or "pnp"
+        if setting("YARN_NM_MODE", "nmMode") == "hardlinks-global":
             env["YARN_NM_MODE"] = "hardlinks-local"  # or an edit would reach other projects
+        if linker == "pnp" and not is_classic:  # which runs from its cache
+            env["YARN_ENABLE_GLOBAL_CACHE"] = "false"
+        elif linker == "pnpm" and not is_classic:  # which always links from its global folder
+            name = sha256(bytes(project.root)).hexdigest()[:16]
+            env["YARN_GLOBAL_FOLDER"] = str(cache / "yarn" / "projects" / name)
         arguments = call.arguments
         if installs or command in (*_REPAIRS, "global"):
             # An option in .yarnrc outranks the variable.
@@ -134,6 +147,8 @@ class Yarn(JsInstaller):
         if installs or command in _REPAIRS:
             repairs = command in _REPAIRS or words.value("--mode") == "update-lockfile"
             frozen = words.has("--frozen-lockfile", "--immutable")
+            # Yarn 1 fetches all that is locked, and Plug'n'Play leaves no tree to judge.
+            narrows = command == "workspaces" and linker != "pnp"
             judge_project(
                 plan,
                 call,
@@ -143,9 +158,12 @@ class Yarn(JsInstaller):
                 repairs=repairs,
                 adds=specs,
                 frozen=frozen,
+                is_left_out=partial(may_leave_out, narrows, project),
             )
             if command == "set" or words.value("--mode") == "update-lockfile":
                 plan.left = None
+        if plain[:2] in (["global", "add"], ["global", "upgrade"]):
+            plan.left = partial(trees.installed, _global_folders(call, words, [home, *roots]))
         cached = {release for folder in own for release in read_project_cache(folder)}
         plan.prefetch = [it for it in plan.prefetch if installs and it not in cached]
         plan.wants = plan.wants if installs else []
@@ -162,6 +180,15 @@ class Yarn(JsInstaller):
                     "Yarn would hand over to a program that keel does not know by that name",
                     "name it as `yarn set version` does, such as yarn-4.9.1.cjs",
                 )
+
+
+def _global_folders(call: Invocation, words: Words, homes: Sequence[Path]) -> list[Path]:
+    """Yarn 1 keeps its global packages as a project."""
+    if named := words.value("--global-folder") or own_value(call.env, "YARN_GLOBAL_FOLDER"):
+        return [call.cwd / named]
+    if data := call.env.get("XDG_DATA_HOME"):
+        return [Path(data, "yarn/global")]
+    return [homes[-1] / ".config/yarn/global"]
 
 
 def _classic_settings(folders: Sequence[Path], extra: Path) -> Iterator[tuple[Path, str, str]]:

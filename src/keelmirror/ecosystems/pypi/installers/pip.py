@@ -136,6 +136,7 @@ class Pip(Installer):
             check=[*wanted.holdings, *installed, *archives],
             prefetch=common.to_prefetch(wanted.holdings, installed),
             watch=True,
+            chooses_files=True,
         )
         if command == "install" and not words.has("--dry-run"):
             plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)

@@ -69,9 +69,6 @@ class Uv(Installer):
     other_hosts = ("releases.astral.sh", "api.osv.dev")  # for Python itself and for `uv audit`
     source_files = ("uv.toml", "uv.lock", "~/.config/uv/uv.toml", "/etc/uv/uv.toml")
 
-    def pins_source(self, key: str, before: str) -> bool:
-        return key.lower().endswith(("--index", "uv_index"))
-
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"UV_CACHE_DIR": cache / uv_links.COPIED}
 
@@ -81,22 +78,27 @@ class Uv(Installer):
         yield cache / uv_links.SCRATCH
 
     def _copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
-        # By the second time, another version may be on its way in.
-        files = [
-            it._replace(project=f"{it.project}-{it.version}") if it.again else it for it in files
-        ]
         for unpacked in ("archive-v*/*", "*-v*/*/lib/*/site-packages"):  # wheels, environments
             for found in named_copies(cache, f"{unpacked}/*.dist-info", files):
-                yield cache.joinpath(*found.relative_to(cache).parts[:2])
+                if _may_be(found.stem.rpartition("-")[2], found.name, files):
+                    yield cache.joinpath(*found.relative_to(cache).parts[:2])
         for pattern in ("wheels-v*/pypi/*", "wheels-v*/[!p]*/*/*", "wheels-v*/path/*/*"):
-            yield from named_copies(cache, pattern, files)
+            for project in named_copies(cache, pattern, files):
+                links = project.iterdir() if project.is_dir() else [project]
+                yield from (
+                    it for it in links if _may_be(it.name.split("-")[0], project.name, files)
+                )
+        # By the second time, another version may be on its way in.
+        files = [it._replace(project=f"{it.project}-{it.version}") for it in files]
         if all(file.again for file in files):
             for pattern in ("sdists-v*/pypi/*/*", "sdists-v*/index/*/*/*"):
                 yield from named_copies(cache, pattern, files)
             yield from cache.glob("sdists-v*/url")
         else:
             yield from cache.glob("sdists-v*/[!.]*")
-        buckets = "archive wheels sdists environments builds simple interpreter git python binaries"
+        buckets = (
+            "archive wheels sdists environments builds simple interpreter git python binaries files"
+        )
         yield from all_but(cache, ".*", "CACHEDIR.TAG", *(f"{it}-v*" for it in buckets.split()))
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
@@ -143,6 +145,7 @@ class Uv(Installer):
             arguments=words.rewritten(dropped),
             check=[*(lists := job.checked()), *job.spared(installed), *job.archives],
             prefetch=common.to_prefetch(job.checked(), [*installed, *job.replaced]),
+            chooses_files=True,
             follow=partial(follow, wanted=job.wanted, cwd=call.cwd, env=call.env),
         )
         if command in ("sync", "run", "pip install", "pip sync") and not others:
@@ -166,6 +169,20 @@ class Uv(Installer):
         plan.keeps = is_patient and not job.settings.is_set("no-cache")
         plan.prepare = _choice_of_cache(call, job, plan, uv_links.LinkedCache(cache))
         return plan
+
+
+def _may_be(version: str, name: str, files: Sequence[CachedFile]) -> bool:
+    """Whether an entry of the cache that is named after one of these may be that release too.
+
+    A wheel's label may be in its file's name alone, and what is no version may be anything.
+    """
+    from packaging.version import InvalidVersion, Version
+
+    try:
+        versions = (Version(it.version.partition("+")[0]) for it in files if it.named_in(name))
+        return Version(version.partition("+")[0]) in versions
+    except InvalidVersion:
+        return True
 
 
 def _through_tox(overrides: str) -> str:

@@ -21,6 +21,11 @@ from keelmirror.ecosystems.pypi.requirements import WantedPackages, expanded, lo
 from keelmirror.ecosystems.targets import Target
 
 _RELOCKING = ("lock", "remove", "tree", "export", "audit", "version")
+# With these, `left_out` cannot say what is installed.
+_NARROWING = (
+    *("--dev", "--only-dev", "--package", "--all-packages", "--python-platform"),
+    "--no-install-package",
+)
 _REQUIREMENT_FILES = ("-r", "--requirements", "--requirement", "--with-requirements")
 _OTHER_FILES = (
     "-c",
@@ -104,7 +109,12 @@ class UvJob:
         for place in [*files, *others]:
             if (path := local_path(place, cwd)) is None:
                 continue
-            if place == "-" or place.startswith(("/dev/", "/proc/")) or path.is_fifo():
+            if place in ("-", "/dev/stdin"):
+                if self._input is None:
+                    raise NeedsInput
+                wanted.add_text(self._input, cwd, env, pinned=place in files)
+                continue
+            if place.startswith(("/dev/", "/proc/")) or path.is_fifo():
                 raise unsafe(
                     "requirements from a pipe",
                     "they can be read only once, and may name local files",
@@ -169,7 +179,8 @@ class UvJob:
         words = self.words
         result = [each for each in self.wanted.holdings if each.path != self._lock]
         lock = next((each for each in self.wanted.holdings if each.path == self._lock), None)
-        if lock is None or self.command in _RELOCKING or words.has("-U", "--upgrade"):
+        is_idle = self.command == "run" and self._no_sync()
+        if lock is None or self.command in _RELOCKING or words.has("-U", "--upgrade") or is_idle:
             return result
         upgraded = WantedPackages()
         upgraded.add_words(words.values("-P", "--upgrade-package"), self.cwd)
@@ -177,12 +188,29 @@ class UvJob:
         return [*result, lock._replace(way_out="run `uv lock --upgrade-package {name}`")]
 
     def leaves_out(self, lists: list[Holding], holding: Holding, stopped: list[Target]) -> bool:
-        """If it may lock again, it might keep any that is in place."""
+        """Or may do so. What a sync then leaves is judged, and the agent refuses what it needs."""
+        if self.command == "sync" and holding.path == self._lock and not self._script():
+            is_in_place = any(pin.release in stopped for it in self.present for pin in it.pins)
+            may_do_without = self.words.has(*_NARROWING) or self._was_edited()
+            # Nothing can fail a paused uv that finds its environment up to date.
+            if may_do_without and not (self._call.paused and is_in_place):
+                return True
+        # If it may lock again, it might keep any that is in place.
         kept = [] if self.words.has("--frozen", "--locked") else self.replaced
         if self._script() or any(pin.release in stopped for it in kept for pin in it.pins):
             return False
         venv, start = self.environment, self.project or self.cwd
         return common.leaves_out(self.words, start, self.env, venv, lists, holding, stopped)
+
+    def _no_sync(self) -> bool:
+        return self.words.has("--no-sync") or uv_files.is_true(self.env.get("UV_NO_SYNC"))
+
+    def _was_edited(self) -> bool:
+        if not self._lock or self.words.has("--frozen", "--locked"):
+            return False
+        files = (it / "pyproject.toml" for it in (self.root, *uv_files.members(self.root)))
+        locked = self._lock.stat().st_mtime_ns
+        return any(it.stat().st_mtime_ns >= locked for it in files if it.is_file())
 
     def installed(self) -> list[Holding]:
         """The environments in which the command may leave or run what is there."""
@@ -212,7 +240,7 @@ class UvJob:
         if self.command == "pip sync":
             present = (pin.release.project for it in installed for pin in it.pins if pin.release)
             again += [name for name in present if name not in named]
-        if self.command == "run" and (words.has("--no-sync") or self.env.get("UV_NO_SYNC")):
+        if self.command == "run" and self._no_sync():
             return self.present
         return [common.without(each, again) for each in installed]
 
