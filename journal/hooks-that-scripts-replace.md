@@ -17,7 +17,7 @@ exit 0. The rule now is that only a hook which has run may lift a guard.
 That setting replaces all that a program trusts, and node-gyp and others read it too. So it is a second leased file, to which the agent
 adds the reader's own certificates: its `SSL_CERT_FILE`, and the `cafile` of its settings. npm has set its title by then, which erases its
 arguments. It is therefore judged by its whole lockfile, whatever it was asked to do. Yarn 4 opens no such file. Without the preloaded
-script only its downloads, and its `node_modules` afterwards, are judged.
+script only its downloads are judged, and afterwards its `node_modules` or `.pnp.cjs`.
 
 ## Bun: a lead that was half false
 

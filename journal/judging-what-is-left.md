@@ -25,7 +25,7 @@ is at least as new as the lockfile. It replaced a reading of ranges that was wro
 | By a shim or `keel run` | The launcher. If the agent has gone, it starts another, and fails if none answers |
 | pip and Poetry | The hook, as Python exits |
 | By its path, and paused at a leased file | The agent, when the process has ended. Its parent has seen exit 0 by then, so the `keel run` above it exits 3 |
-| Unseen, as below `env -i` | The `keel run` above it, for what has come into the working folder's `node_modules`, `.venv`, `venv`, `.tox`, `.nox` and the active environment |
+| Unseen, as below `env -i` | The `keel run` above it, for what has come into the working folder's `node_modules`, `.pnp.cjs`, `.venv`, `venv`, `.tox`, `.nox` and the active environment |
 
 A package is taken out only if its folder changed after the command began. The installer's notes that the tree is whole go with it, or the
 next install would say "up to date" of a tree with a hole. A command that removes packages answers only for what it has brought in.
@@ -44,6 +44,8 @@ stopped file that it was excused, the agent's refusal of that request makes it e
   each package with `keel check`.
 - `uv pip list` names an environment, but falls back to the system's Python where `uv pip install` would search on. A dry run of
   `install` has the same search. It then takes the environment's lock, which a paused uv may hold, so it is ended once it has spoken.
+  It also starts that environment's Python, and so the `.pth` files of what is installed. At first the agent did that outside the namespaces
+  of `--isolate`. For such a command the dry run now has no network.
 - pnpm 12 cannot leave a release that its listing lacks, since it first verifies the old lockfile. `trustLockfile` for every command
   would have turned off a check that users rely on, so only a command whose lockfile has a stopped release gets it.
 
@@ -61,7 +63,6 @@ stopped file that it was excused, the agent's refusal of that request makes it e
 | Bug | What is left, and why |
 |---|---|
 | run-unneeded-stop-refuses | Yarn 1, as above. And uv is still refused for any stopped file in a folder of links: it would build with one before anything could be judged |
-| run-ordinary-forms-refused | A constraints file at an address, which the proxy takes for a package that the catalog lacks |
 | run-pythonpath-fails-valid-installs | `pip --python`, and a Poetry that is started by its path, with `PYTHONPATH` replaced. No hook runs in them, so they meet the tripwire |
 | run-pnpm-needs-upstream-for-admitted | `trustLockfile` would mend it, but would turn off pnpm's check of locked entries for everyone |
 | run-uv-proxy-setting-refuses, run-old-pip-is-refused, run-documented-refusals | Not attempted |

@@ -5,4 +5,4 @@
 - **Cause:** keel imitated a part of uv's search.
 - **Fix:** it asks uv, by a dry run with the same options, and the imitation is deleted. See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_uv_is_asked_for_its_environment
-- **Cost:** one more start of uv for each `uv pip install`; see the design.
+- **Cost:** one more start of uv for each `uv pip install`, which starts the environment's Python before that is judged.

@@ -169,6 +169,20 @@ def test_a_stopped_wheel_refuses_only_the_machines_that_take_it(trial, installer
     assert (result.returncode != 0, REASON in result.stderr, not py.has()) == (is_ours,) * 3
 
 
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+@pytest.mark.parametrize("option", ["-r", "--constraint"])
+def test_a_list_at_an_address_is_read_and_brings_in_no_revoked_file(trial, installer, option):
+    py = Python(trial, installer)
+    py.write("web/list.txt", f"{py.name} @ {py.bad_wheel().as_uri()}\n")
+    command = [*py.install, py.name, option, f"{trial.serve(trial.project / 'web')}/list.txt"]
+    trial.run(*command)
+    assert py.has()
+    trial.revoke()
+    py.reset()
+    result = trial.run(*command, code=None)
+    assert result.returncode and REASON in result.stderr and not py.has()
+
+
 def test_a_uv_past_the_shim_may_be_given_the_link_mode_that_keel_wants(trial):
     py = Python(trial, "uv")
     trial.run("sh", "-c", f"{BIN}/uv pip install --link-mode=copy {py.bad_wheel()}")

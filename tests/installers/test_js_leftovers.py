@@ -159,6 +159,17 @@ def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_
     assert not js.versions() and js.versions(good) == {"1.0.0"}
 
 
+@using("yarn4")
+def test_what_an_unseen_yarn_has_mapped_from_a_projects_cache_fails_its_script(js):
+    js.publish()
+    js.write(".yarnrc.yml", "nodeLinker: pnp\nenableGlobalCache: false\n")
+    js.trial.run(*js.add, js.name)
+    script = ["sh", "-c", f"rm .pnp.cjs; NODE_OPTIONS= {js.trial.folder}/bin/yarn install"]
+    js.trial.run(*script)
+    js.trial.revoke()
+    assert REASON in js.trial.run(*script, code=3).stderr
+
+
 @using("npm", "pnpm")
 def test_removing_one_stopped_package_works_while_another_stays(js):
     js.publish(), js.publish(other := f"{js.name}-other")

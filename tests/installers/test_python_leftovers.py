@@ -1,5 +1,6 @@
 """What pip, uv and Poetry take and leave is judged, however their commands are written."""
 
+import os
 import shutil
 import sys
 
@@ -82,6 +83,15 @@ def test_uv_is_asked_for_its_environment(py, named_by):
     assert py.has()
     py.trial.revoke()
     assert REASON in py.trial.run(*py.install, app, cwd=elsewhere, code=3).stderr
+
+
+@pytest.mark.mounts
+def test_asking_uv_runs_no_installed_code_outside_an_isolated_commands_network(py):
+    seen, network = py.trial.folder / "seen", "/proc/self/ns/net"
+    note = f"import os; print(os.readlink({network!r}), file=open({str(seen)!r}, 'a'))\n"
+    (py.site / "note.pth").write_text(note)
+    py.trial.keel("run", "--isolate", "--", *py.install, py.bad_wheel())
+    assert py.has() and os.readlink(network) not in seen.read_text()
 
 
 def project(name, *needs, more=""):

@@ -92,8 +92,13 @@ async def _is_at_registry(request: web.Request) -> bool:
 
 async def _must_be_in_catalog(request: web.Request) -> bool:
     """An upstream's archive may be one that intake keeps out, as for its age."""
-    if not (caller := CALLER.get()) or not caller.process or caller.wants_only_packages:
+    if not (caller := CALLER.get()) or not caller.process:
         return True
+    if caller.wants_only_packages:
+        installer = caller.process.installer
+        lists = installer.lists(caller.process.call) if installer else ()
+        is_list = address_of(url_of(request)) in (address_of(it) for it in lists if "://" in it)
+        return not is_list or request.path.lower().endswith(ARCHIVES)
     if not request.path.lower().endswith(ARCHIVES):
         return False
     upstreams = await request[SERVICE].client.upstream.proved_addresses()

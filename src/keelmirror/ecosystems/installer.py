@@ -201,6 +201,10 @@ class Installer(ABC):
         """Whether the proxy takes each host that this call names for a source of packages."""
         return self.installs(call)
 
+    def lists(self, call: Invocation) -> Iterable[str]:
+        """The addresses at which it is told to read a list of packages, which is no package."""
+        return ()
+
     def sources(self, call: Invocation) -> Iterable[str]:
         """The addresses that a running program's settings name, beyond `source_files`. It is asked
         about any program, and must be quick to pass over those of others.

@@ -126,7 +126,9 @@ class NpmCli(JsInstaller):
         plan = self.start(call, access, arguments, {})
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         prefix = words.value("--prefix", "-C")
-        if words.plain and re.fullmatch(self.passive, f"npm {command}"):  # after an option
+        # After an option, whose value it may also be.
+        may_install = not {*_CLEAN, *_ADDS, *_REPAIRS}.isdisjoint(specs)
+        if words.plain and re.fullmatch(self.passive, f"npm {command}") and not may_install:
             plan.offline = {}
             return plan
         if command in ("exec", "x", "init", "create"):

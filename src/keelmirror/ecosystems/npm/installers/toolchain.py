@@ -47,9 +47,11 @@ class NpmToolchain(Toolchain):
 
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         project = NpmProject(call.cwd)
-        for modules in (it / trees.MODULES for it in (project.package, project.root)):
-            if os.path.isdir(modules) and modules.stat().st_ctime >= (time := since(modules)):
-                return trees.installed(project.members, time)
+        for folder in (project.package, project.root):
+            time = since(folder / trees.MODULES)
+            for path in (folder / it for it in (trees.MODULES, *trees.PNP_MAPS)):
+                if os.path.exists(path) and path.stat().st_ctime >= time:
+                    return trees.installed(project.members, time)
         return []
 
     def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:

@@ -1,9 +1,10 @@
-"""The packages that a project can load from node_modules, and taking some of them out.
+"""The packages that a JavaScript project can load, and taking some of them out.
 
 The virtual stores of pnpm, Yarn and Bun keep for days what nothing links to, which does not count.
 """
 
 import os
+import re
 import shutil
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
@@ -11,11 +12,15 @@ from pathlib import Path
 
 from keelmirror.ecosystems.npm.installed import stated_release
 from keelmirror.ecosystems.npm.records import InstallRecords
-from keelmirror.ecosystems.pins import Holding, Pin, read_bytes
+from keelmirror.ecosystems.pins import Holding, Pin, as_node_decodes, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 
 MODULES = "node_modules"
+PNP_MAPS = (".pnp.cjs", ".pnp.data.json")
+_LOCATION = re.compile(
+    r'"packageLocation": "([^"]*-npm-(\d[^"/]*?)-[0-9a-f]{10}(?:-\w+\.zip)?)/node_modules/([^"]+)/"'
+)
 # By these an installer would take a tree for whole.
 _STATES = (
     *(".package-lock.json", ".yarn-integrity", ".yarn-state.yml"),
@@ -29,6 +34,7 @@ def installed(projects: Iterable[Path], since: float = 0) -> list[Holding]:
     for modules in (it / MODULES for it in projects):
         packages = (it for it in _packages(modules, seen) if not since or _came(it, since))
         releases = dict.fromkeys(it for each in packages for it in _releases(each, records))
+        releases |= dict.fromkeys(_mapped(modules.parent, since))
         way_out = f"delete {modules}, and install again"
         found.append(Holding(modules, tuple(map(Pin, releases)), way_out))
     return found
@@ -45,6 +51,15 @@ def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
             state.unlink()
         with suppress(FileNotFoundError):  # it was inside another
             shutil.rmtree(package)
+
+
+def _mapped(project: Path, since: float) -> Iterator[Target]:
+    """What Plug'n'Play loads. Its map also names packages for other platforms, which are absent."""
+    for path in (project / it for it in PNP_MAPS):
+        if path.is_file() and _came(str(path), since):
+            for place, version, name in _LOCATION.findall(as_node_decodes(path.read_bytes())):
+                if os.path.exists(project / place):
+                    yield Target("npm", name, version)
 
 
 def _came(package: str, since: float) -> bool:

@@ -147,8 +147,7 @@ class Yarn(JsInstaller):
         if installs or command in _REPAIRS:
             repairs = command in _REPAIRS or words.value("--mode") == "update-lockfile"
             frozen = words.has("--frozen-lockfile", "--immutable")
-            # Yarn 1 fetches all that is locked, and Plug'n'Play leaves no tree to judge.
-            narrows = command == "workspaces" and linker != "pnp"
+            narrows = command == "workspaces"  # Yarn 1 fetches all that is locked in any case
             judge_project(
                 plan,
                 call,

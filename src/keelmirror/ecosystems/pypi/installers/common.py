@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.ecosystems.command_line import Words
-from keelmirror.ecosystems.installer import KEPT, Changes, Plan
+from keelmirror.ecosystems.installer import KEPT, Changes, Invocation, Plan
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import best_file, file_target
-from keelmirror.ecosystems.pypi.requirements import WantedPackages
+from keelmirror.ecosystems.pypi.requirements import CONSTRAINTS, INCLUDES, WantedPackages
 from keelmirror.ecosystems.pypi.uv_files import table
 from keelmirror.ecosystems.targets import Target
 
@@ -30,6 +30,13 @@ class Tripwire(NamedTuple):
 
     def lifted(self, env: Mapping[str, str]) -> Changes:
         return {it: env.get(it + KEPT if env.get(it) == self.value else it) for it in self.names}
+
+
+def named_lists(call: Invocation) -> list[str]:
+    """The requirement and constraint files that pip or uv is given."""
+    options = (*INCLUDES, *CONSTRAINTS)
+    variables = (call.env.get(it, "") for it in ("PIP_CONSTRAINT", "UV_CONSTRAINT"))
+    return [*Words(call.arguments, options).values(*options), *" ".join(variables).split()]
 
 
 def staying(installed: Holding, versions: Mapping[str, str]) -> Holding:

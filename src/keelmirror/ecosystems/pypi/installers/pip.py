@@ -108,6 +108,9 @@ class Pip(Installer):
     def downloads_only_packages(self, call: Invocation) -> bool:
         return True
 
+    def lists(self, call: Invocation) -> Iterable[str]:
+        return common.named_lists(call)
+
     def aside(self, call: Invocation) -> Changes:
         return _TRIPWIRE.lifted(call.env) | {"PIP_PYTHON": _own_python(call)}
 

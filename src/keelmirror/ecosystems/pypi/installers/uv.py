@@ -120,6 +120,9 @@ class Uv(Installer):
     def manages(self, call: Invocation) -> bool:
         return _read(call)[0] in ("auth", "cache", "publish", "python", "self")
 
+    def lists(self, call: Invocation) -> Iterable[str]:
+        return common.named_lists(call)
+
     def aside(self, call: Invocation) -> Changes:
         # It need not wait at the checkpoint, and SSL_CERT_FILE names all that it must trust.
         return _TRIPWIRE.lifted(call.env) | {"SSL_CERT_DIR": None}

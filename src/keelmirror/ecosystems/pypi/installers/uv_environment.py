@@ -13,6 +13,7 @@ _VALUED = ("-p", "--python", "--project", "--config-file", "--python-preference"
 _FLAGS = ("--system", "--no-system", "--no-config", "--managed-python", "--no-managed-python")
 # Or it would wait at the checkpoint, say less, read a pipe, or look in another folder.
 _DROPPED = re.compile(r"SSL_CERT_DIR|RUST_LOG|UV_(WORKING_DIR.*|.*CONSTRAINT|OVERRIDE|EXCLUDE)")
+_ISOLATED = "KEEL_ISOLATED"
 _USING = re.compile(r"Using (?:.* environment at:?|.* (?:--target|--prefix)`? directory at) (.+)")
 
 
@@ -23,8 +24,10 @@ def ask_for_environment(call: Invocation, words: Words, cwd: Path, command: str)
     if not command.startswith("pip") and not words.has("--no-config"):  # as in [tool.uv.pip]
         options.append("--no-config")
     dry_run = ["pip", "install", "-v", "--color=never", "--dry-run", "--offline", "-r", os.devnull]
+    # uv starts the environment's Python, which runs its packages' code, and the agent is outside.
+    isolating = ["unshare", "--map-root-user", "--net"] if call.env.get(_ISOLATED) else []
     with subprocess.Popen(
-        [call.program, *dry_run, *options],
+        [*isolating, call.program, *dry_run, *options],
         cwd=cwd,
         env={name: it for name, it in call.env.items() if not _DROPPED.fullmatch(name)},
         stdin=subprocess.DEVNULL,
