@@ -159,7 +159,7 @@ def test_a_running_intake_puts_right_what_a_restore_takes_back(site, tmp_path, s
     site.becomes(target, state)
     upstream.after("/simple/lib/", 3)
     cluster.wipe("authority-0", "mirror-0", "mirror-1")
-    site.keel("restore", *where, *WITHOUT_MIRRORS)
+    site.keel("restore", *where, *WITHOUT_MIRRORS, "--without=intake-0")
     cluster.up()
     homes = (f"home-{number}" for number in range(10_000))
 
