@@ -66,3 +66,20 @@ def test_a_version_that_upstream_has_pulled_is_revoked_by_name(site, upstream, t
     site.keel("check", npm_tarball(tmp_path, "pulled", "1.0.1"), code=3)
     upstream.add_npm("pulled", "1.0.1")
     assert "revoked" in fetch(site, "pkg:npm/pulled@1.0.1", 3).stderr
+
+
+def test_all_versions_stops_the_releases_that_the_catalog_lacks(site, upstream):
+    upstream.add_npm("remote", "1.0.0")
+    shown = site.revoke("pkg:npm/remote", "--all-versions", "--dry-run")
+    fetch(site, "pkg:npm/remote@1.0.0", 0)
+    site.pause("intake-0")
+    upstream.add_npm("remote", "1.0.1")
+    said = site.keel("revoke", "pkg:npm/remote", "--all-versions", "--reason", "bad", "--yes")
+    site.resume("intake-0")
+
+    assert "held" in fetch(site, "pkg:npm/remote@1.0.1", 3).stderr
+    assert "revoked" in fetch(site, "pkg:npm/remote@1.0.0", 3).stderr
+    assert shown["also_held"] == ["pkg:npm/remote"] and "held until" in said.stdout
+    upstream.add_npm("remote", "1.0.2")
+    site.keel("release", "pkg:npm/remote")
+    fetch(site, "pkg:npm/remote@1.0.2", 0)

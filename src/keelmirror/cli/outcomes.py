@@ -67,6 +67,12 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
             " Until then, copies under other names are not stopped. Someone else must run the same"
             " command, or `keel release` of the same target ends the hold."
         )
+    if saved.held:
+        found.append(
+            f"Upstream may have other releases, so {count(len(saved.held), 'project')}"
+            f" {'would also be' if preview else 'will also stay'} held until `keel release`:"
+        )
+        found += [f"  {target}" for target in saved.held[:MAX_LISTED]]
     if stopped := outcome.stopped[:SHOWN]:
         found.append("Still stopped:")
         found += [f"  {it.target}  {it.state.name.lower()} ({it.reason})" for it in stopped]
@@ -84,6 +90,7 @@ def fields(ops: Sequence[Stop], saved: SavedStops) -> dict[str, object]:
         "same_bytes": [file_fields(entry) for entry in outcome.twins],
         "results": dict(zip((op.target for op in ops), results(ops, outcome), strict=True)),
         "by_name": [ops[at].target for at in outcome.by_name],
+        "also_held": list(saved.held),
         "awaiting": [ops[at].target for at in outcome.awaiting],
         "published_since": outcome.spared,
         "still_stopped": [
@@ -95,7 +102,7 @@ def fields(ops: Sequence[Stop], saved: SavedStops) -> dict[str, object]:
 
 def shortfalls(ops: Sequence[Stop], saved: SavedStops, *, preview: bool) -> Iterator[Refusal]:
     """The targets for which the command did not do what it says."""
-    outcome, unasked, _ = saved
+    outcome, unasked = saved.outcome, saved.unasked
     by_name, unlisted, unheld = set(outcome.by_name), set(outcome.unlisted), set(outcome.unheld)
     for at in sorted(unlisted | {at for at in unasked if ops[at].all_versions}):
         op, step = ops[at], "check the name and the version; nothing was changed for it"

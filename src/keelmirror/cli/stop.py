@@ -57,7 +57,11 @@ TARGETS = (
 @reason_option
 @click.option("--yes", "-y", is_flag=True, help="Do not ask.")
 @dry_run_option
-@click.option("--all-versions", is_flag=True, help="A project means each version that it has.")
+@click.option(
+    "--all-versions",
+    is_flag=True,
+    help="A project means each version that it has. An upstream's project is held as well.",
+)
 @wait_option
 @json_option
 @timeout_option

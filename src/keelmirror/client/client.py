@@ -28,7 +28,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
 from keelmirror.trust.clock import SYSTEM, Clock
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import Blob, Entry, Leaf, Setting, setting_key
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Setting, setting_key
 from keelmirror.verify.verdict import allowed_files
 
 PROMPT_SECONDS = 3.0  # well within what installers wait for an answer
@@ -38,6 +38,11 @@ class Beginning(NamedTuple):
     moment: int  # since boot. The verdict goes by a beat that was asked for after it
     located: asyncio.Task[None]  # once the client knows which mirror to ask
     looking: asyncio.Task[None]  # for that beat
+
+
+class Listed(NamedTuple):
+    troubles: dict[Target, str]  # why intake could not list a project
+    upstream: set[Target]  # the projects that are taken from an upstream
 
 
 class Client:
@@ -55,7 +60,7 @@ class Client:
         self.timeout = timeout
         self.prompt_seconds = min(PROMPT_SECONDS, timeout / 3) if config.sources else timeout
         self.upstream = Upstream(self._link, self._fetcher, config)
-        self.queries = UpstreamQueries(self._link, self.upstream, config.upstreams)
+        self.queries = UpstreamQueries(self._link, self.upstream)
         self.listeners = self._link.listeners  # each is called with every newer beat
         self._is_located = False
         self._looking: set[asyncio.Task[None]] = set()
@@ -271,14 +276,21 @@ class Client:
             for at, target in enumerate(targets)
         ]
 
-    async def list_upstream(self, projects: Sequence[Target]) -> dict[Target, str]:
-        """Have intake list projects, held ones too. Says why, for those that it could not."""
+    async def list_upstream(self, projects: Sequence[Target], again: Sequence[Target]) -> Listed:
+        """Have intake list projects, held ones too, and briefly look at some of them `again`."""
         await self.refresh(current=True)
+        await self.upstream.revalidate(again)
         await (lookup := self._lookup(projects, use_facts=False)).prove()
         await self.upstream.bring(lookup, even_held=True)
         await lookup.decide()
         failed = (no for no in lookup.misses.values() if no.cause is Cause.UNAVAILABLE)
-        return {projects[no.position]: no.reason for no in failed}
+        upstream = {
+            project
+            for at, project in enumerate(projects)
+            for leaf in lookup.leaves(at)
+            if type(leaf) is Project and project.concerns(leaf) and leaf.upstream
+        }
+        return Listed({projects[no.position]: no.reason for no in failed}, upstream)
 
     async def prefetch(
         self, targets: Sequence[Target], *, large: bool = True, downloads: Downloads | None = None

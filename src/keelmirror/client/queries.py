@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Collection
 from contextlib import suppress
 
 from keelmirror.client.endpoints import in_order
@@ -19,8 +18,8 @@ PATIENCE = QUERY_SECONDS + 2
 
 
 class UpstreamQueries:
-    def __init__(self, link: Link, upstream: Upstream, ecosystems: Collection[str]) -> None:
-        self._link, self._upstream, self._ecosystems = link, upstream, ecosystems
+    def __init__(self, link: Link, upstream: Upstream) -> None:
+        self._link, self._upstream = link, upstream
         self._resting_until = 0.0
 
     async def ask(self, query: UpstreamQuery, *, optional: bool = False) -> bytes | None:
@@ -28,7 +27,9 @@ class UpstreamQueries:
 
         What is `optional` waits briefly, and not at all just after such a wait in vain.
         """
-        if query.ecosystem not in self._ecosystems:
+        if not optional:
+            await self._upstream.learn([query.ecosystem])
+        if query.ecosystem not in self._upstream.ecosystems:
             return None
         reply = UpstreamReply(None, "no answer in time")
         if not optional or time.monotonic() > self._resting_until:

@@ -24,6 +24,7 @@ class SavedStops(NamedTuple):
     outcome: Outcome
     unasked: dict[int, str]  # by position: why its upstream could not say what it has
     bundlers: Bundlers = Bundlers()
+    held: tuple[str, ...] = ()  # upstreams' projects, beside a revocation of all their versions
 
 
 async def save_stops(
@@ -69,9 +70,8 @@ def _joined(first: SavedStops, second: SavedStops, offset: int) -> SavedStops:
         stopped_count=one.stopped_count + other.stopped_count,
         **positions,
     )
-    return SavedStops(
-        outcome, first.unasked | {at + offset: it for at, it in second.unasked.items()}
-    )
+    unasked = first.unasked | {at + offset: it for at, it in second.unasked.items()}
+    return SavedStops(outcome, unasked, held=first.held + second.held)
 
 
 async def _save(
@@ -89,11 +89,21 @@ async def _save(
     projects = {
         at: parse_target(ops[at].target).whole
         for at in wanted
-        if ops[at].even_unknown and ops[at].action != "release"
+        if ops[at].all_versions or (ops[at].even_unknown and ops[at].action != "release")
     }
-    outcome, troubles = first, {}
+    troubles: dict[Target, str] = {}
+    outcome, holds = first, []
     if projects:
-        troubles = await _list(config, home, writer.timeout, set(projects.values()))
+        whole = {at: it for at, it in projects.items() if ops[at].all_versions}
+        troubles, upstream = await _list(
+            config, home, writer.timeout, {*projects.values()}, [*whole.values()]
+        )
+        # An upstream may have releases that the catalog lacks: new ones, or below `min-age`.
+        holds = [
+            replace(ops[at], action="hold", all_versions=False)
+            for at in sorted(whole)
+            if whole[at] in upstream
+        ]
         outcome = await writer.write(ops, preview, partial=True)
     if preview and ops[0].action == "revoke" and (files := undigested(outcome)):
         await _learn_digests(config, writer.timeout, files)
@@ -106,7 +116,12 @@ async def _save(
             changed=outcome.changed if preview else first.changed + max(outcome.changed, arrived),
             unlisted=[at for at in first.unlisted if at in fileless],
         )
-    return SavedStops(outcome, {at: troubles[it] for at, it in projects.items() if it in troubles})
+    if holds and not preview:
+        held = await writer.write(holds, preview, partial=True)
+        outcome = replace(outcome, version=held.version, index=held.index)
+        holds = [op for at, op in enumerate(holds) if at not in held.overtaken]
+    unasked = {at: troubles[it] for at, it in projects.items() if it in troubles}
+    return SavedStops(outcome, unasked, held=tuple(op.target for op in holds))
 
 
 def undigested(outcome: Outcome) -> list[str]:
@@ -126,12 +141,12 @@ async def _learn_digests(config: ClientConfig, timeout: float, files: list[str])
 
 
 async def _list(
-    config: ClientConfig, home: Path, timeout: float, projects: set[Target]
-) -> dict[Target, str]:
+    config: ClientConfig, home: Path, timeout: float, projects: set[Target], again: list[Target]
+) -> tuple[dict[Target, str], set[Target]]:
     from keelmirror.client.client import Client  # slow to import, and seldom needed
 
     try:
         async with Client(config, home, timeout=timeout) as client:
-            return await client.list_upstream(list(projects))
+            return await client.list_upstream(list(projects), again)
     except Refused as error:
-        return dict.fromkeys(projects, error.refusals[0].reason)
+        return dict.fromkeys(projects, error.refusals[0].reason), set()

@@ -29,7 +29,7 @@ from keelmirror.wire.writes import OUTCOME
 HEDGE_SECONDS = 2.0
 RETRY_SECONDS = 0.5
 MAX_MIRRORS = 4
-OPINIONS = 2  # of a failure, or of an absence that an earlier release's intake has not signed
+OPINIONS = 2  # of a failure
 SEAL_BEATS = 3  # by which intake's catalog may be behind the client's
 LONGEST_SECONDS = 3600
 # A listing that has admitted files is of use as it is, so an outage must not hold it up for long.
@@ -42,7 +42,8 @@ _ANNOUNCEMENTS = settings_prefix(INTAKE_SETTINGS)
 
 class Upstream:
     def __init__(self, link: Link, fetcher: Fetcher, config: ClientConfig) -> None:
-        self._link, self._fetcher, self._ecosystems = link, fetcher, config.upstreams
+        self._link, self._fetcher = link, fetcher
+        self.ecosystems = set(config.upstreams)  # with an upstream; `learn` adds the catalog's
         self._seal_ms = int(SEAL_BEATS * period(config.max_age) * 1000)
         self._resting_until, self._rest = 0.0, REST_SECONDS
         self._announced: tuple[bytes, list[Announcement]] = b"", []  # as proved at a record
@@ -52,7 +53,7 @@ class Upstream:
     async def addresses(self) -> list[UpstreamAddress]:
         """The upstreams as last proved. They are kept on disk, so that no outage loses them."""
         async with self._addressing:
-            if self._ecosystems and time.monotonic() >= self._addresses_due:
+            if self.ecosystems and time.monotonic() >= self._addresses_due:
                 path = self._link.trusted.folder / "upstreams"
                 with suppress(OSError, KeelError):
                     self._addresses = self._addresses or decode(
@@ -71,13 +72,14 @@ class Upstream:
 
     async def proved_addresses(self) -> list[UpstreamAddress]:
         """As `addresses`, but never none for want of time. Raises Refused instead."""
-        known = await self.addresses()
-        return known or [it for node in await self.announcements() for it in node.upstreams]
+        if (known := await self.addresses()) or not self.ecosystems:
+            return known
+        return [it for node in await self.announcements() for it in node.upstreams]
 
     async def announcements(self) -> list[Announcement]:
         """The keys and upstreams of the intake nodes. Raises Refused if they cannot be proved."""
         record = self._link.trusted.head.record if self._link.trusted.head else None
-        if self._ecosystems and record != self._announced[0]:
+        if record != self._announced[0]:
             evidence, patience = self._fetcher.begin(), Patience(self._link.timeout)
             if not await self._fetcher.prove([_ANNOUNCEMENTS], evidence, patience):
                 reason = f"no mirror proved which upstreams there are: {patience.trouble}"
@@ -88,6 +90,12 @@ class Upstream:
             values = (it.value for it in settings if it.group == INTAKE_SETTINGS)
             self._announced = found.record, [decode(it, Announcement) for it in values]
         return self._announced[1]
+
+    async def learn(self, ecosystems: Iterable[str]) -> None:
+        """Find out whether these have an upstream. The configuration may be older than that."""
+        if not self.ecosystems.issuperset(ecosystems):
+            for node in await self.announcements():
+                self.ecosystems.update(it.ecosystem for it in node.upstreams)
 
     async def is_sealed(
         self, seal: Seal | None, subject: bytes, asked_at: Statement | None
@@ -101,7 +109,7 @@ class Upstream:
 
         A listing is of use without that, so this asks two mirrors at most, and rests if they fail.
         """
-        names = [str(it) for it in projects if it.ecosystem in self._ecosystems]
+        names = [str(it) for it in projects if it.ecosystem in self.ecosystems]
         if not names or time.monotonic() < self._resting_until:
             return
         want, mirrors = Want(names[:MAX_BATCH], source), in_order(self._link.mirrors)[:2]
@@ -122,9 +130,11 @@ class Upstream:
 
     async def bring(self, lookup: Lookup, *, even_held: bool = False) -> None:
         """Have what a lookup has proved lacking listed or admitted, and prove it again."""
-        if not self._ecosystems or not lookup.proved or lookup.doomed:
+        if not lookup.proved or lookup.doomed:
             return
-        wanted = self._lacking(lookup, range(len(lookup.targets)), even_held)
+        lacking = self._lacking(lookup, range(len(lookup.targets)), even_held)
+        await self.learn(lookup.targets[at].ecosystem for at in lacking)
+        wanted = [at for at in lacking if lookup.targets[at].ecosystem in self.ecosystems]
         optional = all(
             lookup.targets[at].version is None and allowed_files(lookup.leaves(at)) for at in wanted
         )
@@ -141,7 +151,7 @@ class Upstream:
         lacking = []
         for at in positions:
             target, verdict = lookup.targets[at], lookup.verdicts[at]
-            if target.ecosystem not in self._ecosystems or verdict is None:
+            if not target.project or verdict is None:
                 continue
             if (verdict.stopped and not even_held) or (target.version and verdict.files):
                 continue
@@ -157,6 +167,7 @@ class Upstream:
         lacking, misses, troubles = asked, {}, ["no answer in time"]
         want = Want([str(lookup.targets[at]) for at in asked])
         asked_at, mirrors, opinions = self._link.trusted.head, in_order(self._link.mirrors), 0
+        is_intakes, denials = False, 0
         async with aclosing(self._answers(want, patience, troubles, mirrors)) as answers:
             async for answer in answers:
                 await self._link.reach(answer.index)
@@ -170,12 +181,22 @@ class Upstream:
                 if not signed and await self.announcements():
                     troubles.append("a mirror's answer lacks intake's signature")
                     continue
+                is_intakes = signed
                 misses = {
                     asked[it.position]: it for it in answer.misses if it.position < len(asked)
                 }
                 absent = all(at in misses and misses[at].kind == "absent" for at in lacking)
-                if (opinions := opinions + 1) == OPINIONS or (signed and absent):
+                if signed and absent:
                     break
+                if absent:  # an earlier release's intake signs nothing, so any mirror may be lying
+                    denials += 1
+                elif (opinions := opinions + 1) == OPINIONS:
+                    break
+        if misses and not is_intakes and denials < len(self._link.mirrors):
+            troubles.append(
+                "intake signs nothing, and not every mirror said that upstream lacks it"
+            )
+            misses = {at: it for at, it in misses.items() if it.kind == "failed"}
         silence = Miss(0, "failed", troubles[-1][:500])
         for at in lacking:
             target, miss = lookup.targets[at], misses.get(at, silence)
