@@ -43,3 +43,4 @@ Dates are only as good as the leader's clock, so followers refuse an entry dated
 Of the 5 s between the beat's lifetime and the promise, a date may use 2 s.
 
 [The time from nearby](time-from-nearby.md) later moved the usual answer from the replicas to signers in each region.
+[What a client's clocks may say](what-a-clock-may-say.md) later dropped the kernel's word.

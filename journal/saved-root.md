@@ -25,3 +25,4 @@ beside an older state that was accepted.
 ## What is left
 
 A home without a chain cannot tell a withheld rotation from a foreign root, so for that one start it trusts the configured root again.
+[Beats that contradict each other](contradicting-beats.md) later closed that, by the offline keys' signatures.

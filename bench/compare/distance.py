@@ -30,7 +30,6 @@ from keelmirror.cluster.ports import free_ports
 from keelmirror.config import ClientConfig, NodeConfig, Peer
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused
-from keelmirror.trust.clock import Clock
 from keelmirror.verify.leaves import Entry
 from tests.support.cluster import Cluster
 
@@ -100,11 +99,6 @@ async def _relay_datagrams(own: int, port: int, delay: float) -> None:
     await asyncio.Future()
 
 
-class Unsynchronised(Clock):
-    def kernel_bound(self) -> None:
-        return None
-
-
 class Install(NamedTuple):
     at: float  # seconds into the phase
     wait: float  # in ms; a refusal is infinite
@@ -114,7 +108,7 @@ class Install(NamedTuple):
 async def _install(config: ClientConfig, wanted: list[Entry], began: float, at: float) -> Install:
     await asyncio.sleep(began + at - time.monotonic())
     with tempfile.TemporaryDirectory(prefix="keel-bench-") as home:
-        async with Client(config, Path(home), timeout=5, clock=Unsynchronised()) as client:
+        async with Client(config, Path(home), timeout=5) as client:
             try:
                 await client.fetch([Target.of(entry) for entry in wanted])
                 wait = (time.monotonic() - began - at) * 1000

@@ -31,4 +31,4 @@ def install() -> None:
     detour(schedule, who)
     if skews := schedule.skews(who):
         clock = SkewedClock(skews, RunClock(Path(folder)))
-        vars(SYSTEM).update(wall=clock.wall, kernel_bound=clock.kernel_bound)
+        vars(SYSTEM).update(wall=clock.wall)

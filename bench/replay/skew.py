@@ -6,14 +6,9 @@ from keelmirror.trust.clock import Clock
 
 
 class SkewedClock(Clock):
-    """It counts as unsynchronised from its first skew on, also once it has been moved back."""
-
     def __init__(self, skews: list[Fault], run: RunClock) -> None:
         self._skews, self._run = skews, run
 
     def wall(self) -> int:
         offset = sum(skew.offset for skew in active(self._skews, self._run.now))
         return super().wall() + round(offset * 1000)
-
-    def kernel_bound(self) -> int | None:
-        return None if self._run.now() >= self._skews[0].at else super().kernel_bound()

@@ -18,7 +18,6 @@ from keelmirror.client.race import Race
 from keelmirror.config import Peer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
-from keelmirror.trust.clock import Clock
 from keelmirror.verify.state import TrustedState
 from keelmirror.wire import messages
 from tests.support import liar as lies
@@ -74,11 +73,6 @@ async def test_no_altered_chunk_of_a_large_file_is_passed_on(
     assert received == published["large-1.0.0.tgz"][: 1 << 20]
 
 
-class Unsynchronised(Clock):
-    def kernel_bound(self):
-        return None
-
-
 @pytest.mark.parametrize("frozen", [{messages.TIME}, {messages.TIME, messages.FETCH}])
 async def test_the_timeout_bounds_all_the_waits_of_a_call_together(
     shared_cluster, published, liar, tmp_path, frozen
@@ -87,7 +81,7 @@ async def test_the_timeout_bounds_all_the_waits_of_a_call_together(
         return await lies.stalls(liar, request, body) if request.path in frozen else None
 
     liar.lie, timeout = stalls_some, 8
-    options = {"timeout": timeout, "clock": Unsynchronised()}
+    options = {"timeout": timeout}
     async with client_of(shared_cluster, tmp_path, liar.url, **options) as client:
         began = time.monotonic()
         with pytest.raises(Refused) as refused:
@@ -107,7 +101,7 @@ async def test_a_call_that_has_timed_out_no_longer_asks_as_a_new_one(
         return await lies.stalls(liar, request, body)
 
     liar.lie, urgent = stalls, []
-    options = {"timeout": 3, "clock": Unsynchronised()}
+    options = {"timeout": 3}
     async with client_of(shared_cluster, tmp_path, liar.url, **options) as client:
         with pytest.raises(Refused):
             await client.fetch([parse_target(TARGETS[0])])

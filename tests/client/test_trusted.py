@@ -16,6 +16,7 @@ from keelmirror.disk import seal
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.bounds import Moment
 from keelmirror.verify.facts import finding
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.roots import Root
@@ -26,6 +27,7 @@ from tests.support.signing import (
     ROOT,
     START,
     STRANGER,
+    TRUSTING,
     HandClock,
     head,
     show,
@@ -37,7 +39,7 @@ HOURS_16 = 16 * 3_600_000
 
 
 def ask_time(trusted, clock, true_time, delay=0, index=1):
-    nonce, sent = os.urandom(32), clock.since_boot()
+    nonce, sent = os.urandom(32), Moment.on(clock)
     clock.uptime += delay
     trusted.take_time(nonce, sent, [], time_answer(nonce, [true_time] * 2, index).stamps, [])
 
@@ -84,8 +86,8 @@ async def test_keys_that_a_new_root_dropped_sign_nothing_even_after_a_restart(tm
 
 
 def test_the_clients_own_limit_holds_whatever_a_beat_claims(tmp_path):
-    clock = HandClock(synchronised=True)
-    trusted = Trusted(CONFIG, tmp_path, clock)
+    clock = HandClock()
+    trusted = Trusted(TRUSTING, tmp_path, clock)
     show(trusted, head(statement(1, lifetime=10**9)))
     clock.uptime = 84_999
     assert is_fresh(trusted)
@@ -94,7 +96,7 @@ def test_the_clients_own_limit_holds_whatever_a_beat_claims(tmp_path):
 
 
 def test_an_expired_root_is_stale(tmp_path):
-    trusted = Trusted(CONFIG, tmp_path, HandClock(ROOT.expires_ms, synchronised=True))
+    trusted = Trusted(TRUSTING, tmp_path, HandClock(ROOT.expires_ms))
     show(trusted, head(statement(1, dated=ROOT.expires_ms)))
     assert "root 1 has expired" in trusted.staleness(trusted.head)
 
@@ -128,9 +130,9 @@ async def test_a_bound_on_the_time_is_shared_but_does_not_outlive_the_boot(tmp_p
     assert not is_fresh(Trusted(CONFIG, tmp_path, HandClock(boot="second")))
 
 
-@pytest.mark.parametrize("source", ["nonce", "kernel", "trust-clock"])
+@pytest.mark.parametrize("source", ["nonce", "trust-clock"])
 def test_a_beat_from_beyond_the_bound_shows_that_the_bound_is_wrong(tmp_path, source):
-    clock = HandClock(synchronised=source == "kernel")
+    clock = HandClock()
     trusted = Trusted(replace(CONFIG, trust_clock=source == "trust-clock"), tmp_path, clock)
     if source == "nonce":
         ask_time(trusted, clock, START)
@@ -141,13 +143,13 @@ def test_a_beat_from_beyond_the_bound_shows_that_the_bound_is_wrong(tmp_path, so
 
 
 async def test_a_client_with_damaged_state_needs_the_current_index_first(tmp_path):
-    clock = HandClock(synchronised=True)
-    trusted = Trusted(CONFIG, tmp_path, clock)
+    clock = HandClock()
+    trusted = Trusted(TRUSTING, tmp_path, clock)
     show(trusted, head(statement(9, 5)))
     await trusted.sync()
     path = trusted.folder / "trusted"
     path.write_bytes(path.read_bytes()[:-1] + b"?")
-    trusted = Trusted(CONFIG, tmp_path, clock)
+    trusted = Trusted(TRUSTING, tmp_path, clock)
     show(trusted, head(statement(8, 4)))
     ask_time(trusted, clock, START, index=9)
     assert not is_fresh(trusted)
@@ -155,7 +157,7 @@ async def test_a_client_with_damaged_state_needs_the_current_index_first(tmp_pat
     show(trusted, head(statement(9, 5)))
     assert is_fresh(trusted)
     await trusted.sync()
-    assert is_fresh(Trusted(CONFIG, tmp_path, clock))
+    assert is_fresh(Trusted(TRUSTING, tmp_path, clock))
 
 
 async def test_a_slower_process_does_not_save_over_a_newer_beat(tmp_path):
@@ -212,8 +214,8 @@ def forged_roots():
 
 @pytest.mark.parametrize("keys", [1, 2])
 async def test_what_another_configuration_saved_counts_for_nothing(tmp_path, keys):
-    clock, (first, second) = HandClock(synchronised=True), forged_roots()
-    other = Trusted(replace(CONFIG, root=first.raw.decode()), tmp_path, clock)
+    clock, (first, second) = HandClock(), forged_roots()
+    other = Trusted(replace(TRUSTING, root=first.raw.decode()), tmp_path, clock)
     says = statement(99, 5, keys=keys)
     show(other, head(says, [STRANGER], roots=[(2, second.raw)] * (keys - 1)))
     await other.sync()
@@ -224,31 +226,31 @@ async def test_what_another_configuration_saved_counts_for_nothing(tmp_path, key
     facts.save()
     assert StoredFacts(other).get(key)
 
-    trusted = Trusted(CONFIG, tmp_path, clock)
+    trusted = Trusted(TRUSTING, tmp_path, clock)
     assert (trusted.root.raw, trusted.head) == (ROOT.raw, None)
     show(trusted, head(statement(8, 5)))
     assert not is_fresh(trusted), "the other state may have replaced a later beat"
     ask_time(trusted, clock, START, index=8)
     assert is_fresh(trusted)
     await trusted.sync()
-    assert is_fresh(again := Trusted(CONFIG, tmp_path, clock))
+    assert is_fresh(again := Trusted(TRUSTING, tmp_path, clock))
     assert not StoredFacts(again).get(key)
 
 
 async def test_a_saved_root_counts_by_its_chain_and_only_so(tmp_path):
-    roots, clock = [ROOT], HandClock(synchronised=True)
+    roots, clock = [ROOT], HandClock()
     for _ in range(3):
         roots.append(Root(make_root(roots[-1], [OFFLINE], [key.public for key in KEYS])[0]))
-    trusted = Trusted(CONFIG, tmp_path, clock)
+    trusted = Trusted(TRUSTING, tmp_path, clock)
     show(trusted, head(statement(9, keys=4), roots=[(it.version, it.raw) for it in roots]))
     await trusted.sync()
     for configured in roots:
-        again = Trusted(replace(CONFIG, root=configured.raw.decode()), tmp_path, clock)
+        again = Trusted(replace(TRUSTING, root=configured.raw.decode()), tmp_path, clock)
         assert again.root.version == 4 and is_fresh(again)
 
     without = msgspec.msgpack.encode(replace(trusted.saved(), ancestors=()))
     (trusted.folder / "trusted").write_bytes(seal(2, without))
-    old = Trusted(CONFIG, tmp_path, clock)
+    old = Trusted(TRUSTING, tmp_path, clock)
     show(old, head(statement(8)))
     assert old.root.version == 1 and not is_fresh(old)
 

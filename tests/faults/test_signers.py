@@ -18,7 +18,6 @@ from tests.options.test_operating import admin_options
 from tests.support.cluster import eventually
 from tests.support.faults import HOUR, WrongClock
 from tests.support.packages import npm_tarball
-from tests.support.signing import UnsynchronisedClock
 
 TARGET = "pkg:npm/good@1.0.0"
 _homes = count()
@@ -159,7 +158,7 @@ async def test_a_new_client_passes_over_an_ailing_mirror(make_cluster, valve, tm
 
     async def starts_elsewhere(home):
         """None for a machine whose usual mirror is the good one."""
-        client = Client(cluster.client_config, home, clock=UnsynchronisedClock())
+        client = Client(cluster.client_config, home)
         usual = client._link.mirrors[0]
         async with client:
             if usual.url != cluster.url("mirror-0"):
@@ -182,9 +181,7 @@ async def test_a_client_leaves_a_mirror_that_ails_only_after_its_start(
     monkeypatch.setattr("keelmirror.client.hints.UNANSWERED", 30)  # for a loaded machine
     monkeypatch.setattr("keelmirror.client.freshness.RECHECK", 2)
     config = cluster.client_config
-    async with Client(
-        config, tmp_path / "home", timeout=600, clock=UnsynchronisedClock()
-    ) as client:
+    async with Client(config, tmp_path / "home", timeout=600) as client:
         first = in_order(client._link.mirrors)[0]
         cluster.pause(*(peer.name for peer in config.mirrors if peer.url == first.url))
         async with asyncio.timeout(60):

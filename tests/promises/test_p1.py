@@ -37,6 +37,7 @@ from tests.support.signing import (
     OFFLINE,
     ROOT,
     STRANGER,
+    TRUSTING,
     HandClock,
     head,
     show,
@@ -355,7 +356,7 @@ RETIRING_THE_FIRST = [
 
 async def test_forgetting_a_beat_does_not_bring_an_older_one_back(tmp_path):
     """Two processes share a home, and only the newer beat has a signature by the retired key."""
-    idle, busy = (Trusted(CONFIG, tmp_path, HandClock(synchronised=True)) for _ in range(2))
+    idle, busy = (Trusted(TRUSTING, tmp_path, HandClock()) for _ in range(2))
     show(idle, head(statement(90, 1), KEYS[1:]))
     show(busy, head(statement(100, 2), KEYS[:2]))
     await busy.sync()

@@ -17,6 +17,7 @@ from keelmirror.client.trusted import Trusted
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey, sign_stamp
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.bounds import Moment
 from tests.support import liar as lies
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
@@ -224,7 +225,7 @@ def test_a_minority_of_stolen_keys_in_every_region_cannot_turn_the_time_back(tmp
     for picked in (2 * stolen, *(rng.choices(offered, k=rng.randint(1, 16)) for _ in range(200))):
         trusted = Trusted(replace(CONFIG, root=root), tmp_path, HandClock())
         with suppress(BadAnswer):
-            trusted.take_time(nonce, 0, [], picked, [], nearby=True)
+            trusted.take_time(nonce, Moment("first", 0, START), [], picked, [], nearby=True)
             assert trusted.now() >= START
             accepted += 1
     assert accepted

@@ -28,8 +28,8 @@ class WrongClock:
         path = os.pathsep.join(filter(None, (hook, os.environ.get("PYTHONPATH"))))
         cluster.prefixes[name] = "env", f"PYTHONPATH={path}", f"WRONG_CLOCK={self._link}"
 
-    def set(self, seconds):
-        (new := self._link.with_suffix(".new")).symlink_to(str(seconds))
+    def set(self, seconds, *, timer=0):
+        (new := self._link.with_suffix(".new")).symlink_to(f"{seconds} {timer}")
         new.replace(self._link)
 
 

@@ -2,6 +2,8 @@
 
 from datetime import timedelta
 
+from msgspec.structs import replace
+
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.trust import signing
 from keelmirror.trust.clock import Clock
@@ -16,6 +18,7 @@ KEYS = [SigningKey(bytes([number]) * 32) for number in range(3)]
 STRANGER = SigningKey(b"s" * 32)
 ROOT = Root(make_root(None, [OFFLINE], [key.public for key in KEYS], lifetime=timedelta(9))[0])
 CONFIG = ClientConfig(1, "keel_token", ROOT.raw.decode(), (Peer("http://127.0.0.1:1"),))
+TRUSTING = replace(CONFIG, trust_clock=True)
 START = ROOT.expires_ms - 9 * 86_400_000
 
 
@@ -43,8 +46,8 @@ def time_answer(nonce, times, index=1):
 class HandClock(Clock):
     """Moves only when told to."""
 
-    def __init__(self, wall=START, synchronised=False, boot="first"):
-        self.offset, self.uptime, self.synchronised, self.boot_id = wall, 0, synchronised, boot
+    def __init__(self, wall=START, boot="first"):
+        self.offset, self.uptime, self.boot_id = wall, 0, boot
 
     def wall(self):
         return self.offset + self.uptime
@@ -54,11 +57,3 @@ class HandClock(Clock):
 
     def boot(self):
         return self.boot_id
-
-    def kernel_bound(self):
-        return self.wall() if self.synchronised else None
-
-
-class UnsynchronisedClock(Clock):
-    def kernel_bound(self):
-        return None

@@ -81,7 +81,7 @@ def test_each_nonce_of_a_batch_gets_the_time_and_no_other_does(count):
     top, paths = signing.gather_nonces(nonces)
     made = [signing.sign_stamp(top, 5, 9, key) for key in KEYS]
     for nonce, path in zip(nonces, paths, strict=True):
-        assert stamps.read(nonce, path, made, ROOT) == stamps.Reading(5, 9)
+        assert stamps.read(nonce, path, made, ROOT) == stamps.Reading(5, 9, 5)
     with pytest.raises(BadAnswer):
         stamps.read(os.urandom(32), paths[0], made, ROOT)
 
@@ -92,7 +92,7 @@ def test_one_wrong_clock_never_puts_the_bound_before_the_true_time():
         signing.sign_stamp(nonce, t, t, key) for t, key in zip((1, 50, 99), KEYS, strict=True)
     )
     assert stamps.read(nonce, [], [slow, true], ROOT).time == 50
-    assert stamps.read(nonce, [], [slow, true, fast], ROOT) == stamps.Reading(50, 99)
+    assert stamps.read(nonce, [], [slow, true, fast], ROOT) == stamps.Reading(50, 99, 50)
     with pytest.raises(BadAnswer):
         stamps.read(nonce, [], [slow, slow], ROOT)
 

@@ -8,7 +8,9 @@ from keelmirror.errors import BadAnswer
 from keelmirror.signer.timekeeper import Timekeeper
 from keelmirror.trust.signing import SigningKey, sign_stamp
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.bounds import Moment
 from keelmirror.verify.roots import Root
+from keelmirror.verify.stamps import Reading
 from keelmirror.verify.state import RENEW_MS
 from tests.support.signing import CONFIG, KEYS, OFFLINE, START, HandClock, head, show, statement
 
@@ -35,7 +37,7 @@ def trusted(tmp_path, clock):
 
 def tell(trusted, signers=SIGNERS[:2], time=START, sent=0, nearby=True):
     stamps = [sign_stamp(bytes(32), time, 7, key) for key in signers]
-    trusted.take_time(bytes(32), sent, [], stamps, [], nearby=nearby)
+    trusted.take_time(bytes(32), Moment("first", sent, START + sent), [], stamps, [], nearby=nearby)
 
 
 def test_signers_give_the_time_and_nothing_else(trusted):
@@ -85,7 +87,7 @@ def test_a_signer_carries_the_replicas_time_through_an_outage_and_no_longer(cloc
     assert keeper.now() is None
     sent = keeper.moment()
     clock.uptime += 3000  # a late answer only raises the bound
-    keeper.take(sent, 500)
+    keeper.take(sent, Reading(500, 1, 500))
     clock.uptime, clock.offset = 90_000, 0
     assert 90_500 <= keeper.now() < 90_600
     clock.uptime = 180_001
@@ -94,8 +96,8 @@ def test_a_signer_carries_the_replicas_time_through_an_outage_and_no_longer(cloc
 
 def test_a_signer_whose_timer_may_have_stood_still_signs_nothing(clock):
     keeper = Timekeeper(clock, 90)
-    keeper.take(keeper.moment(), START)
+    keeper.take(keeper.moment(), Reading(START, 1, START))
     clock.offset += 2001
     assert keeper.now() is None
-    keeper.take(keeper.moment(), START + 2001)
+    keeper.take(keeper.moment(), Reading(START + 2001, 1, START + 2001))
     assert keeper.now() > START + 2000

@@ -81,7 +81,7 @@ class Fetcher:
     def begin(self) -> Evidence:
         """Start a call."""
         self._link.reload()
-        self._link.start_timing()
+        self._link.check_time()
         return Evidence(self._link.trusted, self._link.facts)
 
     def _places(self, wanted: Iterable[Wanted]) -> list[Endpoint]:

@@ -5,6 +5,8 @@ import os
 import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from keelmirror.client.endpoints import Endpoint, in_order, machine_name
@@ -15,11 +17,12 @@ from keelmirror.client.race import Attempt, Job, Race
 from keelmirror.client.survey import LoadSurvey, Survey
 from keelmirror.client.trusted import StoredFacts, Trusted
 from keelmirror.config import ClientConfig
-from keelmirror.errors import BadAnswer, Cause, Refusal, Refused
+from keelmirror.errors import BadAnswer, Cause, KeelError, Refusal, Refused
 from keelmirror.trust.clock import Clock
 from keelmirror.trust.tokens import reading_token
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
+from keelmirror.verify.bounds import Moment
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire import frames, messages
 from keelmirror.wire.frames import read_frames
@@ -58,6 +61,8 @@ class Link:
         self._announced: Statement | None = None
         self._timing: asyncio.Task[bool] | None = None
         self._timed = -1  # since boot: when that began
+        self._checking: asyncio.Task[bool] | None = None  # the bound, against a new nonce
+        self._checked = self._told = -(1 << 60)  # since boot: the last nonce sent, and answered
         self._resting_until = 0.0
         self._searching: asyncio.Task[str] | None = None
         self._rechecking: asyncio.Task[None] | None = None
@@ -66,7 +71,8 @@ class Link:
         self.reload()
 
     async def close(self) -> None:
-        tasks = [task for task in (self._timing, self._searching, self._rechecking) if task]
+        started = self._timing, self._checking, self._searching, self._rechecking
+        tasks = [task for task in started if task]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -136,7 +142,7 @@ class Link:
 
     async def ask_time(self, attempt: Attempt, *, nearby: bool = False) -> None:
         """And the current index, unless signers `nearby` will do."""
-        sent, nonce = self.clock.since_boot(), os.urandom(NONCE_BYTES)
+        sent, nonce = Moment.on(self.clock), os.urandom(NONCE_BYTES)
         ask = TimeAsk(nonce, self.trusted.root.version, nearby=nearby)
         answer = await self.caller.read(
             attempt.place.url, messages.TIME, ask, patience=attempt.patience
@@ -144,7 +150,7 @@ class Link:
         self.metadata_bytes += len(answer)
         said = decode(answer, Time)
         self.trusted.take_time(nonce, sent, said.path, said.stamps, said.roots, nearby=nearby)
-        self._late = 0
+        self._late, self._told = 0, max(self._told, sent.since_boot)
 
     def race(
         self,
@@ -187,6 +193,21 @@ class Link:
             self._latest, self._timed = self.race(job, self._tells_time), self.clock.since_boot()
             self._timing = asyncio.create_task(self._run_in_full(self._latest, HOPELESS))
 
+    def check_time(self) -> None:
+        """Send a nonce beside a call: only that shows that both clocks have stood still.
+
+        It is brief, and the bound stands without an answer, since installs go on in an outage.
+        """
+        self.start_timing()
+        now, running = self.clock.since_boot(), self._checking and not self._checking.done()
+        lately = now - max(self._checked, self._told) < RECENT_MS
+        if running or lately or self.listening or self._wants_time():
+            return
+        if self.trusted.has_bound():
+            job = _Until(lambda: self._told >= now, partial(self.ask_time, nearby=True))
+            race = self.race(job, self._tells_time, BRIEFLY, optional=True)
+            self._checking, self._checked = asyncio.create_task(race.run(rounds=1)), now
+
     def _wants_time(self) -> bool:
         """Beats that keep coming, and all seem old, show that the bound is too high."""
         return self.trusted.wants_time() or self._late > 2
@@ -218,6 +239,8 @@ class Link:
         deadline = max(deadline, time.monotonic() + BRIEFLY)
         self.reload()
         root = self.trusted.root
+        if self._checking and not self._checking.done():
+            await _ends_by(self._checking, deadline)
         await self._await_time(deadline)
         if not (self.trusted.staleness(self.trusted.head) or self._settled(since)):
             async with self._looking:
@@ -230,6 +253,9 @@ class Link:
             timeless = self.trusted.now() is None and self._timed >= since and not self._got_time()
             trouble = self._why_stale(self._latest) if timeless else ""
             if trouble := trouble or await self._search_until(deadline):
+                if self.trusted.fork:  # which must outlast this process, however it ends
+                    with suppress(KeelError):
+                        await self.trusted.sync()
                 step = "check `keel status`: installs resume once a mirror has a new beat"
                 raise Refused([Refusal("all packages", Cause.STALE, "stale", trouble, step)])
         assert self.trusted.head

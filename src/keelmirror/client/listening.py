@@ -9,7 +9,7 @@ from keelmirror.client.endpoints import Endpoint
 from keelmirror.client.freshness import HEAD_ONLY, Link
 from keelmirror.client.hints import NEAR
 from keelmirror.client.survey import LOST, Survey
-from keelmirror.errors import BadAnswer
+from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.wire import messages
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.frames import read_frames
@@ -64,6 +64,9 @@ class Listener:
                 pause = RECONNECT_SECONDS if place in link.listening else min(2 * pause, 4)
                 link.listening.discard(place)
             place.suspect()
+            if link.trusted.fork:  # no call may come to save it
+                with suppress(KeelError):
+                    await link.trusted.sync()
             await asyncio.sleep(pause * random.uniform(0.1, 1))
 
     async def _listen_to(self, place: Endpoint) -> None:
@@ -96,6 +99,7 @@ class Listener:
                     raise BadAnswer("a mirror pushes old beats")
                 index, self._pushed[place] = says.index, time.monotonic()
                 link.listening.add(place)
+                link.start_timing()  # so that no outage finds an idle machine without the time
 
     async def _is_only_quiet(self, place: Endpoint) -> bool:
         """Whether a silent mirror is alive, and has as new a beat as a few others. In an outage,

@@ -17,7 +17,8 @@ from keelmirror.verify.facts import Facts, SavedFacts
 from keelmirror.verify.roots import Root
 from keelmirror.verify.state import Saved, TrustedState
 
-FORMAT = 3  # of both files
+FORMAT = 4
+FACTS_FORMAT = 3
 
 
 class Trusted(TrustedState):
@@ -26,8 +27,7 @@ class Trusted(TrustedState):
             root = Root(config.root.encode())
         except BadAnswer as error:
             raise KeelError(f"the configured root cannot be trusted: {error}") from None
-        wall = clock.wall if config.trust_clock else clock.kernel_bound
-        self._arguments = root, config.max_age, clock, wall
+        self._arguments = root, config.max_age, clock, config.trust_clock
         super().__init__(*self._arguments)
         self.folder = home / root.cluster
         self._path = self.folder / "trusted"
@@ -66,6 +66,8 @@ class Trusted(TrustedState):
         if state.head is None and (self.forgot or self.root is self._configured):
             return
         if state.head and self.may_have_gone_back(state.head):
+            return
+        if self.root.version < self._awaited_root:  # only the stored root vouches for the head
             return
         async with self._saving:
             durable, passed = self._durable, state.head is not self.head
@@ -119,15 +121,15 @@ class StoredFacts(Facts):
     def __init__(self, trusted: Trusted) -> None:
         self._trusted, self._path, saved = trusted, trusted.folder / "facts", SavedFacts()
         with suppress(OSError, KeelError):
-            content = unseal(FORMAT, sealed := self._path.read_bytes(), self._path)
-            if format_of(sealed) == FORMAT:
+            content = unseal(FACTS_FORMAT, sealed := self._path.read_bytes(), self._path)
+            if format_of(sealed) == FACTS_FORMAT:
                 ours, content = content.startswith(self._root()), content[len(self._root()) :]
             else:  # which names none, and goes with the state beside it
-                ours = trusted.stored_format < FORMAT and trusted.head is not None
+                ours = trusted.stored_format < FACTS_FORMAT and trusted.head is not None
             if ours:
                 saved = msgspec.msgpack.decode(content, type=SavedFacts)
         super().__init__(saved)
-        self.unsaved |= trusted.stored_format < FORMAT
+        self.unsaved |= trusted.stored_format < FACTS_FORMAT
 
     def _root(self) -> bytes:
         return sha256(self._trusted.root.raw).digest()
@@ -135,6 +137,6 @@ class StoredFacts(Facts):
     def save(self) -> None:
         if self.unsaved:
             with suppress(OSError):
-                data = seal(FORMAT, self._root() + msgspec.msgpack.encode(self.saved()))
+                data = seal(FACTS_FORMAT, self._root() + msgspec.msgpack.encode(self.saved()))
                 replace_file(self._path, data, sync=False)
                 self.unsaved = False

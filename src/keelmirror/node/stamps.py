@@ -15,7 +15,9 @@ from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Time, TimeAsk
 
 PATIENCE = 3
-STRAGGLER_SECONDS = 0.3  # for further answers, when the first ones' clocks disagree
+# For further answers, when the first ones' clocks disagree: over any round trip, and yet soon
+# enough for a node that has relayed the nonce.
+STRAGGLER_SECONDS = PATIENCE / 2
 OPEN_CALLS = 64  # to one node; a frozen one would collect thousands
 
 

@@ -25,11 +25,12 @@ from keelmirror.node.server import (
     unauthorized,
 )
 from keelmirror.node.stamps import PATIENCE, StampCollector
-from keelmirror.signer.timekeeper import Moment, Timekeeper
+from keelmirror.signer.timekeeper import Timekeeper
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.signing import SigningKey, sign_stamp, stored_keys
 from keelmirror.trust.tokens import reading_token, token_id
 from keelmirror.verify.beats import period
+from keelmirror.verify.bounds import Moment
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire import incidents, messages
@@ -95,7 +96,7 @@ class TimeSigner:
         with suppress(BadAnswer):
             if found:
                 self._root = self._root.follow(found.roots)
-                self._timekeeper.take(sent, self._stamps.read(nonce, found).time)
+                self._timekeeper.take(sent, self._stamps.read(nonce, found))
                 return True
         return False
 

@@ -1,17 +1,11 @@
 """A signer's bound on the time, which it has from the replicas and not from its own clock."""
 
-from typing import NamedTuple
-
 from keelmirror.trust.clock import Clock
 from keelmirror.verify.beats import allowance_ms
-from keelmirror.verify.state import Bound
+from keelmirror.verify.bounds import Bound, Moment
+from keelmirror.verify.stamps import Reading
 
 USABLE_AGES = 2  # times `max_age`: by then the last beat of a silent authority has long expired
-
-
-class Moment(NamedTuple):
-    since_boot: int
-    wall: int
 
 
 class Timekeeper:
@@ -19,23 +13,24 @@ class Timekeeper:
 
     def __init__(self, clock: Clock, max_age: float) -> None:
         self._clock, self._max_age = clock, max_age
-        self._last: tuple[Bound, Moment] | None = None
+        self._allowance = allowance_ms(max_age)
+        self._bound: Bound | None = None
 
     def moment(self) -> Moment:
-        return Moment(self._clock.since_boot(), self._clock.wall())
+        return Moment.on(self._clock)
 
-    def take(self, sent: Moment, time: int) -> None:
-        """The replicas' answer to a nonce. It replaces the last, so no error outlives the next."""
-        self._last = Bound(self._clock.boot(), sent.since_boot, time), sent
+    def take(self, sent: Moment, reading: Reading) -> None:
+        """The replicas' answer to a nonce. It replaces the last, so no error outlives the next.
+
+        One is passed over if only some of its stamps are beyond the bound: those clocks are fast.
+        """
+        now = self.now()
+        if now is None or not reading.earliest <= now + self._allowance < reading.time:
+            self._bound = Bound.of(reading, sent, self.moment())
 
     def now(self) -> int | None:
         """No earlier than the true time, or None if it cannot tell."""
-        if self._last is None:
+        bound, now = self._bound, self.moment()
+        if bound is None or now.since_boot - bound.sent > USABLE_AGES * self._max_age * 1000:
             return None
-        (bound, sent), now = self._last, self.moment()
-        passed = now.since_boot - sent.since_boot
-        # A virtual machine that was paused may have only its wall clock put right.
-        unnoticed = now.wall - sent.wall - passed
-        if passed > USABLE_AGES * self._max_age * 1000 or unnoticed > allowance_ms(self._max_age):
-            return None
-        return bound.at(now.since_boot)
+        return bound.at(now, self._allowance)

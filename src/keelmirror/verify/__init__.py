@@ -12,6 +12,8 @@ In the order in which trust flows:
     roots      the offline keys say whose signatures count
     beats      a majority of those say "at this time, the catalog had this root"
     stamps     and tell the time, to a client that does not know it
+    bounds     which its timer carries on
+    forks      whether two beats can be of one history
     state      the newest of all these: never older (P1), and fresh or useless (P3)
     leaves, merkle, proofs     what that catalog holds under a name
     pending                    and which of those files are revoked without saying so yet

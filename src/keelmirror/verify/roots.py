@@ -85,10 +85,15 @@ class Root:
             raise BadAnswer("a TUF root's threshold is not a majority of the replicas' keys")
         self._require_signatures_of(self)
 
+    def has_signed(self, other: "Root") -> bool:
+        """Whether this root's offline keys have signed another root of its cluster."""
+        keys, threshold = self._offline
+        signatures = ((key, other._signatures.get(id, b"")) for key, id in keys.items())
+        signed = sum(is_signed(key, other._message, it) for key, it in signatures)
+        return signed >= threshold and other.cluster == self.cluster
+
     def _require_signatures_of(self, signer: "Root") -> None:
-        keys, threshold = signer._offline
-        signatures = ((key, self._signatures.get(id, b"")) for key, id in keys.items())
-        if sum(is_signed(key, self._message, it) for key, it in signatures) < threshold:
+        if not signer.has_signed(self):
             raise BadAnswer(
                 f"TUF root {self.version} does not verify:"
                 f" it lacks the signatures of root {signer.version}'s offline keys"

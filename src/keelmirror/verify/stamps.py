@@ -29,6 +29,7 @@ class Stamp(Packed, frozen=True):
 class Reading(Packed, frozen=True):
     time: int  # no earlier than the true time when the nonce was sent
     index: int | None  # at or above every write saved by then; only replicas know it
+    earliest: int  # a right key had reached this time when the answer came
 
 
 def message(top: bytes, time: int, index: int) -> bytes:
@@ -53,8 +54,9 @@ def read(
     for keys in (root.key_ids, *(root.signers if nearby else ())):
         if len(good := _signed_by(keys, top, stamps)) >= root.threshold:
             # One of so many is right, so their latest time is no earlier than the truth.
-            time = sorted(each.time for each in good)[root.threshold - 1]
-            return Reading(time, max(it.index for it in good) if keys is root.key_ids else None)
+            times = sorted(each.time for each in good)
+            index = max(it.index for it in good) if keys is root.key_ids else None
+            return Reading(times[root.threshold - 1], index, times[-root.threshold])
     raise BadAnswer("an answer about the time lacks the signatures of a majority")
 
 

@@ -1,37 +1,24 @@
 """What a client trusts at one moment: a root, its newest beat, and a bound on the time."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from typing import Protocol
 
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import beats, stamps
 from keelmirror.verify.beats import Beat, Statement
+from keelmirror.verify.bounds import Bound, Clocks, Moment
+from keelmirror.verify.forks import Fork, contradict
 from keelmirror.verify.leaves import Packed
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NoncePath, Stamp
 
-DRIFT = 0.0002  # how much slower than true time a machine's timer may run
 RENEW_MS = 3_600_000
+FORKED = (
+    "the cluster has signed beats that contradict each other, so it has lost saved writes"
+    " and needs `keel repair`"
+)
 
 Roots = Iterable[tuple[int, bytes]]
-
-
-class Timer(Protocol):
-    def boot(self) -> str: ...
-
-    def since_boot(self) -> int: ...
-
-
-class Bound(Packed, frozen=True):
-    """When this boot was `sent` milliseconds old, the true time was no later than `time`."""
-
-    boot: str
-    sent: int
-    time: int
-
-    def at(self, since_boot: int) -> int:
-        return self.time + int((since_boot - self.sent) * (1 + DRIFT)) + 1
 
 
 class Saved(Packed, frozen=True):
@@ -40,25 +27,27 @@ class Saved(Packed, frozen=True):
     bound: Bound | None
     signers: tuple[bytes, ...] = ()  # of the head; format 1 did not keep them
     ancestors: tuple[bytes, ...] = ()  # of the root, oldest first; since format 3
+    fork: Fork | None = None  # since format 4
+    wall_is_behind: bool = False
 
 
 class TrustedState:
-    """Only verified input advances it. `wall` gives a vouched-for bound on the time, if any."""
+    """Only verified input advances it. With `trust_wall`, the wall clock does for a signed time."""
 
     _bound: Bound | None
-    _renewed: int  # since boot: when the newest answered nonce was sent
     asked_time: int  # since boot: when the newest nonce that replicas answered was sent
     current_index: int  # every write saved by then is at or below this
 
-    def __init__(
-        self, root: Root, max_age: float, timer: Timer, wall: Callable[[], int | None]
-    ) -> None:
+    def __init__(self, root: Root, max_age: float, clocks: Clocks, trust_wall: bool) -> None:
         self.root = self._configured = root
-        self._max_age, self._timer, self._wall = max_age, timer, wall
+        self._max_age, self._clocks, self._trust_wall = max_age, clocks, trust_wall
+        self._allowance = beats.allowance_ms(max_age)
         self.head: Statement | None = None
         self.on_disk: Statement | None = None  # the owner sets it, once a head is durable
         self.forgot = False  # the stored state was unusable, and the versions seen are lost
+        self.fork: Fork | None = None
         self._signers: tuple[bytes, ...] = ()
+        self._awaited_root = 0  # the version of a saved root that no chain has led to yet
         self._forget_time()
 
     # P1: never older than what it has seen.
@@ -68,6 +57,8 @@ class TrustedState:
         self._take_root(self.root.follow(roots))
         if beat.says != self.head:
             self._take_head(beat.says, beats.verified_signers(beat, self.root, whole=False))
+            if self.fork:
+                raise BadAnswer(FORKED)
         return beat.says
 
     def _take_root(self, root: Root) -> None:
@@ -79,29 +70,29 @@ class TrustedState:
         retires, self.root = not root.accepts_time_of(self.root), root
         if retires:
             self._forget_time()
-        if not root.is_majority(self._signers):
+        if root.version >= self._awaited_root and not root.is_majority(self._signers):
             self.head = None
+        if self.fork and not (self.head and root.is_majority(self.fork.signers)):
+            self.fork = None
 
     def _take_head(self, says: Statement, signers: Iterable[bytes]) -> None:
-        if self.head:
-            old, new = sorted((self.head, says), key=lambda each: each.index)
-            if new.version < old.version or (
-                new.version == old.version and new.record != old.record
-            ):
-                raise BadAnswer(
-                    f"the signed beats {old.index} and {new.index} contradict each other"
-                )
-            if says.index <= self.head.index:
-                return
-        self.head, self._signers = says, tuple(sorted(signers))
-        # A true upper bound on the time is never before a beat's date.
-        if self._bound and self._bound.at(self._timer.since_boot()) < self._earliest():
-            self._bound, self.asked_time, self._renewed = None, -RENEW_MS, -RENEW_MS
-        if (wall := self._wall()) is not None:
-            self._wall_is_behind = wall < self._earliest()
+        signers = tuple(sorted(signers))
+        if self.fork and says.version < self.fork.repaired:
+            return
+        if self.head and contradict(self.head, says):
+            self.fork = Fork.of(self.head, says, signers)
+        elif not self.head or (says.index > self.head.index and says.keys >= self.head.keys):
+            self.head, self._signers, self.fork = says, signers, None
+            now = Moment.on(self._clocks)
+            if self._bound and self._time_by(self._bound, now) is None:
+                self._bound, self.asked_time = None, -RENEW_MS
+            self._wall_is_behind |= self._trust_wall and now.wall < self._earliest()
 
     def saved(self) -> Saved:
-        return Saved(self.root.raw, self.head, self._bound, self._signers, self.root.ancestors)
+        root, behind = self.root, self._wall_is_behind
+        return Saved(
+            root.raw, self.head, self._bound, self._signers, root.ancestors, self.fork, behind
+        )
 
     def take_saved(self, saved: Saved) -> None:
         """Take in what a process has verified before, which may have had another configuration.
@@ -112,72 +103,84 @@ class TrustedState:
         chain = (*saved.ancestors, saved.root)
         with suppress(BadAnswer):
             self._take_root(self.root.follow(enumerate(chain, root.version - len(chain) + 1)))
-        related = saved.root in (*self.root.ancestors, self.root.raw)
+        related = saved.root in (*self.root.ancestors, self.root.raw) or self.root.has_signed(root)
         same_keys = self.root.key_ids.keys() >= root.key_ids.keys()
         signers = saved.signers
         if saved.head and not signers and (related or same_keys):
             first = self._configured
             signers = tuple((first if first.version == saved.head.keys else root).key_ids)
-        if saved.head and saved.head.keys <= self.root.version and self.root.is_majority(signers):
+        ahead = related and root.version > self.root.version  # its keys may be newer than these
+        if ahead:
+            self._awaited_root = max(self._awaited_root, root.version)
+        if saved.head and (ahead or self.root.is_majority(signers)):
             self._take_head(saved.head, signers)
+            self._take_fork(saved.fork)
         elif not related and self.head is None:
             self.forgot = True  # it may have taken the place of a later beat of this cluster
-        if saved.bound and self.root.accepts_time_of(root):
-            self._tighten(saved.bound)
+        self._wall_is_behind |= saved.wall_is_behind
+        self._tighten(saved.bound if self.root.accepts_time_of(root) else None)
+
+    def _take_fork(self, fork: Fork | None) -> None:
+        if fork and self.head and self.root.is_majority(fork.signers):
+            reached = self.fork.repaired if self.fork else self.head.version
+            self.fork = fork if fork.repaired > reached else self.fork
 
     # P3: fresh by a bound on the true time, or else useless.
 
     def take_time(
         self,
         nonce: bytes,
-        sent: int,
+        sent: Moment,
         path: NoncePath,
         stamped: Sequence[Stamp],
         roots: Roots,
         *,
         nearby: bool = False,
     ) -> None:
-        """Verify the answer to a nonce that was made when this boot was `sent` ms old."""
+        """Verify the answer to a nonce that was made at the moment `sent`."""
         self._take_root(self.root.follow(roots))
         reading = stamps.read(nonce, path, stamped, self.root, nearby=nearby)
-        self._tighten(Bound(self._timer.boot(), sent, reading.time))
-        self._renewed = max(self._renewed, sent)
+        self._tighten(Bound.of(reading, sent, Moment.on(self._clocks)))
         # Each answer suffices, so an index that is too high lasts only until the next.
-        if reading.index is not None and sent >= self.asked_time:
-            self.asked_time, self.current_index = sent, reading.index
+        if reading.index is not None and sent.since_boot >= self.asked_time:
+            self.asked_time, self.current_index = sent.since_boot, reading.index
 
     def _forget_time(self) -> None:
         self._bound, self._wall_is_behind = None, False
-        self.asked_time, self._renewed, self.current_index = -RENEW_MS, -RENEW_MS, 0
+        self.asked_time, self.current_index = -RENEW_MS, 0
 
     def _earliest(self) -> int:
-        return self.head.dated - beats.allowance_ms(self._max_age) if self.head else 0
+        return self.head.dated - self._allowance if self.head else 0
 
-    def _tighten(self, bound: Bound) -> None:
-        now = self._timer.since_boot()
-        if bound.boot != self._timer.boot() or bound.sent > now or bound.at(now) < self._earliest():
-            return
-        if self._bound is None or bound.at(now) < self._bound.at(now):
-            self._bound = bound
+    def _time_by(self, bound: Bound | None, now: Moment) -> int | None:
+        """A true upper bound on the time is never before a beat's date."""
+        time = bound.at(now, self._allowance) if bound else None
+        return time if time is not None and time >= self._earliest() else None
+
+    def _tighten(self, bound: Bound | None) -> None:
+        now = Moment.on(self._clocks)
+        good = [it for it in (self._bound, bound) if it and self._time_by(it, now) is not None]
+        self._bound = good[0].joined(good[-1], self._allowance) if good else None
+        if self._trust_wall and (time := self._time_by(self._bound, now)) is not None:
+            self._wall_is_behind = now.wall < time - self._allowance
 
     def now(self) -> int | None:
         """No earlier than the true time, or None if this machine cannot tell."""
-        wall = None if self._wall_is_behind else self._wall()
-        asked = self._bound.at(self._timer.since_boot()) if self._bound else None
-        return min((bound for bound in (wall, asked) if bound is not None), default=None)
+        now = Moment.on(self._clocks)
+        if self._bound and (time := self._bound.at(now, self._allowance)) is not None:
+            return time
+        return now.wall if self._trust_wall and not self._wall_is_behind else None
+
+    def has_bound(self) -> bool:
+        return self._bound is not None
 
     def wants_index(self) -> bool:
         return self.forgot and not self.current_index
 
     def wants_time(self) -> bool:
         """Whether a nonce should be sent even though nothing has been refused."""
-        if self.wants_index():
-            return True
-        if not self._wall_is_behind and self._wall() is not None:
-            return False
-        return not self._bound or (
-            self._timer.since_boot() - max(self._bound.sent, self._renewed) > RENEW_MS
-        )
+        old = self._bound and self._clocks.since_boot() - self._bound.sent > RENEW_MS
+        return self.wants_index() or self.now() is None or bool(old)
 
     def is_recent(self, dated: int) -> bool:
         """Whether a beat of this date is at most two periods old."""
@@ -204,12 +207,16 @@ class TrustedState:
         now = self.now()
         if says is None:
             return "no mirror has sent a beat"
+        if self.fork:
+            return FORKED
         if now is None:
             return "this machine's clock is not known to be right, and no mirror could ask the time"
         if self.may_have_gone_back(says):
             return "this client's state was lost, and no mirror could show that it is up to date"
         if says.keys != self.root.version:  # a later beat may have been forgotten with its keys
             return f"no mirror has sent a beat under root {self.root.version}"
+        if self.root.version < self._awaited_root:
+            return f"no mirror has sent root {self._awaited_root}, which this client has seen"
         if now >= self.root.expires_ms:
             return f"root {self.root.version} has expired"
         limit = min(says.lifetime, beats.lifetime_ms(self._max_age))

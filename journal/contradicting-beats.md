@@ -1,0 +1,34 @@
+# Beats that contradict each other
+
+## The problem
+
+A cluster that came back from a snapshot signs a second history. A client refused the beats that contradicted its own,
+and kept nothing of them. Two publishes later the other history's version was higher, and the client took it.
+
+An upgraded home lost its beat in another way: it had no chain to its saved root, so root and beat were both dropped.
+
+## Options
+
+| | |
+|---|---|
+| Require records that lead from the client's own version | Not built. After a restore or a long absence there are none. |
+| Refuse for good | Not built. Every home would have to be erased after a repair, which forgets more. |
+| Save the contradiction, and refuse until a repair's version or new keys | Kept. |
+
+A repair starts at its date in milliseconds, or a million above what any node has. So the client waits for a version that
+is above the earlier beat's date, and half a million above both versions. Writes alone reach neither.
+
+Comparing indexes and versions is not enough. After a snapshot that is hours old, the index stays below the client's for
+hours, and those beats look like a mirror's replays. Their dates give them away: an earlier index with a lower version,
+dated more than a beat's lifetime later, counts as a contradiction too.
+
+A saved root that the trusted root's offline keys have signed is this cluster's, with or without a chain. It is still not
+adopted. If it is later, its beat is kept and nothing is released until a mirror has supplied the roots between. If it is
+earlier, the state does not count as lost.
+
+## Cost, and what is left
+
+- Machines that saw a contradiction are down until `keel repair`, also for valid files.
+- If a majority's clocks are put back by over 85 s, a beat from before that, shown after a later write, is taken for a contradiction. A repair ends that too.
+- A client that saw none of the other history before that overtook its own cannot tell.
+- Retiring one key of a beat that has a bare majority ends the refusal, as it drops such a head.

@@ -1,0 +1,133 @@
+"""What a cluster's keys have signed is never forgotten, and that includes a contradiction."""
+
+import shutil
+from contextlib import suppress
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from keelmirror.client.trusted import Trusted
+from keelmirror.disk import seal
+from keelmirror.errors import BadAnswer
+from keelmirror.trust.signing import SigningKey
+from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.roots import Root
+from tests.support.cluster import eventually
+from tests.support.fetching import publish
+from tests.support.signing import (
+    KEYS,
+    OFFLINE,
+    ROOT,
+    START,
+    STRANGER,
+    TRUSTING,
+    HandClock,
+    head,
+    show,
+    statement,
+)
+
+NEW_KEYS = [SigningKey(bytes([number]) * 32) for number in range(20, 23)]
+
+
+def after(root, keys):
+    return Root(make_root(root, [OFFLINE], [key.public for key in keys])[0])
+
+
+def is_fresh(trusted):
+    return trusted.staleness(trusted.head) is None
+
+
+def test_a_machine_that_saw_the_cluster_go_back_refuses_until_a_repair(cluster, tmp_path):
+    def fetch(name, code):
+        words = "fetch", f"pkg:npm/{name}@1.0.0", "--to", "out", "--timeout", 5
+        return cluster.keel(*words, home="witness", code=code)
+
+    nodes = cluster.names()
+    publish(cluster, tmp_path, "bad", "good")
+    cluster.down()
+    for name in nodes:
+        shutil.copytree(cluster.data(name), tmp_path / name, symlinks=True)
+    cluster.up()
+    cluster.revoke("pkg:npm/bad@1.0.0")
+    eventually(lambda: fetch("bad", None).returncode == 3)
+
+    cluster.cut_power("authority-0")
+    cluster.wipe(*nodes)
+    for name in nodes:
+        (tmp_path / name).rename(cluster.data(name))
+    cluster.up()
+    publish(cluster, tmp_path, "rival")
+    eventually(lambda: "keel repair" in fetch("good", None).stderr)
+    for name in ("later", "latest"):
+        publish(cluster, tmp_path, name)
+    assert "keel repair" in fetch("bad", 4).stderr
+
+    cluster.stop("authority-0")
+    cluster.keel("repair", "--config", cluster.deployment.node_file("authority-0"))
+    cluster.up()
+    eventually(lambda: fetch("good", None).returncode == 0)
+
+
+RIVALS = {
+    "a lower version": statement(60, 4),
+    "another record": statement(60, 5, record=b"x" * 32),
+    "an earlier index, signed later": statement(20, 4, dated=START + 90_000),
+}
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+@pytest.mark.parametrize("seen_by", ["one process", "two processes"])
+@pytest.mark.parametrize("cure", ["a repair", "new keys"])
+async def test_a_contradiction_outlasts_later_beats_and_restarts(tmp_path, rival, seen_by, cure):
+    clock, dated = HandClock(START + 90_000), START + 90_000
+    first, second = (Trusted(TRUSTING, tmp_path, clock) for _ in range(2))
+    show(first, head(statement(50, 5), KEYS[1:]))
+    with suppress(BadAnswer):
+        show(first if seen_by == "one process" else second, head(RIVALS[rival]))
+    await first.sync()
+    await second.sync()
+
+    trusted = Trusted(TRUSTING, tmp_path, clock)
+    with pytest.raises(BadAnswer, match="contradict"):
+        show(trusted, head(statement(99, 9, dated)))
+    assert "keel repair" in trusted.staleness(trusted.head)
+
+    if cure == "a repair":
+        show(trusted, head(statement(dated, dated, dated, record=b"n" * 32)))
+    else:
+        roots = [(2, after(ROOT, [STRANGER, *KEYS[1:]]).raw)]
+        show(trusted, head(statement(99, 9, dated, keys=2), KEYS[1:], roots))
+    await trusted.sync()
+    assert is_fresh(trusted) and is_fresh(Trusted(TRUSTING, tmp_path, clock))
+
+
+@pytest.mark.parametrize("keys", [KEYS, NEW_KEYS], ids=["renewed", "rotated"])
+async def test_a_beat_under_a_root_that_was_saved_without_its_chain_is_kept(tmp_path, keys):
+    third = after(second := after(ROOT, keys), keys)
+    roots, trusted = [(2, second.raw), (3, third.raw)], Trusted(TRUSTING, tmp_path, HandClock())
+    show(trusted, head(statement(9, 5, keys=3), keys[:2], roots))
+    await trusted.sync()
+    saved = trusted.saved()
+    format_2 = msgspec.msgpack.encode((saved.root, saved.head, None, saved.signers))
+    (trusted.folder / "trusted").write_bytes(seal(2, format_2))
+
+    for older in (statement(8, 4), statement(99, 9)):
+        upgraded = Trusted(TRUSTING, tmp_path, HandClock())
+        show(upgraded, head(older))
+        assert upgraded.head == saved.head and not is_fresh(upgraded)
+        await upgraded.sync()
+    show(upgraded, head(statement(10, 5, keys=3), keys[:2], roots))
+    await upgraded.sync()
+    assert is_fresh(Trusted(TRUSTING, tmp_path, HandClock()))
+
+
+async def test_a_later_configuration_knows_the_saved_root_for_its_own_clusters(tmp_path):
+    trusted = Trusted(TRUSTING, tmp_path, HandClock())
+    show(trusted, head(statement(9)))
+    await trusted.sync()
+    config = replace(TRUSTING, root=after(after(ROOT, NEW_KEYS), NEW_KEYS).raw.decode())
+    updated = Trusted(config, tmp_path, HandClock())
+    show(updated, head(statement(10, keys=3), NEW_KEYS[:2]))
+    assert is_fresh(updated)

@@ -1,0 +1,76 @@
+"""A clock that another has shown to be wrong counts no more until it is checked again."""
+
+import os
+
+import pytest
+
+from keelmirror.client.trusted import Trusted
+from keelmirror.signer.timekeeper import Timekeeper
+from keelmirror.verify.bounds import Moment
+from keelmirror.verify.stamps import Reading
+from tests.support.signing import (
+    CONFIG,
+    START,
+    TRUSTING,
+    HandClock,
+    head,
+    show,
+    statement,
+    time_answer,
+)
+
+HOUR = 3_600_000
+
+
+def tell(trusted, sent, *times):
+    nonce = os.urandom(32)
+    trusted.take_time(nonce, sent, [], time_answer(nonce, times).stamps, [])
+
+
+async def test_a_trusted_clock_that_was_behind_counts_again_only_once_it_is_checked(tmp_path):
+    first = Trusted(TRUSTING, tmp_path, HandClock(START - HOUR))
+    show(first, head(statement(1)))
+    await first.sync()
+    caught_up = Trusted(TRUSTING, tmp_path, clock := HandClock(START, boot="second"))
+    assert caught_up.now() is None
+    show(caught_up, head(statement(2)))
+    assert caught_up.now() is None
+
+    tell(caught_up, Moment.on(clock), START + HOUR, START + HOUR)
+    assert caught_up.now() > START + HOUR
+    await caught_up.sync()
+    put_right = Trusted(TRUSTING, tmp_path, clock := HandClock(START + HOUR, boot="third"))
+    assert put_right.now() is None
+
+    tell(put_right, Moment.on(clock), START + HOUR, START + HOUR)
+    await put_right.sync()
+    assert Trusted(TRUSTING, tmp_path, HandClock(START + HOUR, boot="fourth")).now()
+
+
+def test_an_answer_from_before_a_suspension_gives_no_bound(tmp_path):
+    trusted = Trusted(CONFIG, tmp_path, clock := HandClock())
+    sent = Moment.on(clock)
+    clock.offset += HOUR
+    tell(trusted, sent, START, START)
+    assert trusted.now() is None and trusted.wants_time()
+
+
+@pytest.mark.parametrize(("late", "replaced"), [((HOUR, HOUR), True), ((0, HOUR), False)])
+async def test_a_later_time_replaces_the_bound_unless_one_fast_clock_explains_it(
+    tmp_path, late, replaced
+):
+    clock, keeper = HandClock(), Timekeeper(HandClock(), 90)
+    idle, busy = (Trusted(CONFIG, tmp_path, clock) for _ in range(2))
+    show(idle, head(statement(1)))
+    tell(idle, Moment.on(clock), START, START)
+    keeper.take(keeper.moment(), Reading(START, 1, START))
+    await idle.sync()
+
+    clock.uptime += 10
+    busy.reload()
+    tell(busy, Moment.on(clock), *(START + it for it in late))
+    keeper.take(keeper.moment(), Reading(START + max(late), 1, START + min(late)))
+    await busy.sync()
+    idle.reload()
+    for each in (busy, idle, Trusted(CONFIG, tmp_path, clock), keeper):
+        assert (each.now() >= START + HOUR) == replaced
