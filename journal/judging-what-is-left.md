@@ -37,6 +37,8 @@ stopped file that it was excused, the agent's refusal of that request makes it e
 
 - At first every judgement told later ones where to begin, also one that had read only what was new. So a `uv --version` after an unseen
   install hid that install from the `keel run` above. Only a reading of a whole folder counts now.
+- To find a wheel by its local label, `keel run` took over `keel check`'s lookup of unlisted versions. That has intake list the project, so
+  any environment's own `pip` made an install depend on upstream. The suite missed it, and an older fault's script showed it. It now asks only the catalog.
 - Yarn 1 was let through with `--production`, and failed: it downloads development dependencies all the same. It is refused beforehand again.
 
 - `keel check`'s walk counts everything in `node_modules/.pnpm`. pnpm keeps what nothing links to for seven days, so by reading, a

@@ -213,3 +213,14 @@ def test_npms_login_reaches_the_registry_that_it_is_for(site, upstream):
         (folder / ".npmrc").write_text(f"registry={url}/\n{login}\nupdate-notifier=false\n")
         site.npm(folder, "view", "behind-a-login", code=None)
     assert logins == {"Bearer secret"}
+
+
+def test_an_install_asks_no_upstream_about_what_is_already_installed(site, upstream):
+    upstream.add_python("newcomer", "1")
+    (info := site.folder() / "our_secret-1.0.dist-info").mkdir()
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: our-secret\nVersion: 1.0\n")
+    asked = []
+    upstream.twists[".*our-secret.*"] = lambda _: asked.append(1) or Said(503)
+    command = [VENV / "bin/uv", "pip", "install", "--python", VENV, "--target", info.parent]
+    site.keel("run", "--", *command, "newcomer")
+    assert not asked

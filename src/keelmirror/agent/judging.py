@@ -67,13 +67,16 @@ class Judge:
                 result[holding.path, pin] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
 
-    async def with_listed_versions(self, holdings: Sequence[Holding]) -> list[Holding]:
+    async def with_listed_versions(
+        self, holdings: Sequence[Holding], *, from_upstream: bool = True
+    ) -> list[Holding]:
         """Adds the listed versions that installed packages may be, which state an unlisted one."""
         pins = (pin for holding in holdings for pin in holding.pins)
         stated = list({it.release for it in pins if it.release and it.installed and not it.digests})
         refusals = await self._client.verdicts(stated) if stated else []
         unlisted = [stated[it.position] for it in refusals if it.cause is Cause.UNLISTED]
-        found = await self._client.lookup([it.whole for it in unlisted]) if unlisted else []
+        wholes = [it.whole for it in unlisted]
+        found = await self._client.lookup(wholes, from_upstream=from_upstream) if wholes else []
         others: dict[Target | None, set[Target]] = {}
         for release, leaves in zip(unlisted, found, strict=True):
             may_become = ecosystem(release.ecosystem).finder().may_become

@@ -70,7 +70,8 @@ class Service:
 
     async def as_listed(self, holdings: Sequence[Holding]) -> list[Holding]:
         """With the listed versions that installed packages may be. The others stay the same."""
-        listed = await self.judge.with_listed_versions(holdings)
+        # An install must neither wait for an upstream, nor tell it the names of private packages.
+        listed = await self.judge.with_listed_versions(holdings, from_upstream=False)
         return [old if old == new else new for old, new in zip(holdings, listed, strict=True)]
 
     async def stopped(self, holdings: Sequence[Holding]) -> dict[Pin, Refusal]:
