@@ -29,6 +29,7 @@ LOCAL_FILE = Path(".keel/admin.toml")  # which `keel up` writes in the working f
 CLUSTER_SETTINGS = "cluster"
 MIRRORS_SETTING = "mirrors"
 SIGNERS_SETTING = "signers"  # likewise
+INTAKES_SETTING = "intakes"
 # And this one has all the URLs of each replica that has moved, by name, with the present one last.
 MOVES_SETTING = "moves"
 Moves = dict[str, tuple[str, ...]]

@@ -62,7 +62,7 @@ async def counting_for_ever(cluster, monkeypatch):
         OriginStore(catalog_writer, Path(config.dir)),
         [cluster.url(name) for name in PEERS],
     )
-    inventory = BlobInventory(origin, caller, peers, [])
+    inventory = BlobInventory(origin, caller, peers)
     tasks = [
         asyncio.create_task(follow(catalog_writer, caller, peers[0], 120, catalog_writer.announce))
     ]

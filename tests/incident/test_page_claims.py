@@ -141,3 +141,12 @@ def test_a_withdrawn_token_is_called_so(cluster, page, tmp_path):
     signed_in(cluster, page, (tmp_path / "ana.toml").read_text().partition("\nroot")[0])
     token(cluster, "withdraw", "ana")
     expect(page.locator("#trouble")).to_contain_text("withdrawn or has expired")
+
+
+def test_an_intake_node_that_was_added_later_is_shown_when_it_dies(make_cluster, page):
+    cluster = make_cluster(mirrors=1)
+    cluster.keel("up", "--dir", cluster.folder, "--upstream", f"npm={cluster.spare_url()}")
+    cluster.kill("intake-0")
+    as_admin(cluster, page)
+    expect(page.locator("#review .failure")).to_contain_text("alerts are missing (intake-0")
+    expect(page.locator("#nodes tbody tr", has_text="intake-0")).to_contain_text("unreachable")

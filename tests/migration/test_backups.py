@@ -14,7 +14,7 @@ from tests.migration.upgrading import (
     on_replica,
 )
 from tests.support.blobs import on_disk
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, listens
 from tests.support.operating import token, write_and_install
 from tests.support.packages import wheel
 
@@ -81,6 +81,11 @@ def test_a_restore_keeps_what_the_mirrors_have_learned_since(site, backup, mirro
     log = events(writer)
 
     new.wipe("authority-0")
+    if mirrors == "released":  # which take only a token that could write
+        assert "upgrade it first" in on_replica(new, "restore", backup, code=1).stderr
+        new.restart("mirror-0", "mirror-1", wait=False)
+        for name in ("mirror-0", "mirror-1"):
+            eventually(lambda name=name: listens(new.deployment.topology.node(name).port))
     on_replica(new, "restore", backup)
     new.stop("mirror-0", "mirror-1")
     new.up()

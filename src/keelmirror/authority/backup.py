@@ -137,7 +137,7 @@ async def _copy(
                 f"the backup was left as it is: the authority lacks {lost:,} of its catalog's"
                 " leaves. Restore the authority from it, or back up into another folder"
             )
-        await BlobInventory(origin, caller, replicas, []).fill()
+        await BlobInventory(origin, caller, replicas).fill()
         lacking = await _count(origin, writer.view())
         if not lacking.files or (before and lacking.files >= before.files):
             return lacking

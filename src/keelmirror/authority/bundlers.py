@@ -17,7 +17,7 @@ from keelmirror.wire.incidents import SPELLED_OUT, Bundlers, Who
 
 
 async def serve_bundlers(guarded: GuardedBlobStore, request: web.Request) -> web.Response:
-    if not {"revoke", "audit"} & set(request[GRANT].scopes):
+    if not (request[GRANT].may_review or "audit" in request[GRANT].scopes):
         raise web.HTTPForbidden(text="this token lacks both the scopes revoke and audit")
     targets = read_targets((await read_message(request, Who)).targets)
     return reply(await find_bundlers(guarded.signed_catalog.view(), guarded.store, targets))

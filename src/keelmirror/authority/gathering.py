@@ -20,7 +20,7 @@ from keelmirror.verify.beats import Beat
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import Root
 from keelmirror.wire import frames, messages
-from keelmirror.wire.calls import NODE_FAILURES, describe
+from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Dump, Status, decode
 
@@ -111,7 +111,7 @@ class Gathering:
         return sorted(self._views(), key=lambda view: view.version)[-1:]
 
     def _removed(self) -> set[str]:
-        """Those of the known mirrors. Their machines are no longer to see this replica's token."""
+        """Those of the known mirrors."""
         names: set[str] = set()
         for view in self._newest():
             for text in view.settings(TOKEN_SETTINGS).values():
@@ -176,6 +176,8 @@ class Gathering:
             self._offers.append(offer)
         except (*NODE_FAILURES, msgspec.DecodeError, StopAsyncIteration) as error:
             self._failures[peer.name] = describe(error)
+            if isinstance(error, HttpError) and error.status == 403:
+                self._failures[peer.name] = "it runs 0.3.0 or an earlier release: upgrade it first"
 
     async def _load(self, holders: list[_Offer]) -> CatalogWriter:
         failures = []

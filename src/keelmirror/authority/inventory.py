@@ -23,6 +23,7 @@ from keelmirror.node.pulling import BlobSource, NodeSource, copy_blobs
 from keelmirror.node.server import reply
 from keelmirror.node.serving import Arrival
 from keelmirror.node.time_slices import TimeSlicer
+from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify.leaves import Blob, Entry, Project, State, decode_leaves
 from keelmirror.verify.records import decode_delta
 from keelmirror.wire.calls import NODE_FAILURES
@@ -50,11 +51,15 @@ class BlobInventory:
     """Fetches every blob that the catalog names, but for files that have moved to the stores."""
 
     def __init__(
-        self, origin: OriginStore, caller: Caller, peers: list[str], others: list[str]
+        self,
+        origin: OriginStore,
+        caller: Caller,
+        peers: list[str],
+        mirrors: Callable[[], list[str]] = list,
     ) -> None:
         self._origin, self._signed_catalog, self._caller = origin, origin.signed_catalog, caller
         self._peers, self._holders = peers, Holders(caller, peers)
-        self._others = others  # mirrors, which may still have what every replica has lost
+        self._mirrors, self._turn = mirrors, 0  # they may still have what every replica has lost
         self._missing: set[Blob] = set()
         self._checked = 0  # the version up to which what is not in `_missing` is here
         self._counted = False  # by going through the whole catalog, and not on the mark's word
@@ -132,8 +137,9 @@ class BlobInventory:
         """Try once for everything. Returns how many blobs are known to be missing still."""
         if not self._counted:
             await self._check_all()
-        await self._keep_up(len(self._missing), self._others[:1])
-        self._others = self._others[1:] + self._others[:1]
+        mirrors = self._mirrors() if self._missing else []
+        turn = self._turn = (self._turn + 1) % max(len(mirrors), 1)
+        await self._keep_up(len(self._missing), mirrors[turn : turn + 1])
         return len(self._missing)
 
     async def _keep_up(self, most: int, others: list[str]) -> None:
@@ -238,7 +244,9 @@ class BlobInventory:
         peers = [self._node(url, climb=True) for url in self._peers]
         stores: list[BlobSource] = [store for store in self._origin.stores if not store.down]
         sources = [*stores, *peers] if stores_first else [*peers, *stores]
-        for source in (*sources, *map(self._node, others)):
+        weaker = self._caller.showing(auditing_token)
+        sources += [NodeSource(self._origin.guarded, weaker, it, PATIENCE, False) for it in others]
+        for source in sources:
             if not (blobs := await self._still_wanted(blobs)):
                 return []
             try:

@@ -20,6 +20,7 @@ from keelmirror.authority.member import Member, settings_of
 from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.receipts import Copier
 from keelmirror.authority.review import serve_stops
+from keelmirror.authority.roster import serve_permit, serve_roster
 from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.stores.main import Stores
 from keelmirror.authority.writing import serve_write
@@ -34,7 +35,7 @@ from keelmirror.node.membership import MEMBERSHIP
 from keelmirror.node.monitor import Monitor
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.replicas import serve_replicas
-from keelmirror.node.server import GRANT, Handler, Server, read_message, reply
+from keelmirror.node.server import GRANT, Handler, Server, mirrors_of, read_message, reply
 from keelmirror.node.serving import BlobService
 from keelmirror.node.signed_catalog import AUDIT_FIRST_BYTES, CatalogWriter, is_sound
 from keelmirror.signin.routes import SignInRoutes
@@ -43,8 +44,10 @@ from keelmirror.trust.clock import SYSTEM
 from keelmirror.webhooks.notifier import Notifier
 from keelmirror.wire import incidents, messages, writes
 from keelmirror.wire.http import Caller
+from keelmirror.wire.members import ROSTER
 from keelmirror.wire.messages import Status, Time, TimeAsk
 from keelmirror.wire.replicas import REPLICAS
+from keelmirror.wire.wants import PERMIT
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +76,7 @@ class Authority:
         self.copier = Copier(self.origin, caller, settings, member.status)
         peers = [config.authorities[peer].url for peer in settings.peers]
         self.inventory = BlobInventory(
-            self.origin, caller, peers, [mirror.url for mirror in config.mirrors]
+            self.origin, caller, peers, lambda: [it.url for it in mirrors_of(catalog_writer)]
         )
         self.stores = Stores(self.origin, self.inventory, self._leads)
         self.origin.on_trouble = member.give_way
@@ -108,10 +111,10 @@ class Authority:
         route("POST", incidents.BUNDLERS, None, partial(serve_bundlers, self.origin.guarded))
         route("POST", incidents.STOPS, None, partial(serve_stops, self.origin.guarded))
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
-        replicas = partial(
-            serve_replicas, catalog_writer, lambda: self.member.signer.key(catalog_writer.root())
-        )
+        replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
+        route("POST", ROSTER, "read", partial(serve_roster, catalog_writer, self._key), always=True)
+        route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True)
         route("POST", writes.WRITE, None, self._write, always=True)
@@ -204,17 +207,21 @@ class Authority:
 
     async def _catalog(self, request: web.Request) -> web.StreamResponse:
         # Replicas that are all recovering may need each other's catalogs to finish.
-        if not self.member.serving() and "replica" not in request[GRANT].scopes:
+        replicas = {f"node:{peer.name}" for peer in self.config.authorities}
+        if not self.member.serving() and request[GRANT].name not in replicas:
             raise web.HTTPServiceUnavailable(text="catching up")
         return await serve_catalog(self.catalog_writer, request)
 
     async def _stamp(self, request: web.Request) -> web.Response:
         ask = await read_message(request, TimeAsk)
-        index, key = self.member.last_index(), self.member.signer.key(self.catalog_writer.root())
+        index, key = self.member.last_index(), self._key()
         if index is None or key is None:
             raise web.HTTPServiceUnavailable(text="this replica is recovering, or has no key")
         stamp = signing.sign_stamp(ask.nonce, SYSTEM.wall(), index, key)
         return reply(Time([], [stamp], self.catalog_writer.roots_after(ask.keys)))
+
+    def _key(self) -> signing.SigningKey | None:
+        return self.member.signer.key(self.catalog_writer.root())
 
     def _leads(self) -> bool:
         return self.member.sequencer is not None
@@ -271,7 +278,7 @@ class Authority:
         status.stocked = self.inventory.stocked()
         status.disk = state.disk.value if state.disk else ""
         status.whole = self.inventory.whole() if status.serving else 0
-        keyless = not member.signer.key(self.catalog_writer.root())
+        keyless = not self._key()
         apart = ", ".join(self.config.authorities[peer].name for peer in state.clocks_apart)
         warnings = (
             member.alarm.warning(),

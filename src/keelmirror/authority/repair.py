@@ -26,6 +26,7 @@ from keelmirror.node import data_folder
 from keelmirror.node.server import sole_use
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify.leaves import AuditEvent, setting_key
 from keelmirror.verify.records import Record
 from keelmirror.wire.http import Caller
@@ -55,7 +56,7 @@ async def stopped(config: NodeConfig) -> AsyncIterator[Caller]:
     settings_of(config)
     with sole_use(config, f"{config.name} is running: stop it first"):
         shutil.rmtree(_scratch(config), ignore_errors=True)
-        caller = Caller(config.token, config.ca)
+        caller = Caller(auditing_token(config.token), config.ca)
         try:
             yield caller
         finally:

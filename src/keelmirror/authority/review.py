@@ -13,7 +13,7 @@ from keelmirror.wire.incidents import StopsAsk
 
 
 async def serve_stops(guarded: GuardedBlobStore, request: web.Request) -> web.Response:
-    if not {"revoke", "audit"} & set(request[GRANT].scopes):
+    if not (request[GRANT].may_review or "audit" in request[GRANT].scopes):
         raise web.HTTPForbidden(text="this token lacks both the scopes revoke and audit")
     ask = await read_message(request, StopsAsk)
     target = read_targets([ask.target])[0] if ask.target else None

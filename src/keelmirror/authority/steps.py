@@ -8,6 +8,7 @@ import msgspec
 
 from keelmirror.config import (
     CLUSTER_SETTINGS,
+    INTAKES_SETTING,
     MIRRORS_SETTING,
     MOVES_SETTING,
     SECOND_PERSON_SETTING,
@@ -272,7 +273,7 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
         shape: object = Grant
     elif op.group == CLUSTER_SETTINGS:
         shapes = {MIRRORS_SETTING: list[Peer], SIGNERS_SETTING: list[Peer], MOVES_SETTING: Moves}
-        shapes[WEBHOOKS_SETTING] = SealedWebhooks
+        shapes |= {WEBHOOKS_SETTING: SealedWebhooks, INTAKES_SETTING: list[Peer]}
         shape = {**shapes, SIGN_IN_SETTING: SignInPolicy, SECOND_PERSON_SETTING: int | None}.get(
             op.name, object
         )

@@ -18,6 +18,7 @@ from keelmirror.verify.leaves import (
     Hold,
     HoldSource,
     HoldStatus,
+    Leaf,
     Project,
     Release,
     State,
@@ -100,6 +101,8 @@ def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
     op, target, prefix = step
     if op.advised and any(is_published_here(plan, *row) for row in files):
         raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
+    if op.advised and op.seen and not _is_advised(plan, target, files):
+        raise Objection("rejected", f"no advisory holds {target} any more: review it again")
     for key, entry in files if target.project else ():
         rows = (
             plan.others_naming(key, entry) if entry.digest and entry.role is FileRole.CODE else ()
@@ -122,6 +125,23 @@ def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
         if release.state is not State.REVOKED:
             release = replace(release, state=State.REVOKED, reason=op.reason)
         plan.amend(key, release)
+
+
+def _is_advised(plan: Overlay, target: Target, files: Files) -> bool:
+    """Whether an advisory holds it now. So it is, for a repeated op, if it is revoked."""
+    stop = target.digest and plan.stop_of(target.digest)
+    asked: list[tuple[Target, list[Leaf]]] = [
+        (target, [*plan.owners(target.prefix)] if target.project else [stop] if stop else [])
+    ]
+    for key, entry in files:
+        stop = entry.digest and plan.stop_of(entry.digest)
+        leaves: list[Leaf] = [entry, *plan.owners(key), *([stop] if stop else [])]
+        asked.append((Target.of(entry).with_digest(entry.digest), leaves))
+    return any(
+        each.ruling(leaves).state is State.REVOKED
+        or any(hold.source is HoldSource.ADVISORY for hold in each.holds(leaves))
+        for each, leaves in asked
+    )
 
 
 def is_published_here(plan: Overlay, key: bytes, entry: Entry) -> bool:

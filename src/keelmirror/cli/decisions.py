@@ -56,7 +56,9 @@ def revocation(stops: Stops) -> ReviewDecision:
             f"Left out: {left} that no version can have, such as {min(unreadable)[:300]}"
         )
     return ReviewDecision(
-        [Stop("revoke", it, reasons[it], advised=True) for it in targets], lines, caveats
+        [Stop("revoke", it, reasons[it], seen=stops.version, advised=True) for it in targets],
+        lines,
+        caveats,
     )
 
 

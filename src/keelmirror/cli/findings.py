@@ -81,6 +81,7 @@ def fields(stops: Stops) -> dict[str, object]:
     ]
     result: dict[str, object] = {
         "version": stops.version,
+        "doubt": stops.doubt or None,
         "counts": {source.name.lower(): by_source[source] for source in HoldSource},
         "holds": [_hold_fields(it) for it in findings if it.standing != "revoked"],
         "doubts": sorted(doubts, key=lambda doubt: not doubt["admitted"]),

@@ -8,11 +8,11 @@ import click
 import msgspec
 import uvloop
 
+from keelmirror.cli.members import current_config
 from keelmirror.cli.options import TimeParameter, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import finish, note, table
 from keelmirror.cli.targets import from_option, gather
-from keelmirror.config import load_client_config
 from keelmirror.errors import inert
 from keelmirror.incident.queries import read_log
 from keelmirror.wire.incidents import ACTIONS, Event, LogAsk, utc
@@ -57,7 +57,8 @@ def log(
         subjects=None if full or as_json else SHOWN,
     )
     with progress("Reading the log"):
-        node, page = uvloop.run(read_log(load_client_config(to="inspect"), ask, timeout))
+        config = current_config("inspect", timeout).config
+        node, page, doubt = uvloop.run(read_log(config, ask, timeout))
     events = page.events[: limit or None]
     more = len(page.events) > len(events)
     fields = {
@@ -65,8 +66,11 @@ def log(
         "source": {"name": node.name, "role": node.role},
         "events": [msgspec.structs.asdict(event) | {"time": utc(event.time)} for event in events],
         "more": more,
+        "doubt": doubt or None,
     }
     finish(as_json, fields, *_lines(events), *["Older events follow: raise --limit."] * more)
+    if doubt:
+        note(f"keel: {doubt}")
     if node.role == "mirror" and not as_json:
         note(f"keel: this is the unverified word of the mirror {node.name}, not the authority's")
 

@@ -1,6 +1,8 @@
 """`keel login` and `keel logout`."""
 
+import asyncio
 import threading
+import time
 import webbrowser
 from contextlib import aclosing
 from pathlib import Path
@@ -10,15 +12,17 @@ import click
 import msgspec
 import tomli_w
 import uvloop
+from msgspec.structs import replace
 
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.client.login import LoginClient
-from keelmirror.config import Login, load_client_config, login_path, read_toml
+from keelmirror.client.roster import RETRY_SECONDS, current
+from keelmirror.config import ClientConfig, Login, Peer, load_client_config, login_path, read_toml
 from keelmirror.disk import make_folders, replace_file
-from keelmirror.errors import UsageError
+from keelmirror.errors import KeelError, UsageError
 from keelmirror.trust.tokens import Grant
 from keelmirror.wire.incidents import utc
 
@@ -49,7 +53,7 @@ def login(
     config = load_client_config()
 
     async def sign_in(client: Client, _: Path) -> tuple[Login, Grant]:
-        replicas = await client.replicas()
+        replicas = await _confirmed(replace(config, authorities=await client.replicas()), timeout)
         async with aclosing(LoginClient(replicas, config.ca, timeout)) as asker:
             if identity:
                 grant = await asker.as_job(identity.read(MAX_TOKEN).strip())
@@ -73,6 +77,16 @@ def login(
     return finish(as_json, fields, f"{grant.name} may {may}, until {utc(grant.expires)}.")
 
 
+async def _confirmed(config: ClientConfig, timeout: float) -> tuple[Peer, ...]:
+    """The replicas that may be shown a whole token."""
+    deadline = time.monotonic() + timeout
+    while not (known := await current(config, timeout)).replicas:
+        if time.monotonic() > deadline:
+            raise KeelError(f"{known.doubt}: look at `keel status`")
+        await asyncio.sleep(RETRY_SECONDS)
+    return known.replicas
+
+
 def _open(url: str) -> None:
     note("Sign in here, or use --device if this machine has no browser:", url)
     threading.Thread(target=webbrowser.open, args=[url], daemon=True).start()
@@ -87,7 +101,8 @@ def logout(timeout: float) -> None:
     saved = read_toml(path, Login)
 
     async def sign_out() -> None:
-        async with aclosing(LoginClient(saved.authorities, config.ca, timeout, saved.token)) as it:
+        replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
+        async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
             await it.sign_out()
 
     uvloop.run(sign_out())

@@ -5,15 +5,19 @@ from pathlib import Path
 
 import click
 import uvloop
+from msgspec.structs import replace
 
 from keelmirror.authority import backup as backups
 from keelmirror.authority import repair as repairs
 from keelmirror.cli.options import FILE, FOLDER, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import count, note, say
+from keelmirror.client.roster import current
 from keelmirror.client.writer import Writer
-from keelmirror.config import NodeConfig, load_client_config, load_node_config
-from keelmirror.errors import UsageError
+from keelmirror.config import ClientConfig, NodeConfig, load_client_config, load_node_config
+from keelmirror.errors import KeelError, UsageError
+
+MAJORITY_SECONDS = 20
 
 
 def _replica_config(context: click.Context, option: click.Parameter, path: Path) -> NodeConfig:
@@ -58,13 +62,23 @@ def vouch(names: Sequence[str], timeout: float) -> None:
     uvloop.run(send())
 
 
+def _with_present_replicas(config: NodeConfig) -> NodeConfig:
+    """A backup shows a replica's whole token, since replicas of 0.3.0 take no other."""
+    asking = ClientConfig(
+        1, config.token, config.root, (), authorities=config.authorities, ca=config.ca
+    )
+    if not (known := uvloop.run(current(asking, MAJORITY_SECONDS))).replicas:
+        raise KeelError(f"no backup was made: {known.doubt}, so no replica leads")
+    return replace(config, authorities=known.replicas)
+
+
 @click.command()
 @click.argument("folder", type=FOLDER)
 @config_option
 def backup(folder: Path, config: NodeConfig) -> None:
     """Copy the running authority's catalog and files into a folder, or update an earlier copy."""
     with progress("Backing up"):
-        made = uvloop.run(backups.backup(config, folder.resolve()))
+        made = uvloop.run(backups.backup(_with_present_replicas(config), folder.resolve()))
     say(f"{folder} holds version {made.version}: {count(made.bytes, 'byte')} of files.")
 
 

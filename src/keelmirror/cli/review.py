@@ -6,16 +6,24 @@ import click
 import uvloop
 
 from keelmirror.cli import decisions, findings
+from keelmirror.cli.members import current_config
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, note, say
 from keelmirror.cli.stop import confirm, save
 from keelmirror.cli.targets import gather
 from keelmirror.cli.who import bundler_lines
-from keelmirror.config import ClientConfig, load_client_config
+from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.incident.review import Alerts, Stops, bundlers_of, read_alerts, read_stops
+from keelmirror.incident.review import (
+    Alerts,
+    Stops,
+    bundlers_of,
+    read_alerts,
+    read_current_stops,
+    read_stops,
+)
 from keelmirror.incident.who import bundler_fields
 from keelmirror.wire.incidents import Bundlers
 
@@ -46,12 +54,15 @@ def review(
     """
     if revoke and release:
         raise UsageError("choose either --revoke or --release")
-    config, targets = load_client_config(to="write"), gather(texts, []) if texts else []
-    stops = _read(config, targets, timeout)
+    targets = gather(texts, []) if texts else []
+    config, *_, doubt = current_config("write", timeout)
+    stops = _read(config, targets, timeout, deciding=revoke or release)
     if not (revoke or release):
         stopped = [str(it) for it in targets if stops.findings[it]]
         bundlers = uvloop.run(bundlers_of(config, stopped, timeout))
         alerts = uvloop.run(read_alerts(config, dismiss, timeout))
+        if doubt and not config.intakes:
+            alerts.missing.append(f"it is not known whether there is an intake node: {doubt}")
         return _show(stops, bundlers, alerts, dismiss, as_json)
 
     decision = decisions.revocation(stops) if revoke else decisions.release(stops)
@@ -62,7 +73,8 @@ def review(
     if decision.ops and not yes:
         question = "This cannot be undone. Revoke?" if revoke else "Release?"
         confirm(question, f"nothing was {verb}")
-        if release and (new := decisions.unseen(decision, stops, _read(config, targets, timeout))):
+        now = _read(config, targets, timeout, deciding=True) if release else stops
+        if release and (new := decisions.unseen(decision, stops, now)):
             raise KeelError(f"nothing was released: {new} has a new hold, so review it again")
     fields: dict[str, object] = {"left_out": decision.caveats}
     if dismiss:
@@ -77,9 +89,15 @@ def review(
     return finish(as_json, fields, _nothing_to_do(revoke, targets, bool(decision.caveats)))
 
 
-def _read(config: ClientConfig, targets: Sequence[Target], timeout: float) -> Stops:
+def _read(
+    config: ClientConfig, targets: Sequence[Target], timeout: float, *, deciding: bool
+) -> Stops:
     with progress("Reading the holds"):
-        return uvloop.run(read_stops(config, targets, timeout))
+        read = read_current_stops if deciding else read_stops
+        stops = uvloop.run(read(config, targets, timeout))
+    if stops.doubt:
+        note(f"keel: {stops.doubt}")
+    return stops
 
 
 def _show(stops: Stops, bundlers: Bundlers, alerts: Alerts, dismiss: bool, as_json: bool) -> None:

@@ -6,9 +6,9 @@ import click
 import msgspec
 import uvloop
 
+from keelmirror.cli.members import current_config
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, count, finish, say, table
-from keelmirror.config import load_client_config
 from keelmirror.errors import Cause, inert
 from keelmirror.node.health import Health, survey
 
@@ -25,7 +25,7 @@ def status(strict: bool, as_json: bool, timeout: float) -> None:
     It also counts the machines that fetched in the last day, by their software. A count above 500
     is an estimate, and may include machines that have been upgraded since.
     """
-    config = load_client_config(to="inspect")
+    config = current_config("inspect", timeout).config
     health = uvloop.run(survey(config, timeout))
     fields = msgspec.to_builtins(health)
     if health.version is None:

@@ -5,12 +5,18 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+from keelmirror.client.roster import Poll
+from keelmirror.config import ClientConfig
+from keelmirror.errors import BadAnswer
+from keelmirror.trust.tokens import reading_token
 from keelmirror.wire import writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.http import Caller
 
 ASK_SECONDS = 0.05
 NEAR_SECONDS = 0.12  # to connect and be answered, which is about three round trips
+CONFIRM_SECONDS = 1  # then it is asked again whether it leads
+FINAL = (400, 401, 403, 413)  # statuses that no further try will change
 DENIALS = 5  # in a row, from each of a majority, before a token counts as unknown
 
 
@@ -28,18 +34,24 @@ async def cancel(tasks: Sequence[asyncio.Task[Any]]) -> None:
 
 
 class LeaderFinder:
-    """`failed` hears of each replica that fails, and may raise to end the search."""
+    """It shows only a token that reads, and finds only a replica that a majority still names.
+
+    `failed` hears of each replica that fails, and whether a majority refuses the token. It may
+    raise to end the search.
+    """
 
     def __init__(
         self,
         caller: Caller,
-        urls: Sequence[str],
+        config: ClientConfig,
         patience: float,
-        failed: Callable[[str, BaseException], None],
+        failed: Callable[[str, BaseException, bool], None],
     ) -> None:
-        self._caller, self._urls, self._patience, self._failed = caller, urls, patience, failed
+        self._caller, self._config = caller.showing(reading_token), config
+        self._patience, self._failed = patience, failed
         self._searches: dict[int, asyncio.Task[Leader]] = {}
         self._waiting: Counter[int] = Counter()
+        self.config = config  # as the last search has amended it
 
     async def find(self, above: int = 0, after: float = 0) -> Leader:
         """Wait `after` seconds, and then until a replica leads in a term above this one."""
@@ -55,32 +67,52 @@ class LeaderFinder:
                 await cancel([self._searches.pop(above)])
 
     async def _search(self, above: int) -> Leader:
-        denials: Counter[str] = Counter()
-        now = asyncio.get_running_loop().time
+        loop, poll = asyncio.get_running_loop(), Poll(self._config, self._caller, self._patience)
+        found: asyncio.Future[Leader] = loop.create_future()
+        denials = dict.fromkeys((peer.url for peer in self._config.authorities), 0)
 
-        async def ask(url: str) -> Leader:
-            while True:
-                asked = now()
-                try:
-                    lead = await self._caller.call(
-                        url, writes.LEADER, None, writes.Lead, patience=self._patience
-                    )
-                    if lead.term > above:
-                        ahead = lead.clock - now() if lead.clock else None
-                        return Leader(lead.term, url, ahead, now() - asked < NEAR_SECONDS)
-                except NODE_FAILURES as error:
-                    # A replica that is behind may not know a new token yet.
-                    denied = isinstance(error, HttpError) and error.status == 401
-                    denials[url] = denials[url] + 1 if denied else 0
-                    sure = sum(count >= DENIALS for count in denials.values()) > len(self._urls) / 2
-                    if not above and (sure or not denied):
-                        self._failed(url, error)
-                # Where a leader is known, this only guards against its having been replaced.
-                await asyncio.sleep(5 * ASK_SECONDS if above else ASK_SECONDS)
+        def failed(url: str, error: BaseException) -> None:
+            # A replica that is behind may not know a new token yet, and an address may be a
+            # stranger's by now.
+            denied = isinstance(error, HttpError) and error.status in FINAL
+            if url in denials:
+                denials[url] = denials[url] + 1 if denied else 0
+            sure = sum(count >= DENIALS for count in denials.values()) > len(denials) / 2
+            if not above:
+                self._failed(url, error, sure and denied)
 
-        asks = [asyncio.create_task(ask(url)) for url in self._urls]
-        try:
-            done, _ = await asyncio.wait(asks, return_when=asyncio.FIRST_COMPLETED)
-            return max((task.result() for task in done), key=lambda leader: leader.term)
-        finally:
-            await cancel(asks)
+        async def lead_of(url: str) -> Leader | None:
+            asked = loop.time()
+            lead = await self._caller.call(
+                url, writes.LEADER, None, writes.Lead, patience=self._patience
+            )
+            if lead.term <= above:
+                return None
+            ahead = lead.clock - loop.time() if lead.clock else None
+            leader = Leader(lead.term, url, ahead, loop.time() - asked < NEAR_SECONDS)
+            try:
+                async with asyncio.timeout(CONFIRM_SECONDS):
+                    await poll.until(lambda: poll.is_replica(url))
+            except TimeoutError:
+                raise BadAnswer("it says that it leads, but no majority confirms it") from None
+            return leader
+
+        async def ask(url: str) -> None:
+            try:
+                while not found.done():
+                    try:
+                        if (leader := await lead_of(url)) and not found.done():
+                            found.set_result(leader)
+                    except NODE_FAILURES as error:
+                        failed(url, error)
+                    # Where a leader is known, this only guards against its having been replaced.
+                    await asyncio.sleep(5 * ASK_SECONDS if above else ASK_SECONDS)
+            except Exception as error:
+                # An address that only some replica has named cannot end the search.
+                if url in denials and not found.done():
+                    found.set_exception(error)
+
+        async with poll.running(ask):
+            leader = await found
+        self.config = poll.amended()
+        return leader

@@ -12,6 +12,7 @@ from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Refused
+from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
 from keelmirror.wire.incidents import Bundlers
@@ -106,7 +107,7 @@ async def _save(
         ]
         outcome = await writer.write(ops, preview, partial=True)
     if preview and ops[0].action == "revoke" and (files := undigested(outcome)):
-        await _learn_digests(config, writer.timeout, files)
+        await _learn_digests(writer.config, writer.timeout, files)
         outcome = await writer.write(ops, preview, partial=True)
     if outcome is not first:
         fileless = {*outcome.unlisted, *outcome.by_name}
@@ -130,7 +131,7 @@ def undigested(outcome: Outcome) -> list[str]:
 
 async def _learn_digests(config: ClientConfig, timeout: float, files: list[str]) -> None:
     """If intake cannot, the preview says that they are not known."""
-    caller = Caller(config.token, config.ca)
+    caller = Caller(auditing_token(config.token), config.ca)
     try:
         for peer in config.intakes:
             with suppress(*NODE_FAILURES):

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from keelmirror.client.bursts import BurstSender, may_travel_together
 from keelmirror.client.dating import is_undated, now, version_at
-from keelmirror.client.leader import Leader, LeaderFinder, cancel
+from keelmirror.client.leader import FINAL, Leader, LeaderFinder, cancel
 from keelmirror.client.old_leaders import refuse_misread
 from keelmirror.client.propagation import spread
+from keelmirror.client.roster import ANSWER_BYTES, BRIEF_SECONDS, current
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import (
@@ -56,7 +57,6 @@ LANES = 3  # batches on their way at once
 UPLOAD_ATTEMPTS = 5
 SHOWN = 20
 _ANSWER_FRAMES = {writes.WORKING: 0, writes.OUTCOME: 16 << 20, frames.END: 0}
-_FINAL = (400, 401, 403, 413)
 
 
 class Upload(NamedTuple):
@@ -92,8 +92,7 @@ class Writer:
             )
         self._config, self.timeout = config, timeout
         self._caller = Caller(config.token, config.ca, moved)
-        urls = [peer.url for peer in config.authorities]
-        self._finder = LeaderFinder(self._caller, urls, timeout, self._note)
+        self._finder = LeaderFinder(self._caller, config, timeout, self._note)
         self._bursts = BurstSender(
             lambda burst: self._on_leader(lambda url, dog: self._send_all(url, burst, dog)),
             lambda: self._on_leader(_is_near),
@@ -180,17 +179,35 @@ class Writer:
 
     async def spread(self, outcome: Outcome) -> None:
         """Wait briefly for the mirrors that answer to have a write."""
-        await spread(self._config, self._config.mirrors, outcome, SPREAD_SECONDS)
+        await spread(self._config, self._finder.config.mirrors, outcome, SPREAD_SECONDS)
 
     async def vouch(self, name: str) -> None:
         """Give a recovering replica an operator's word that its disk has lost nothing."""
         urls = {peer.name: peer.url for peer in self._config.authorities}
         if name not in urls:
             raise UsageError(f"there is no replica {name!r}, only {', '.join(urls)}")
+        # No majority may be running, so the configured address stands unless a replica denies it.
+        known = await current(self._config, min(self.timeout, BRIEF_SECONDS))
+        urls |= {peer.name: peer.url for peer in known.replicas}
+        if urls[name] in known.disputed:
+            raise KeelError(f"cannot vouch for {name}: it has moved, so use a newer admin.toml")
         try:
             await self._caller.read(urls[name], writes.VOUCH, b"", patience=self.timeout)
         except NODE_FAILURES as error:
             raise KeelError(f"cannot vouch for {name}: {describe(error)}") from None
+
+    async def ask_leader(self, path: str, shape: type[T]) -> T:
+        """A GET that takes the whole token."""
+        return await self._on_leader(
+            lambda url, _: self._caller.call(
+                url, path, None, shape, patience=self.timeout, limit=ANSWER_BYTES
+            )
+        )
+
+    @property
+    def config(self) -> ClientConfig:
+        """As the replicas have amended it, once a leader has been found."""
+        return self._finder.config
 
     # Publishing
 
@@ -300,8 +317,8 @@ class Writer:
                 "\nnext: look at `keel status`; sending it again is safe"
             ) from None
 
-    def _note(self, url: str, error: BaseException) -> None:
-        if isinstance(error, HttpError) and error.status in _FINAL:
+    def _note(self, url: str, error: BaseException, believed: bool = True) -> None:
+        if believed and isinstance(error, HttpError) and error.status in FINAL:
             kind = Forbidden if error.status in (401, 403) else Rejected
             raise kind(f"the authority refused the write: {error.detail}")
         self._trouble = f"{url}: {describe(error)}"

@@ -27,6 +27,7 @@ from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.topology import Node
 from keelmirror.config import (
     CLUSTER_SETTINGS,
+    INTAKES_SETTING,
     MIRRORS_SETTING,
     MOVES_SETTING,
     SECOND_PERSON_SETTING,
@@ -115,7 +116,9 @@ class Operator:
         ).checked()
         if node.tls:
             write_certificate(self.deployment.node_folder(node.name), node, self._ca())
-        self._commit([self._issue(f"node:{node.name}", node.role)])
+        self._commit(
+            [self._issue(f"node:{node.name}", node.role), self._listed("intake", INTAKES_SETTING)]
+        )
 
     def remove_mirror(self, name: str) -> None:
         self._commit([*self._remove(name, "mirror"), self._listed("mirror", MIRRORS_SETTING)])

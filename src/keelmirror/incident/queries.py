@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import BadAnswer, Forbidden, KeelError
-from keelmirror.node.health import ask_all
+from keelmirror.errors import BadAnswer, Forbidden, KeelError, inert
+from keelmirror.node.health import ask_all, leader_of
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import incidents
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
@@ -102,16 +102,17 @@ async def read_bundlers(
     config: ClientConfig, targets: Sequence[Target], timeout: float
 ) -> Bundlers:
     """From the replica that is furthest. If none can say, that is among the gaps."""
-    answer, caller = Bundlers(), Caller(config.token, config.ca)
+    answer, caller = Bundlers(), Caller(auditing_token(config.token), config.ca)
     try:
         deadline = time.monotonic() + timeout
-        url, _ = await _furthest(replace(config, mirrors=()), deadline, "none answers")
+        url, _, doubt = await _furthest(replace(config, mirrors=()), deadline, "none answers")
         for first in range(0, len(targets), MAX_BATCH):
             ask = Who([str(target) for target in targets[first : first + MAX_BATCH]])
             part = await caller.call(
                 url, incidents.BUNDLERS, ask, Bundlers, patience=timeout, limit=ANSWER_BYTES
             )
             answer = Bundlers(answer.found | part.found, answer.gaps or part.gaps)
+        answer.gaps = [*answer.gaps, *[f"of bundled copies, {doubt}"] * bool(doubt)]
     except (KeelError, *NODE_FAILURES) as error:
         answer.gaps = [f"the replicas could not look for bundled copies: {describe(error)}"]
     finally:
@@ -119,10 +120,15 @@ async def read_bundlers(
     return answer
 
 
-async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[Status, LogPage]:
-    """Up to `ask.limit` events, from the replica that is furthest, or else such a mirror."""
+async def read_log(
+    config: ClientConfig, ask: LogAsk, timeout: float
+) -> tuple[Status, LogPage, str]:
+    """Up to `ask.limit` events, from the replica that is furthest, or else such a mirror.
+
+    The text says why a replica's answer may be out of date.
+    """
     deadline = time.monotonic() + timeout
-    url, status = await _furthest(config, deadline, "no node can show the log")
+    url, status, doubt = await _furthest(config, deadline, "no node can show the log")
     patience = max(deadline - time.monotonic(), min(timeout, PAGE_SECONDS))
     caller, log = Caller(auditing_token(config.token), config.ca), LogPage(status.version, [])
     try:
@@ -147,21 +153,33 @@ async def read_log(config: ClientConfig, ask: LogAsk, timeout: float) -> tuple[S
         raise KeelError(f"cannot read the log from {status.name}: {describe(error)}") from None
     finally:
         await caller.close()
-    return status, log
+    return status, log, doubt
 
 
-async def _furthest(config: ClientConfig, deadline: float, failure: str) -> tuple[str, Status]:
+def doubt_about(source: Status, replicas: Sequence[Status | str]) -> str:
+    """Why one replica's answer may lack a saved write, given the status of them all."""
+    known = [it for it in replicas if isinstance(it, Status)]
+    leader = leader_of(known, len(replicas))
+    if any(it.name == leader and it.version <= source.version for it in known):
+        return ""
+    why = "is behind the leader" if leader else "is not confirmed by a leader with a majority"
+    return f"this may be out of date: the word of {inert(source.name)} {why}"
+
+
+async def _furthest(config: ClientConfig, deadline: float, failure: str) -> tuple[str, Status, str]:
+    """A node's URL and status, and for a replica any doubt about it."""
     trouble = ""
     for role, peers in (("authority", config.authorities), ("mirror", config.mirrors)):
         urls = [peer.url for peer in peers]
         left = deadline - time.monotonic()
         patience = min(left / 2, REPLICA_SECONDS) if role == "authority" else left
-        serving = []
-        for url, answer in zip(urls, await ask_all(config, urls, patience), strict=True):
+        serving, answers = [], await ask_all(config, urls, patience)
+        for url, answer in zip(urls, answers, strict=True):
             if isinstance(answer, Status) and answer.serving:
                 serving.append((url, replace(answer, role=role)))
             else:
                 trouble = f"{url}: {answer if isinstance(answer, str) else 'catching up'}"
         if serving:
-            return max(serving, key=lambda each: each[1].version)
+            url, status = max(serving, key=lambda each: each[1].version)
+            return url, status, doubt_about(status, answers) if role == "authority" else ""
     raise KeelError(f"{failure} ({trouble})")

@@ -4,16 +4,20 @@ import asyncio
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import BadAnswer, Forbidden, KeelError, UsageError
-from keelmirror.incident.queries import read_bundlers
+from keelmirror.errors import BadAnswer, Forbidden, KeelError, UnknownFate, UsageError
+from keelmirror.incident.queries import doubt_about, read_bundlers
 from keelmirror.node.health import ask_all
+from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.incidents import STOPS, Bundlers, Finding, StopsAsk, StopsPage, Summary
 from keelmirror.wire.messages import MAX_BATCH, Status
-from keelmirror.wire.wants import REVIEW, Review
+from keelmirror.wire.wants import PERMIT, REVIEW, Permit, Review
 
 ANSWER_BYTES = 256 << 20
 ALERT_SECONDS = 5  # a review does not wait longer for an intake node
@@ -24,6 +28,7 @@ class Stops(NamedTuple):
     version: int  # of the catalog. No page is from an older one
     findings: dict[Target | None, list[Finding]]  # by target, or under None if there is none
     verdicts: dict[Target, Summary]
+    doubt: str = ""  # why it may be out of date
 
 
 class Alerts(NamedTuple):
@@ -32,7 +37,7 @@ class Alerts(NamedTuple):
 
 
 async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: float) -> Stops:
-    """From the replica that is furthest, or the next if it fails."""
+    """From the replica that is furthest, or the next if it fails. It needs no majority."""
     if not config.authorities:
         raise UsageError("this configuration names no authority: reviewing needs admin.toml")
     answers = await ask_all(config, [peer.url for peer in config.authorities], timeout)
@@ -43,11 +48,13 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
             serving[peer] = answer
         else:
             trouble = f"{peer.name}: {answer if isinstance(answer, str) else 'catching up'}"
-    caller = Caller(config.token, config.ca)
+    caller = Caller(auditing_token(config.token), config.ca)
     try:
         for peer in sorted(serving, key=lambda peer: -serving[peer].version):
             try:
-                return await _read(caller, peer.url, targets, timeout)
+                stops = await _read(caller, peer.url, targets, timeout)
+                said = replace(serving[peer], version=stops.version)
+                return stops._replace(doubt=doubt_about(said, answers))
             except NODE_FAILURES as error:
                 if isinstance(error, HttpError) and error.status == 403:
                     raise Forbidden(
@@ -57,6 +64,23 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
     finally:
         await caller.close()
     raise KeelError(f"no replica can show the holds ({trouble})")
+
+
+async def read_current_stops(
+    config: ClientConfig, targets: Sequence[Target], timeout: float
+) -> Stops:
+    """For a decision: with every write that was saved before this call."""
+    async with Writer(config, timeout) as writer:
+        try:
+            version = (await writer.write([], preview=True)).version
+        except UnknownFate:
+            raise KeelError(
+                "nothing was changed: no leader can confirm the holds. Look at `keel status`"
+            ) from None
+    stops = await read_stops(writer.config, targets, timeout)
+    if stops.version < version:
+        raise KeelError("nothing was changed: only a replica that is behind shows the holds")
+    return stops._replace(doubt="")
 
 
 async def _read(caller: Caller, url: str, targets: Sequence[Target], timeout: float) -> Stops:
@@ -90,12 +114,18 @@ async def bundlers_of(config: ClientConfig, stopped: Sequence[str], timeout: flo
 
 
 async def read_alerts(config: ClientConfig, dismiss: bool, timeout: float) -> Alerts:
-    caller, alerts = Caller(config.token, config.ca), Alerts([], [])
+    alerts, body = Alerts([], []), None
+    if dismiss and config.intakes:
+        try:
+            async with Writer(config, timeout) as writer:
+                body = await writer.ask_leader(PERMIT, Permit)
+        except KeelError as error:
+            return Alerts([], [f"no replica permits their dismissal: {error}"])
+    caller = Caller(auditing_token(config.token), config.ca)
     patience = timeout if dismiss else min(timeout, ALERT_SECONDS)
 
     async def ask(peer: Peer) -> None:
         try:
-            body = b"" if dismiss else None
             said = await caller.call(
                 peer.url, REVIEW, body, Review, patience=patience, limit=ANSWER_BYTES
             )

@@ -4,6 +4,7 @@ import time
 from typing import NamedTuple
 from urllib.parse import urlencode
 
+from keelmirror.client.roster import current
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
 from keelmirror.incident.queries import read_log
@@ -22,6 +23,7 @@ class TokenUse(NamedTuple):
 
 async def last_days_use(config: ClientConfig, name: str) -> TokenUse:
     """It takes a few seconds at most, since a stolen token must not wait for it."""
+    config = (await current(config)).config
     mirrors, path = [it.url for it in config.mirrors], f"{TOKEN_CENSUS}?{urlencode({'name': name})}"
     census, answers = await take_census(config, mirrors, path, STRAGGLER_SECONDS)
     ask = LogAsk(who=name, since=int(time.time()) - DAY, limit=MOST_CHANGES, subjects=0)

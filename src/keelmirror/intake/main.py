@@ -40,14 +40,34 @@ from keelmirror.intake.work import ProcessPool
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.sync.following import Follower, outlast_damage
 from keelmirror.node.feed import serve_catalog
-from keelmirror.node.server import Server, read_message, read_targets, reply, start_stream
+from keelmirror.node.server import (
+    GRANT,
+    Server,
+    bearer_token,
+    read_message,
+    read_targets,
+    reply,
+    start_stream,
+)
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
+from keelmirror.trust.tokens import token_id
 from keelmirror.verify.beats import Beat
 from keelmirror.verify.leaves import Entry
+from keelmirror.verify.roots import is_signed
 from keelmirror.wire.frames import END, frame
 from keelmirror.wire.messages import CATALOG, Status, encode
 from keelmirror.wire.queries import QUERY
-from keelmirror.wire.wants import DIGESTS, REVIEW, WANT, Brought, Miss, Review, Want, subject_of
+from keelmirror.wire.wants import (
+    DIGESTS,
+    REVIEW,
+    WANT,
+    Brought,
+    Miss,
+    Permit,
+    Review,
+    Want,
+    subject_of,
+)
 from keelmirror.wire.writes import OUTCOME, WORKING
 
 log = logging.getLogger(__name__)
@@ -66,6 +86,11 @@ MISSES = Counter("keel_intake_misses", "Requests that brought nothing", ["kind"]
 
 async def main(config: NodeConfig) -> None:
     await outlast_damage(config, lambda catalog_writer: Intake(catalog_writer).run())
+
+
+def _require_reviewer(request: web.Request) -> None:
+    if not request[GRANT].may_review:
+        raise web.HTTPForbidden(text="this token lacks the scope revoke")
 
 
 class Intake:
@@ -117,9 +142,9 @@ class Intake:
         server.route("POST", WANT, "node", self._want)
         server.route("POST", QUERY, "node", QueryServer(self._registries, self._notary).serve)
         server.route("POST", CATALOG, "node", partial(serve_catalog, catalog_writer), always=True)
-        server.route("POST", DIGESTS, "revoke", self._digests)
-        server.route("GET", REVIEW, "revoke", self._review)
-        server.route("POST", REVIEW, "revoke", self._review)
+        server.route("POST", DIGESTS, None, self._digests)
+        server.route("GET", REVIEW, None, self._review)
+        server.route("POST", REVIEW, None, self._review)
 
     def _registry(self, name: str, base: str, spool: Path) -> Registry:
         def known(project: Target) -> Collection[Entry]:
@@ -215,12 +240,21 @@ class Intake:
             status.warnings.append(f"{len(alerts) - SHOWN_ALERTS} more alerts: see `keel review`")
 
     async def _review(self, request: web.Request) -> web.Response:
+        _require_reviewer(request)
+        if request.method == "POST" and "revoke" not in request[GRANT].scopes:
+            permit, root = await read_message(request, Permit), self._catalog_writer.root()
+            subject = Permit.subject(token_id(bearer_token(request)))
+            if not (
+                permit.key in root.key_ids and is_signed(permit.key, subject, permit.signature)
+            ):
+                raise web.HTTPForbidden(text="no replica has permitted this")
         review = Review(self._memory.alerts)
         if request.method == "POST":
             self._memory.dismiss()
         return reply(review)
 
     async def _digests(self, request: web.Request) -> web.Response:
+        _require_reviewer(request)
         await self._catalog_writer.beat_at((await self._writer.write([], preview=True)).index)
         await self._learner.learn(set(read_targets((await read_message(request, Want)).targets)))
         return web.Response()

@@ -149,7 +149,7 @@ def assess(
         if not answer.serving:
             warnings.append(f"{node.name} is not serving yet")
 
-    leader = _leader(known, sum(role == "authority" for role, _ in peers))
+    leader = leader_of(known, sum(role == "authority" for role, _ in peers))
     if leader is None and peers[0][0] == "authority":
         warnings.append("the authority has no leader, so nothing can be published or revoked")
         warnings += _way_to_a_majority([node for node in nodes if node.role == "authority"])
@@ -190,7 +190,7 @@ def _ending(expires: float, now: float) -> str | None:
     return f"expires in {int((expires - now) / DAY)} days" if expires > now else "has expired"
 
 
-def _leader(known: Sequence[Status], replicas: int) -> str | None:
+def leader_of(known: Sequence[Status], replicas: int) -> str | None:
     if not replicas:  # a client's configuration has only the mirrors' word
         freshest = max(known, key=lambda status: status.index, default=None)
         return freshest.leader if freshest else None

@@ -38,8 +38,11 @@ class Membership:
     def grant(self, view: View, identity: str) -> Grant | None:
         return self.told.grants.get(identity) if self.told.version > view.version else None
 
+    def moves(self, view: View) -> Moves:
+        return self.told.moves if self.told.version > view.version else _moves(view)
+
     def follow(self, view: View) -> None:
-        moves = self.told.moves if self.told.version > view.version else _moves(view)
+        moves = self.moves(view)
         for peer in self._replicas:
             urls = moves.get(peer.name, ())
             # A URL that the catalog does not know is newer, as after a restore.

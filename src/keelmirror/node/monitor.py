@@ -8,10 +8,16 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from keelmirror.config import CLUSTER_SETTINGS, SIGNERS_SETTING, ClientConfig, Peer
+from keelmirror.config import (
+    CLUSTER_SETTINGS,
+    INTAKES_SETTING,
+    MIRRORS_SETTING,
+    SIGNERS_SETTING,
+    ClientConfig,
+    Peer,
+)
 from keelmirror.errors import KeelError
 from keelmirror.node.health import Health, assess, read_status
-from keelmirror.node.server import mirrors_of
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.tokens import reading_token
 from keelmirror.verify.beats import period
@@ -25,18 +31,22 @@ BRIEF_SECONDS = 0.2  # how long to wait for a node that has answered lately
 SILENT_SECONDS = 1.2  # then a node counts as giving no status, until it does
 PATIENCE_SECONDS = 10
 NO_ANSWER = describe(TimeoutError())
+LISTS = {"intake": INTAKES_SETTING, "mirror": MIRRORS_SETTING, "signer": SIGNERS_SETTING}
 
 
 def members(signed_catalog: SignedCatalog) -> dict[str, tuple[Peer, ...]]:
     """The nodes of each role, at their present addresses."""
     config, moved = signed_catalog.config, signed_catalog.membership.moved
-    listed = signed_catalog.view().setting(CLUSTER_SETTINGS, SIGNERS_SETTING)
-    return {
+    nodes = {
         "authority": tuple(replace(it, url=moved.get(it.url, it.url)) for it in config.authorities),
         "intake": config.intakes,
-        "mirror": mirrors_of(signed_catalog),
-        "signer": msgspec.json.decode(listed, type=tuple[Peer, ...]) if listed else config.signers,
+        "mirror": config.mirrors,
+        "signer": config.signers,
     }
+    for role, name in LISTS.items():
+        if listed := signed_catalog.view().setting(CLUSTER_SETTINGS, name):
+            nodes[role] = msgspec.json.decode(listed, type=tuple[Peer, ...])
+    return nodes
 
 
 def client_config(signed_catalog: SignedCatalog, token: str) -> ClientConfig:

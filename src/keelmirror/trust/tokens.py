@@ -12,7 +12,14 @@ LOGIN_SETTINGS = "logins"
 
 # `node` follows the catalog and repairs blobs; `replica` takes part in consensus; `intake` admits
 # upstream's files; `admin` changes settings; `revoke` covers holds; `audit` asks who did what.
-Scope = Literal["read", "audit", "publish", "revoke", "node", "replica", "intake", "admin"]
+# `review` is never granted: it is what is left of `revoke` in a token's auditing form.
+Scope = Literal[
+    "read", "audit", "publish", "revoke", "review", "node", "replica", "intake", "admin"
+]
+_LEFT: dict[str, dict[Scope, Scope]] = {  # of each scope, by the start of a token's form
+    "keelr_": {"read": "read"},
+    "keela_": {"read": "read", "audit": "audit", "node": "node", "revoke": "review"},
+}
 
 
 class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -23,6 +30,10 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
     prefixes: tuple[str, ...] = ("",)  # the starts of the `ecosystem/project` that it may publish
     names: tuple[str, ...] = ()  # and whole ones
     expires: int = 0  # seconds since 1970, if it is short-lived
+
+    @property
+    def may_review(self) -> bool:
+        return "revoke" in self.scopes or "review" in self.scopes
 
     def may_publish(self, name: str) -> bool:
         return name.startswith(self.prefixes) or name in self.names
@@ -44,7 +55,7 @@ def new_token() -> str:
 
 
 def auditing_token(token: str) -> str:
-    """A form of the token that can at most read and audit, to show to a mirror for `keel who`."""
+    """A form of the token that can ask all that it can, and write nothing."""
     if token.startswith(("keela_", "keelr_")):
         return token
     return "keela_" + sha256(b"audit:" + token.encode(errors="replace")).hexdigest()
@@ -59,10 +70,10 @@ def reading_token(token: str) -> str:
 
 def narrowed(grant: Grant, token: str) -> Grant:
     """What is left of a grant in this form of its token."""
-    kept = {"keelr_": ("read",), "keela_": ("read", "audit")}.get(token[:6])
-    if not kept:
+    if not (left := _LEFT.get(token[:6])):
         return grant
-    return Grant(grant.name, tuple(s for s in grant.scopes if s in kept), expires=grant.expires)
+    scopes = tuple(left[scope] for scope in grant.scopes if scope in left)
+    return Grant(grant.name, scopes, expires=grant.expires)
 
 
 def token_id(token: str) -> str:

@@ -4,8 +4,9 @@ Importing aiohttp's client would take longer than most commands do.
 """
 
 import asyncio
+import copy
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import TypeVar
 from urllib.parse import quote
@@ -36,6 +37,12 @@ class Caller:
             raise KeelError("the configured token has characters that no token has")
         self._token, self._moved, self._pool = token, moved, Pool(ca)
         self.connect_ahead, self.close = self._pool.connect_ahead, self._pool.close
+
+    def showing(self, form: Callable[[str], str]) -> "Caller":
+        """One that shares these connections, and shows a weaker form of the token."""
+        weaker = copy.copy(self)
+        weaker._token = form(self._token)
+        return weaker
 
     def _head(self, method: str, url: str, path: str, headers: Mapping[str, str]) -> bytes:
         address = calls.address(url)

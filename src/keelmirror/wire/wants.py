@@ -13,7 +13,8 @@ from keelmirror.wire.writes import OUTCOME, WORKING
 
 WANT = "/v1/want"  # Want; frames: WORKING... while it makes progress, OUTCOME with Brought, END
 DIGESTS = "/v1/digests"  # Want of listed files, to intake; nothing, once it has hashed them
-REVIEW = "/v1/review"  # GET; Review. A POST dismisses the alerts as well
+REVIEW = "/v1/review"  # GET; Review. A POST of a Permit dismisses the alerts as well
+PERMIT = "/v1/permit"  # GET, of a replica; Permit
 
 ANSWER_FRAMES = {WORKING: 0, OUTCOME: 4 << 20, frames.END: 0}
 Why = Annotated[str, msgspec.Meta(max_length=1000)]
@@ -24,6 +25,20 @@ class Want(Packed, frozen=True):
 
     targets: Batch[str]
     source: str = ""  # the upstream at which an installer has asked for projects that are listed
+
+
+class Permit(Packed, frozen=True):
+    """A replica's word that it was shown a whole token that may revoke.
+
+    Intake is shown only the auditing form, which mirrors see too.
+    """
+
+    key: bytes
+    signature: bytes
+
+    @staticmethod
+    def subject(token_id: str) -> bytes:
+        return b"keel-permit-1" + token_id.encode()
 
 
 class Miss(Packed, frozen=True):

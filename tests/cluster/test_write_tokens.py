@@ -1,0 +1,162 @@
+"""A token that can write is shown to the present replicas, and to nobody else."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from keelmirror.client.writer import Writer
+from keelmirror.config import Peer
+from keelmirror.trust.tokens import auditing_token
+from keelmirror.wire.calls import HttpError
+from keelmirror.wire.http import Caller
+from keelmirror.wire.messages import encode
+from keelmirror.wire.wants import REVIEW, Permit
+from keelmirror.wire.writes import LEADER, Lead
+from tests.support.cluster import eventually
+from tests.support.operating import admin, token, write_and_install
+from tests.support.packages import wheel
+from tests.support.taps import stranger_at, tapped, whole
+from tests.support.upstream import running_upstream
+
+DIGEST = "sha256:" + "5" * 64
+
+
+def issued(cluster, path):
+    token(cluster, "issue", path.stem, "--scope", "revoke", "--out", path)
+    return path
+
+
+def replace_follower(cluster):
+    """Returns its name and its old address."""
+    eventually(lambda: not cluster.status()["warnings"])
+    name = max(set(cluster.names("authority")) - {cluster.leader()})
+    url = cluster.url(name)
+    admin(cluster, "replace-replica", name, "--url", cluster.spare_url())
+    return name, url
+
+
+def test_intake_is_shown_no_whole_token_by_any_command(make_cluster, tmp_path):
+    with running_upstream(tmp_path) as upstream:
+        cluster = make_cluster(mirrors=1, **upstream.options)
+        for version in ("1.0.0", "2.0.0"):
+            upstream.add_npm("public", version)
+        revoker = issued(cluster, tmp_path / "revoker.toml")
+        with tapped(cluster, "intake-0") as shown:
+            cluster.keel("fetch", "pkg:npm/public@1.0.0", "--to", "out")
+            for config in (None, revoker):
+                words = "revoke", "pkg:npm/public@2.0.0", "--reason", "x", "--dry-run", "--json"
+                assert cluster.keel(*words, config=config).json["files"][0]["sha256"]
+                for more in ((), ("--dismiss",)):
+                    said = cluster.keel("review", "--json", *more, config=config).json
+                    assert not said["alerts_missing"]
+                cluster.status(config=config)
+            assert whole(shown) == {cluster.node_config("mirror-0").token}  # which cannot write
+
+            async def dismiss_as_a_mirror_could():
+                caller = Caller(auditing_token(cluster.admin_config.token))
+                try:
+                    await caller.read(
+                        cluster.url("intake-0"), REVIEW, Permit(b"", b""), patience=60
+                    )
+                finally:
+                    await caller.close()
+
+            with pytest.raises(HttpError, match="403"):
+                asyncio.run(dismiss_as_a_mirror_could())
+
+
+def test_a_mirror_gives_back_a_catalog_and_files_without_seeing_a_whole_token(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(mirrors=1)
+    config = "--config", cluster.deployment.node_file("authority-0")
+    with tapped(cluster, "mirror-0") as shown:
+        cluster.keel("backup", tmp_path / "backup", *config)
+        write_and_install(cluster)
+        cluster.wipe("authority-0")
+        cluster.keel("restore", tmp_path / "backup", *config)
+        cluster.start("authority-0")
+        eventually(lambda: not cluster.status()["warnings"])
+        assert auditing_token(cluster.node_config("authority-0").token) in shown
+        assert not whole(shown)
+
+
+def test_a_replica_asks_the_present_mirrors_for_a_lost_file(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    gone, stale = cluster.url("mirror-0"), cluster.node_config("authority-0").mirrors
+    admin(cluster, "add-mirror", "added")
+    admin(cluster, "remove-mirror", "mirror-0")
+    cluster.publish(wheel(tmp_path, "lost"))
+    cluster.keel("fetch", "pkg:pypi/lost@1.0", "--to", "out")
+    cluster.stop("authority-0")
+    cluster.configure("authority-0", mirrors=stale)
+    shutil.rmtree(cluster.data("authority-0") / "blobs")
+    with stranger_at(gone) as shown:
+        cluster.start("authority-0")
+        eventually(lambda: "lost" not in (said := str(cluster.status())) and "counted" not in said)
+        assert not shown
+
+
+def test_a_replaced_replica_that_claims_to_lead_gets_no_whole_token(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    holder = issued(cluster, tmp_path / "holder.toml")
+    name, url = replace_follower(cluster)
+    with stranger_at(url, {LEADER: encode(Lead(1 << 40, 1.0))}, status=404) as shown:
+        cluster.revoke(DIGEST, config=holder)
+        assert cluster.keel("review", "--json", DIGEST, config=holder).json["doubt"] is None
+        cluster.keel("vouch", name, config=holder, code=None)
+        assert shown and not whole(shown)
+
+
+def test_an_outdated_file_still_writes_while_another_replica_is_down(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    holder = issued(cluster, tmp_path / "holder.toml")
+    name, _ = replace_follower(cluster)
+    eventually(lambda: not cluster.status()["warnings"])
+    cluster.kill(min(set(cluster.names("authority")) - {name}))
+    cluster.revoke(DIGEST, "--timeout", "120", config=holder)
+
+
+def test_an_old_list_of_the_replicas_only_says_whom_to_ask_first(make_cluster):
+    """A mirror can replay one to an agent, which then writes as this does."""
+    cluster = make_cluster(authorities=3, mirrors=1)
+    listed = tuple(Peer(it.url, it.name) for it in cluster.admin_config.authorities)
+    _, url = replace_follower(cluster)
+
+    async def write():
+        async with Writer(replace(cluster.admin_config, authorities=listed), 120) as writer:
+            await writer.write([], preview=True)
+
+    with stranger_at(url, {LEADER: encode(Lead(1 << 40, 1.0))}) as shown:
+        asyncio.run(write())
+        assert not whole(shown)
+
+
+@pytest.mark.parametrize("status", [400, 403])
+def test_a_strangers_refusal_at_one_address_stops_no_write(make_cluster, status):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    cluster.kill(dead := cluster.leader())
+    with stranger_at(cluster.url(dead), status=status):
+        cluster.revoke(DIGEST, "--timeout", "120")
+
+
+def test_status_goes_by_the_catalogs_mirrors(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    holder = issued(cluster, tmp_path / "holder.toml")
+    admin(cluster, "add-mirror", "added")
+    admin(cluster, "remove-mirror", "mirror-0")
+    nodes = cluster.status(config=holder)["nodes"]
+    assert [it["name"] for it in nodes] == ["authority-0", "added"]
+
+
+def test_a_file_that_names_no_intake_node_still_reaches_it(make_cluster, tmp_path):
+    """As that of `keel login` does not."""
+    cluster = make_cluster(mirrors=1)
+    holder = issued(cluster, tmp_path / "holder.toml")
+    with running_upstream(tmp_path) as upstream:
+        cluster.keel("up", "--dir", cluster.folder, "--upstream", f"npm={upstream.url}")
+        cluster.kill("intake-0")
+        (missing,) = cluster.keel("review", "--json", config=holder).json["alerts_missing"]
+        assert "intake-0" in missing
