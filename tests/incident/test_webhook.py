@@ -24,6 +24,7 @@ PATH = "/services/T0/unguessable-part"
 class Receiver:
     def __init__(self):
         self.accepted, self.attempts, self.status = [], 0, 200
+        self.ids = []  # of every attempt
         self.answering = threading.Event()
         self.answering.set()
 
@@ -46,6 +47,7 @@ def receiving():
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
             status = receiver.status if self.path == PATH else 404
+            receiver.ids.append(self.headers["webhook-id"])
             receiver.attempts += 1
             receiver.answering.wait()
             if status == 200:

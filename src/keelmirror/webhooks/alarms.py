@@ -1,8 +1,20 @@
 """Which of the warnings of `keel status` have lasted long enough to be told."""
 
+import logging
 import re
+import threading
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
+import msgspec
+
+from keelmirror.disk import replace_file, seal, unseal
+from keelmirror.errors import KeelError
+
+log = logging.getLogger(__name__)
+
+FORMAT = 1
 # What changes while the trouble stays the same: figures, and the way in which a node is silent.
 _VARYING = re.compile(r"(?<![\w.-])\d[\d.,]*|(?<= gives no status).*", re.DOTALL)
 
@@ -29,3 +41,25 @@ class Alarms:
 
     def forget(self) -> None:
         self.standing, self._changing = {}, {}
+
+
+class RaisedAlarms:
+    """The alarms that this replica has posted to each webhook, kept so that it can end them."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._lock = path, threading.Lock()
+        self._all: dict[str, dict[str, str]] = {}
+        with suppress(OSError, KeelError, msgspec.DecodeError):  # then they may be raised again
+            saved = unseal(FORMAT, path.read_bytes(), path)
+            self._all = msgspec.json.decode(saved, type=dict[str, dict[str, str]])
+
+    def of(self, webhook: str) -> dict[str, str]:
+        return self._all.get(webhook, {})
+
+    def keep(self, webhook: str, alarms: dict[str, str]) -> None:
+        with self._lock:
+            self._all[webhook] = alarms
+            try:
+                replace_file(self._path, seal(FORMAT, msgspec.json.encode(self._all)))
+            except (OSError, KeelError) as error:  # a full disk is itself an alarm to be posted
+                log.warning("cannot keep the alarms that were raised: %s", error)

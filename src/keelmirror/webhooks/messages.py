@@ -44,6 +44,10 @@ class Notification(msgspec.Struct):
     async def add_stops(self, view: View, after: int, page: str) -> None:
         """Those in the versions after this one."""
         async for stop in stops_from(view, (after + 1).to_bytes(8)):
+            if self.full and stop.action == "revoke":  # which matters more than any other event
+                others = [at for at, it in enumerate(self.events) if it["type"] != "revoke"]
+                if others:
+                    del self.events[others[-1]]
             if self.full:
                 self.counts[stop.action] += 1
                 continue

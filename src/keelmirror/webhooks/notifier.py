@@ -1,10 +1,11 @@
-"""Posting to the webhooks. Nothing is queued: the audit log and the alarms say what is due."""
+"""Posting to the webhooks. The audit log and the alarms say what is due, so there is no queue."""
 
 import asyncio
 import logging
 import time
 from collections.abc import Callable, Iterable
-from typing import Protocol
+from pathlib import Path
+from typing import NamedTuple, Protocol
 
 import aiohttp
 import lmdb
@@ -16,7 +17,7 @@ from keelmirror.node.monitor import Monitor
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.signing import SigningKey
 from keelmirror.verify.beats import period
-from keelmirror.webhooks.alarms import Alarms
+from keelmirror.webhooks.alarms import Alarms, RaisedAlarms
 from keelmirror.webhooks.messages import Notification, signed_headers
 from keelmirror.webhooks.settings import DELIVERED_SETTINGS, WEBHOOKS_SETTING, Webhook, unseal
 from keelmirror.wire.calls import is_loopback
@@ -51,6 +52,7 @@ class Notifier:
         self._monitor, self._keys = monitor, keys
         self._period = min(period(signed_catalog.config.max_age), SURVEY_SECONDS)
         self.alarms = Alarms(LATE_PERIODS * self._period)
+        self.raised = RaisedAlarms(Path(signed_catalog.config.dir) / "raised-alarms")
         self.raises_alarms = False
         self._receivers: list[_Receiver] = []
         self._setting: bytes | None = None
@@ -110,7 +112,7 @@ class Notifier:
                 tasks[name, hook] = asyncio.create_task(receiver.run())
 
     async def _survey(self) -> None:
-        """The leader raises alarms. While there is none, the first replica that answers does."""
+        """The leader raises alarms. While there is none, the furthest replica does."""
         self.raises_alarms = bool(self.leadership()) or await self._stands_in()
         if self.raises_alarms or any(receiver.told for receiver in self._receivers):
             self.alarms.observe((await self._monitor.health()).warnings, time.monotonic())
@@ -119,15 +121,25 @@ class Notifier:
 
     async def _stands_in(self) -> bool:
         health = await self._monitor.health("authority")
-        first = next((node.name for node in health.nodes if not node.error), None)
-        return not health.leader and first == self.signed_catalog.config.name
+        # One whose catalog is behind may not know the webhooks.
+        first = max(health.nodes, key=lambda node: -1 if node.version is None else node.version)
+        return not health.leader and first.name == self.signed_catalog.config.name
+
+
+class _Due(NamedTuple):
+    body: bytes  # empty if there is nothing to say
+    version: int  # up to which it has the stops
+    has_stops: bool
+    told: dict[str, str]  # the alarms that stand once it has arrived
 
 
 class _Receiver:
     def __init__(self, notifier: Notifier, name: str, hook: Webhook) -> None:
         self._notifier, self.name, self.hook = notifier, name, hook
         self.trouble = ""
-        self.told: dict[str, str] = {}  # the alarms that this replica has raised there
+        self.told = notifier.raised.of(name)  # the alarms that this replica has raised there
+        notifier.alarms.standing = self.told | notifier.alarms.standing
+        self._due: _Due | None = None  # a message that has not arrived yet
         self._delivered = 0  # the version up to which there is nothing more to tell
         self._posted = 0  # and that of the last message with stops, which the catalog is to keep
         self._pause, self._failures = float(LOOK_SECONDS), 0
@@ -144,24 +156,35 @@ class _Receiver:
                 await asyncio.sleep(self._pause)
 
     async def _tell(self, session: aiohttp.ClientSession) -> None:
+        """A message is sent again unchanged, so that its receiver can tell a repeat by its id."""
+        await self._await_parts()
+        if self._notifier.is_outdated():  # this one may have been removed
+            return None
+        due = self._due = self._due or await self._compose()
+        if due.body and (trouble := await self._post(session, due.body)):
+            return self._failed(trouble)
+        self._due, self._posted = None, due.version if due.has_stops else self._posted
+        self._save_progress()
+        if due.told.keys() != self.told.keys():
+            await asyncio.to_thread(self._notifier.raised.keep, self.name, due.told)
+        self._delivered, self.told = max(self._delivered, due.version), due.told
+        self.trouble, self._pause, self._failures = "", LOOK_SECONDS, 0
+        return None
+
+    async def _compose(self) -> _Due:
         notifier, message = self._notifier, Notification()
         config = notifier.signed_catalog.config
         page = f"{config.url}/ui"
-        await self._await_parts()
-        if notifier.is_outdated():  # this one may have been removed
-            return None
         version = await self._add_stops(message, page) if notifier.leadership() else 0
         has_stops, standing = bool(message.counts), self._standing()
-        message.add_alarms("alarm", (it for key, it in standing.items() if key not in self.told))
-        message.add_alarms("resolved", (it for key, it in self.told.items() if key not in standing))
-        if message.counts:
-            if trouble := await self._post(session, message.body(config.name, page, time.time())):
-                return self._failed(trouble)
-            self._posted = version if has_stops else self._posted
-        self._save_progress()
-        self._delivered, self.told = max(self._delivered, version), standing
-        self.trouble, self._pause, self._failures = "", LOOK_SECONDS, 0
-        return None
+        told = {key: standing.get(key, text) for key, text in self.told.items()}
+        for key, text in (told | standing).items():
+            if (key in told) != (key in standing) and not message.full:  # the rest go next
+                message.add_alarms("resolved" if key in told else "alarm", [text])
+                if told.pop(key, None) is None:
+                    told[key] = text
+        body = message.body(config.name, page, time.time()) if message.counts else b""
+        return _Due(body, version, has_stops, told)
 
     def _saved(self) -> int:
         return int(self._notifier.signed_catalog.view().setting(DELIVERED_SETTINGS, self.name) or 0)
