@@ -63,6 +63,10 @@ def _stores(health: Health) -> list[str]:
     names = sorted({name for node in health.nodes for name in node.stores})
     backlog = max(node.store_backlog for node in health.nodes)
     work = f"At least {count(backlog, 'blob')} to go." if backlog else "They are up to date."
+    replicas = [node for node in health.nodes if node.role == "authority" and not node.error]
+    # Only the leader compares the stores with the catalog, and only those that it names.
+    if not (backlog or (health.leader and all(sorted(it.stores) == names for it in replicas))):
+        work = "It is not known whether they have every file."
     whole = all(all(node.stores.values()) for node in health.nodes)
     return [f"Object stores: {inert(', '.join(names))}.{f' {work}' * whole}"] if names else []
 

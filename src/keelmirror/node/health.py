@@ -153,6 +153,8 @@ def assess(
     if leader is None and peers[0][0] == "authority":
         warnings.append("the authority has no leader, so nothing can be published or revoked")
         warnings += _way_to_a_majority([node for node in nodes if node.role == "authority"])
+    if len({frozenset(it.stores) for it in nodes if it.role == "authority" and not it.error}) > 1:
+        warnings.append("the replicas name different object stores: give each its new node.toml")
     ages = {node.name: node.beat_age for node in nodes if node.beat_age is not None}
     age = min(ages.values(), default=None)
     warnings += _age_warnings(ages, max_age)

@@ -1,0 +1,25 @@
+"""Only a leader that names the same stores can call them up to date."""
+
+import time
+
+import pytest
+
+from keelmirror.cli.status import _lines
+from keelmirror.config import Peer
+from keelmirror.node.health import assess
+from keelmirror.wire.messages import Status
+
+
+@pytest.mark.parametrize(
+    ("leader", "second", "up_to_date"), [("a", "us", True), (None, "us", False), ("a", "ap", False)]
+)
+def test_the_stores_are_up_to_date_only_on_a_leaders_word(leader, second, up_to_date):
+    def status(name, store):
+        state, stores = "leader" if name == leader else "follower", {"eu": True, store: True}
+        return Status(name, "authority", "", True, 1, 1, 0, 1 << 50, state, leader, stores=stores)
+
+    answers = [status("a", "us"), status("b", second), status("c", second)]
+    peers = [("authority", Peer("http://127.0.0.1:1", it.name)) for it in answers]
+    health = assess(peers, answers, 90, time.time())
+    assert ("up to date" in "\n".join(_lines(health, True))) == up_to_date
+    assert (not health.warnings) == up_to_date
