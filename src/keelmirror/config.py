@@ -33,6 +33,7 @@ INTAKES_SETTING = "intakes"
 # And this one has all the URLs of each replica that has moved, by name, with the present one last.
 MOVES_SETTING = "moves"
 Moves = dict[str, tuple[str, ...]]
+DATE_SUFFIX = ".dated"  # after a setting's name: when it was decided, in milliseconds
 SECOND_PERSON_SETTING = "second-person"  # how much one token may revoke alone in a day, or null
 
 

@@ -23,7 +23,7 @@ from keelmirror.authority.steps import (
     Sweep,
     TagStep,
 )
-from keelmirror.config import MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
+from keelmirror.config import DATE_SUFFIX, MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
 from keelmirror.node.audit_log import subject
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import (
@@ -136,7 +136,8 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
     if isinstance(step, Rotate):
         return "set", f"root {step.version}"
     if isinstance(step, Set):
-        return None if step.group == DEFERRALS else ("set", _setting(step))
+        unsaid = step.group == DEFERRALS or step.name.endswith(DATE_SUFFIX)
+        return None if unsaid else ("set", _setting(step))
     if isinstance(step, Restate):
         return "revoke", "the rest of a write that was interrupted"
     if isinstance(step, SignIn):

@@ -25,7 +25,7 @@ from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.stores.main import Stores
 from keelmirror.authority.writing import serve_write
 from keelmirror.catalog.failures import is_exhaustion
-from keelmirror.config import NodeConfig
+from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
 from keelmirror.consensus.marker import Disk
 from keelmirror.dashboard.routes import Dashboard
 from keelmirror.errors import Damaged, KeelError
@@ -117,6 +117,7 @@ class Authority:
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True)
+        route("GET", writes.SETTINGS, "admin", self._settings, always=True)
         route("POST", writes.WRITE, None, self._write, always=True)
         route("POST", writes.UPLOAD, None, self._upload, always=True)
         route("PUT", writes.UPLOAD + "/{digest:[0-9a-f]{64}}", None, self._upload, always=True)
@@ -249,6 +250,10 @@ class Authority:
 
     async def _leader(self, request: web.Request) -> web.Response:
         return reply(self._sequencer().lead())
+
+    async def _settings(self, request: web.Request) -> web.Response:
+        settings = self._sequencer().plan().view.settings(CLUSTER_SETTINGS)
+        return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
         return await serve_write(self._sequencer(), self.copier, request)

@@ -8,6 +8,7 @@ import msgspec
 
 from keelmirror.config import (
     CLUSTER_SETTINGS,
+    DATE_SUFFIX,
     INTAKES_SETTING,
     MIRRORS_SETTING,
     MOVES_SETTING,
@@ -272,8 +273,13 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
     if op.group == TOKEN_SETTINGS and _TOKEN_ID.fullmatch(op.name):
         shape: object = Grant
     elif op.group == CLUSTER_SETTINGS:
-        shapes = {MIRRORS_SETTING: list[Peer], SIGNERS_SETTING: list[Peer], MOVES_SETTING: Moves}
+        shapes: dict[str, object] = {
+            MIRRORS_SETTING: list[Peer],
+            SIGNERS_SETTING: list[Peer],
+            MOVES_SETTING: Moves,
+        }
         shapes |= {WEBHOOKS_SETTING: SealedWebhooks, INTAKES_SETTING: list[Peer]}
+        shapes |= {op.name: int} if op.name.endswith(DATE_SUFFIX) else {}
         shape = {**shapes, SIGN_IN_SETTING: SignInPolicy, SECOND_PERSON_SETTING: int | None}.get(
             op.name, object
         )

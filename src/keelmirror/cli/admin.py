@@ -16,6 +16,7 @@ from keelmirror.cluster.local import START_SECONDS, LocalCluster, local_data, lo
 from keelmirror.cluster.operations import Operator, operating
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import Node, read_stores
+from keelmirror.cluster.turnover import old_data
 from keelmirror.errors import UsageError
 from keelmirror.trust.tuf_files import ROOT_LIFETIME
 
@@ -94,11 +95,9 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
         say(f"Stop the old machine, and start the new one from {deployment.node_folder(name)}.")
         say("The other nodes find it by themselves. Copy their new node.toml out when convenient.")
         return
-    cluster, data = LocalCluster(deployment), Path(deployment.node_config(name).dir)
-    cluster.down([name])
-    if data.exists():
-        say(f"Its old data is in {data.rename(f'{data}.before-root-{operator.root.version}')}.")
-    cluster.start(name)
+    if (data := old_data(deployment, name)).exists():
+        say(f"Its old data is in {data}.")
+    (cluster := LocalCluster(deployment)).start(name)
     cluster.up([name], _start_seconds())
     say(f"The new {name} is serving.")
 
@@ -181,7 +180,7 @@ def remove_mirror(name: str, **where: Any) -> None:
     """Remove a mirror, and withdraw its token."""
     with operating(**where) as operator:
         operator.remove_mirror(name)
-    _removed(operator.deployment, name)
+    _removed(name)
 
 
 @admin.command()
@@ -191,14 +190,10 @@ def remove_signer(name: str, **where: Any) -> None:
     """Remove a time signer. A new root voids its key, and its token is withdrawn."""
     with operating(**where) as operator:
         operator.remove_signer(name)
-    _removed(operator.deployment, name)
+    _removed(name)
 
 
-def _removed(deployment: Deployment, name: str) -> None:
-    if deployment.is_local:
-        cluster = LocalCluster(deployment)
-        cluster.down([name])
-        cluster.write_manifest()
+def _removed(name: str) -> None:
     say(f"Removed {name}. Nothing needs its machine or its data any more.")
 
 
@@ -220,9 +215,12 @@ def renew_certificates(names: Sequence[str], **where: Any) -> None:
 @operator_options
 def resume(**where: Any) -> None:
     """Finish a change that was interrupted."""
-    pending = Deployment(where["folder"]).record.unsent
-    with operating(**where):
+    record = Deployment(where["folder"]).record
+    pending = record.unsent or record.replaced_tokens()
+    with operating(**where) as operator:
         say("The change is saved." if pending else "No change was under way.")
+    LocalCluster(operator.deployment).wait(operator.started, _start_seconds())
+    say(*(f"{name} is serving." for name in operator.started))
 
 
 @admin.command()
@@ -230,7 +228,13 @@ def resume(**where: Any) -> None:
 def resend(**where: Any) -> None:
     """After a restore, give the authority the roots, tokens and mirrors that it may have lost."""
     with operating(**where) as operator:
-        operator.resend()
+        kept = operator.resend()
+    if kept:
+        raise Failure(
+            f"the authority keeps its own {', '.join(kept)}, which may be later than this folder's;"
+            " it has every other setting\nnext: use the newest copy of the folder, or make each"
+            " change that you still want with its own command"
+        )
     say(f"The authority has every setting. {_in_force(operator)}")
 
 

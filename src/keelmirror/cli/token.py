@@ -7,12 +7,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
 
 from keelmirror.cli.options import FILE, dir_option, timeout_option
 from keelmirror.cli.report import count, note, say, table
 from keelmirror.cli.stop import confirm
-from keelmirror.cluster.deployment import Deployment, write_config
+from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.operations import operating
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError, UsageError
@@ -59,8 +58,7 @@ def issue(
     granted: tuple[Scope, ...] = ("read", *sorted(set(scopes) - {"read"}))
     grant = Grant(name, granted, tuple(map(normal_prefix, prefixes)) or ("",))
     with operating(folder, None, timeout) as operator:
-        config = operator.deployment.client_config(admin=len(granted) > 1)
-        write_config(out, replace(config, token=operator.issue_token(grant)))
+        operator.issue_token(grant, out)
     say(f"The token {name} may {', '.join(granted)}. Its holder sets KEEL_CONFIG to {out}.")
 
 
@@ -105,12 +103,16 @@ def _told(name: str, use: TokenUse) -> str:
 @dir_option
 def list_tokens(folder: Path) -> None:
     """Show the tokens in force."""
+    record = (deployment := Deployment(folder)).record
+    grants = record.grants | deployment.confirmed.grants  # what is unconfirmed may be either way
     rows = [
         [grant.name, ",".join(grant.scopes), ",".join(grant.prefixes)]
-        for grant in Deployment(folder).record.grants.values()
+        for grant in grants.values()
         if grant.scopes
     ]
     say(*table([["NAME", "SCOPES", "PREFIXES"], *rows]))
+    if record.unsent or record.replaced_tokens():
+        note("keel: a change is unfinished: `keel admin resume` ends it")
 
 
 def check_name(name: str, noun: str) -> None:

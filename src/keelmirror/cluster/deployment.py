@@ -9,8 +9,8 @@ offline/              the root keys and the CA's key, unless they are kept elsew
 """
 
 import ipaddress
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -72,6 +72,16 @@ class DeploymentRecord(msgspec.Struct, kw_only=True):
     def keys_of(self, role: str) -> dict[str, str]:
         return self.signer_keys if role == "signer" else self.replica_keys
 
+    def replaced_tokens(self) -> dict[str, str]:
+        """By id, the holders of tokens that are still in force though they have a new one."""
+        return {
+            identity: grant.name
+            for identity, grant in self.grants.items()
+            if grant.scopes
+            and grant.name in self.tokens
+            and identity != token_id(self.tokens[grant.name])
+        }
+
     def issue(self, holder: str, kind: str) -> str:
         """Give a holder a new token, and return its id."""
         self.tokens[holder] = token = new_token()
@@ -99,10 +109,20 @@ class Deployment:
         self.admin_file = self.folder / "admin.toml"
         if not self.exists(folder):
             raise KeelError(f"{folder} holds no cluster: make one with `keel up` or `keel deploy`")
+        self.record = self._read()
+
+    def _read(self) -> DeploymentRecord:
         try:
-            self.record = _read_record((self.folder / RECORD).read_bytes())
+            return _read_record((self.folder / RECORD).read_bytes())
         except msgspec.DecodeError as error:
             raise KeelError(f"{self.folder / RECORD}: {error}") from None
+
+    @contextmanager
+    def changing(self) -> Iterator[None]:
+        """Be the only one who changes the folder, starting from what it holds by then."""
+        with locked(self.folder / "lock"):
+            self.record = self._read()
+            yield
 
     @staticmethod
     def exists(folder: Path) -> bool:
@@ -127,8 +147,13 @@ class Deployment:
         return deployment
 
     @property
+    def confirmed(self) -> DeploymentRecord:
+        """The record without a change that the authority may lack. Files and nodes go by this."""
+        return self.record.before or self.record
+
+    @property
     def topology(self) -> Topology:
-        return self.record.topology
+        return self.confirmed.topology
 
     @property
     def is_local(self) -> bool:
@@ -137,10 +162,10 @@ class Deployment:
 
     @property
     def read_token(self) -> str:
-        return self.record.tokens["client"]
+        return self.confirmed.tokens["client"]
 
     def node_token(self, name: str) -> str:
-        return self.record.tokens[f"node:{name}"]
+        return self.confirmed.tokens[f"node:{name}"]
 
     def node_folder(self, name: str) -> Path:
         return self.folder / "nodes" / name
@@ -159,25 +184,23 @@ class Deployment:
 
     def set_intake(self, name: str, intake: IntakeConfig) -> None:
         """Change what an intake node takes, for its next start."""
-        with locked(self.folder / "lock"):
-            self.record.topology = msgspec.structs.replace(self.topology, intake=intake)
-            self.store()
+        with self.changing():
+            self._set_topology(intake=intake)
             config = read_toml(path := self.node_file(name), NodeConfig)
             _write_toml(path, msgspec.structs.replace(config, intake=intake))
-            self.write_configs()
+            self.write_configs(upstreams=True)
 
     def set_stores(self, stores: tuple[StoreConfig, ...]) -> list[str]:
         """Change the object stores. Returns the replicas that have to start again for it."""
         changed = []
-        with locked(self.folder / "lock"):
+        with self.changing():
             old = {store.place for store in self.topology.stores}
             if old and old.isdisjoint(store.place for store in stores):
                 raise KeelError(
                     "the files are only in the present stores: keep one of them, until"
                     " `keel status` says that the new ones are up to date"
                 )
-            self.record.topology = msgspec.structs.replace(self.topology, stores=stores)
-            self.store()
+            self._set_topology(stores=stores)
             for node in self.topology.of("authority"):
                 config = read_toml(path := self.node_file(node.name), NodeConfig)
                 if config.stores != stores:
@@ -185,8 +208,15 @@ class Deployment:
                     changed.append(node.name)
         return changed
 
-    def write_configs(self, *, missing_only: bool = False) -> None:
-        record, topology = self.record, self.topology
+    def _set_topology(self, **fields: object) -> None:
+        """Whether or not a change that is under way is dropped later."""
+        for record in (self.record, self.confirmed):
+            record.topology = msgspec.structs.replace(record.topology, **fields)
+        self.store()
+
+    def write_configs(self, *, missing_only: bool = False, upstreams: bool = False) -> None:
+        """Existing files keep their `upstreams`, unless intake's have been changed here."""
+        record, topology = self.confirmed, self.topology
         if not (self.folder / "root.json").exists():
             replace_file(self.folder / "root.json", record.root.encode(), mode=0o644)
         client = ClientConfig(
@@ -207,7 +237,7 @@ class Deployment:
         )
         for path, config in ((self.client_file, client), (self.admin_file, admin)):
             if not (missing_only and path.exists()):
-                write_config(path, config)
+                write_config(path, config, *["upstreams"] * upstreams)
         for node in topology.nodes:
             if not (missing_only and self.node_file(node.name).exists()):
                 write_config(self.node_file(node.name), self._node_config(node))
@@ -216,7 +246,7 @@ class Deployment:
                 replace_file(service, unit(node, topology.program).encode(), mode=0o644)
 
     def _node_config(self, node: Node) -> NodeConfig:
-        record, topology = self.record, self.topology
+        record, topology = self.confirmed, self.topology
         config = NodeConfig(
             format=1,
             name=node.name,
@@ -261,15 +291,15 @@ _MANAGED = (
     "mirrors",
     "intakes",
     "signers",
-    "upstreams",
     "url",
     "certificate",
 )
 
 
-def write_config(path: Path, config: Config) -> None:
+def write_config(path: Path, config: Config, *also: str) -> None:
     if path.exists():
-        managed = {name: getattr(config, name) for name in _MANAGED if hasattr(config, name)}
+        names = (name for name in (*_MANAGED, *also) if hasattr(config, name))
+        managed = {name: getattr(config, name) for name in names}
         existing = read_toml(path, type(config))
         if isinstance(existing, NodeConfig) and existing.url != managed["url"]:
             managed |= {name: getattr(config, name) for name in ("listen", "region")}

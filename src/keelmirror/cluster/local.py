@@ -21,7 +21,7 @@ from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.processes import NodeProcess
 from keelmirror.cluster.topology import Node, Topology
 from keelmirror.config import IntakeConfig
-from keelmirror.disk import locked, make_folders, replace_file
+from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import KeelError
 
 START_SECONDS = 120
@@ -29,6 +29,10 @@ LOG_TAIL_BYTES = 2000
 
 # Turns a node's command into another, which must end in the same `ROLE --config PATH`.
 Wrap = Callable[[Node, list[str]], list[str]]
+
+
+class _Slow(KeelError):
+    """A node runs, but does not serve."""
 
 
 def local_data(name: str) -> str:
@@ -144,8 +148,8 @@ class LocalCluster:
 
     def up(self, names: Iterable[str] | None = None, timeout: float = START_SECONDS) -> list[str]:
         """Start the nodes that are not running, and wait until all serve. Returns the started."""
-        names = self._named(names)
-        with locked(self.deployment.folder / "lock"):
+        with self.deployment.changing():
+            names = self._named(names)
             running = self.running(names)
             started = [name for name in names if name not in running]
             for name in started:
@@ -153,7 +157,13 @@ class LocalCluster:
             self.write_manifest()
         try:
             self.wait(names, timeout)
-        except (KeelError, KeyboardInterrupt):
+        except (KeelError, KeyboardInterrupt) as error:
+            record = self.deployment.record
+            if isinstance(error, _Slow) and (record.sent or record.unsent):
+                raise KeelError(
+                    f"{error}\nnext: the nodes keep running, since they may lack a change. Run"
+                    " `keel admin resume`, or after a restore `keel admin resend`"
+                ) from None
             if not running:  # a first start that failed leaves nothing behind
                 self.down(started)
             raise
@@ -180,7 +190,7 @@ class LocalCluster:
                 paused = [name for name, family in running.items() if family[0].state == "T"]
                 if paused:
                     raise self._failure(paused[0], "is paused: resume it, or run `keel down`")
-                raise self._failure(waiting[0], f"is not serving after {timeout:g} s")
+                raise _Slow(str(self._failure(waiting[0], f"is not serving after {timeout:g} s")))
             time.sleep(0.03)
 
     def is_serving(self, name: str) -> bool:

@@ -5,7 +5,6 @@ configuration files only once it is saved there. So whatever interrupts it, it c
 """
 
 import asyncio
-import shutil
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -22,9 +21,12 @@ from keelmirror.cluster.deployment import (
     Deployment,
     by_region,
     write_certificate,
+    write_config,
 )
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
+from keelmirror.cluster.resending import dated, due
 from keelmirror.cluster.topology import Node
+from keelmirror.cluster.turnover import retire_nodes, start_nodes
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     INTAKES_SETTING,
@@ -34,7 +36,6 @@ from keelmirror.config import (
     SIGNERS_SETTING,
     IntakeConfig,
 )
-from keelmirror.disk import locked
 from keelmirror.errors import Forbidden, KeelError, Rejected
 from keelmirror.node.health import ask_all
 from keelmirror.trust import certificates
@@ -45,7 +46,7 @@ from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, seal
 from keelmirror.wire.messages import Status
-from keelmirror.wire.writes import ENTRY_FILES, Outcome, Set, SignOut
+from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, Outcome, Set, SignOut
 
 STOCK_POLLS = 10
 
@@ -56,6 +57,7 @@ class Operator:
     def __init__(self, deployment: Deployment, offline: Path, timeout: float) -> None:
         self.deployment, self.record = deployment, deployment.record
         self._offline, self._timeout = offline, timeout
+        self.started: list[str] = []  # local nodes, by ending an interrupted change
 
     @property
     def root(self) -> Root:
@@ -122,7 +124,6 @@ class Operator:
 
     def remove_mirror(self, name: str) -> None:
         self._commit([*self._remove(name, "mirror"), self._listed("mirror", MIRRORS_SETTING)])
-        shutil.rmtree(self.deployment.node_folder(name))
 
     def add_signers(self, nodes: Sequence[Node]) -> list[Node]:
         added, topology = [node.checked() for node in nodes], self.record.topology
@@ -141,7 +142,6 @@ class Operator:
         del self.record.signer_keys[name]
         self.record.next_keys.pop(name, None)
         self._commit([*self._next_root(), *withdrawn, self._listed("signer", SIGNERS_SETTING)])
-        shutil.rmtree(self.deployment.node_folder(name))
 
     def replace_replica(self, name: str, url: str | None = None) -> Node:
         """Shut a replica's machine out, and prepare a new one to take its place."""
@@ -166,7 +166,13 @@ class Operator:
             raise KeelError("the only replica cannot be replaced: use `keel restore`")
         others, version = [each for each in replicas if each != node], 0
         for _ in range(STOCK_POLLS):  # a replica checks a version's files just after applying it
-            known = [each for each in self.statuses(others) if isinstance(each, Status)]
+            # A machine that has been shut out may still run, with a key that is void.
+            known = [
+                status
+                for other, status in zip(others, self.statuses(others), strict=True)
+                if isinstance(status, Status)
+                and self.record.replica_keys[other.name] in status.keys
+            ]
             version = version or max((each.version for each in known), default=0)
             whole = sum(each.whole >= version for each in known)
             if whole > len(replicas) // 2 or len(known) <= len(replicas) // 2:
@@ -180,12 +186,17 @@ class Operator:
 
     # Tokens
 
-    def issue_token(self, grant: Grant) -> str:
+    def issue_token(self, grant: Grant, out: Path) -> None:
+        """The holder's file comes first, so that no token is in force that nobody has."""
         if grant.name in {each.name for each in self.record.grants.values() if each.scopes}:
             raise KeelError(f"a token is already named {grant.name}: withdraw it, or pick another")
-        token = new_token()
-        self._commit([self._grant(token_id(token), grant)])
-        return token
+        token, config = new_token(), self.deployment.client_config(admin=len(grant.scopes) > 1)
+        write_config(out, replace(config, token=token))
+        try:
+            self._commit([self._grant(token_id(token), grant)])
+        except Rejected:
+            out.unlink()
+            raise
 
     def withdraw_token(self, name: str) -> None:
         """Those of client.toml, admin.toml and intake are replaced, as the folder needs them."""
@@ -198,9 +209,9 @@ class Operator:
         if name not in {grant.name for grant in self.record.grants.values()}:
             raise KeelError(f"no token is named {name!r}: see `keel token list`")
         if name in self.record.tokens:
-            # First, so that a token can always write.
+            # `finish` withdraws the old one afterwards, so that a token can always write.
             self._commit([self._issue(name, "intake" if name in intakes else name)])
-        if ops := self._withdraw(name, keep=self.record.tokens.get(name, "")):
+        elif ops := self._withdraw(name):
             self._commit(ops)
 
     def set_sign_in(self, policy: SignInPolicy) -> None:
@@ -227,9 +238,13 @@ class Operator:
         return asyncio.run(ask_all(config, [node.url for node in nodes], self._timeout))
 
     def finish(self, *, first_try: bool = False) -> None:
-        """Send the change that the record holds, if any, and update the files."""
-        if not self.record.unsent:
-            return
+        """End the change that the record holds, if any: in the catalog, the files and the nodes."""
+        if self.record.unsent:
+            self._end_change(first_try)
+        if replaced := self.record.replaced_tokens():
+            self._commit([self._grant(it, Grant(name, ())) for it, name in replaced.items()])
+
+    def _end_change(self, first_try: bool) -> None:
         try:
             self._send(self.record.unsent)
         except Rejected as error:
@@ -241,25 +256,43 @@ class Operator:
             if first_try:
                 raise
             raise Rejected(f"{error}\nthe interrupted change is dropped: start it again") from None
-        self.deployment.write_configs()
+        before, self.record.before = self.deployment.confirmed, None
+        self.deployment.write_configs(
+            upstreams=before.topology.intake != self.record.topology.intake
+        )
         self._delete_replaced_keys()
+        arrived = retire_nodes(self.deployment, before)
+        if not first_try:  # otherwise the command that made the change starts them
+            self.started += start_nodes(self.deployment, arrived)
         settings = {(op.group, op.name): op for op in (*self.record.sent, *self.record.unsent)}
         self.record.sent, self.record.unsent = list(settings.values()), []
-        self.record.before = None
         self.deployment.store()
 
-    def resend(self) -> None:
-        """Give the authority every setting again, as one that was restored may lack the newest."""
+    def resend(self) -> list[str]:
+        """Give the authority the settings again, as one that was restored may lack the newest.
+
+        Returns the names of those that it keeps, since its own may be later than this folder's.
+        """
         roots = [op for op in self.record.sent if op.group == TUF_SETTINGS]
-        others = [op for op in self.record.sent if op.group != TUF_SETTINGS]
         if roots:  # together, since the replicas' keys of all but the last may be gone
             self._send(roots)
-        for start in range(0, len(others), ENTRY_FILES):
-            self._send(others[start : start + ENTRY_FILES])
+        tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
+        for start in range(0, len(tokens), ENTRY_FILES):  # the leader keeps any withdrawal
+            self._send(tokens[start : start + ENTRY_FILES])
+        if not (others := [op for op in self.record.sent if op.group == CLUSTER_SETTINGS]):
+            return []
+        ops, kept = due(others, asyncio.run(self._settings()))
+        # New rules for signing in would end all sign-ins, which a restore may have revived.
+        self._send([*ops, *[SignOut()] * (SIGN_IN_SETTING in kept)])
+        return kept
+
+    async def _settings(self) -> dict[str, bytes]:
+        async with Writer(self.deployment.client_config(admin=True), self._timeout) as writer:
+            return await writer.ask_leader(SETTINGS, dict[str, bytes])
 
     def _commit(self, ops: Sequence[Set]) -> None:
         self.record.before = Deployment(self.deployment.folder).record
-        self.record.unsent = list(ops)
+        self.record.unsent = dated(ops, self.record.sent)
         self.deployment.store()
         try:
             self.finish(first_try=True)
@@ -327,11 +360,14 @@ class Operator:
         identity = self.record.issue(holder, kind)
         return self._grant(identity, self.record.grants[identity])
 
-    def _withdraw(self, name: str, keep: str = "") -> list[Set]:
+    def _withdraw(
+        self,
+        name: str,
+    ) -> list[Set]:
         return [
             self._grant(identity, Grant(name, ()))
             for identity, grant in list(self.record.grants.items())
-            if grant.name == name and grant.scopes and identity != token_id(keep)
+            if grant.name == name and grant.scopes
         ]
 
     def _grant(self, identity: str, grant: Grant) -> Set:
@@ -377,7 +413,7 @@ def _keys_in(root: Root) -> set[bytes]:
 @contextmanager
 def operating(folder: Path, offline: Path | None, timeout: float) -> Iterator[Operator]:
     """Be the only one who changes a deployment, after finishing an interrupted change."""
-    with locked(Deployment(folder).folder / "lock"):
-        operator = Operator(Deployment(folder), offline or folder / "offline", timeout)
+    with (deployment := Deployment(folder)).changing():
+        operator = Operator(deployment, offline or folder / "offline", timeout)
         operator.finish()
         yield operator

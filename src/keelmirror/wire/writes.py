@@ -14,6 +14,7 @@ UPLOAD = "/v1/upload"  # frames: BLOB..., END. A large blob is PUT to UPLOAD/HEX
 WRITE = "/v1/write"  # Write; frames: WORKING... while it makes progress, an OUTCOME each, END
 NO_ROOM = 507  # the status of an upload that a replica's disk does not take
 VOUCH = "/v1/vouch"  # POST, to one replica: an operator's word that its disk has lost nothing
+SETTINGS = "/v1/settings"  # GET, of the leader; the values of the group `cluster`, by name
 MISSING = "/v1/missing"  # GET, of one replica; Missing
 
 WORKING, OUTCOME = b"WO"
