@@ -17,6 +17,6 @@ None but the last was built.
 | A mirror relays the write, or says where to send it | A mirror would then see the token, or choose who does. |
 | A mirror says where to ask, and a replica signs the list | Chosen. |
 
-One replica's signature is enough, since each replica sees write tokens anyway. The list has no date: a
-mirror can replay an old one for as long as its key is in the root, so rotate the key of a replica whose
-address passes to someone else.
+One replica's signature is enough, since each replica sees write tokens anyway. The list has no date, so a
+mirror can replay an old one. This entry first advised a new key for the replica that had moved, which does not
+help: any other replica's signature will do. The list now [only says whom to ask first](where-a-whole-token-goes.md).

@@ -43,3 +43,12 @@ that an election or a restart sends nothing. An alarm that begins and ends while
 This made replicas read mirrors' statuses in a background task, where before only a request had. A mirror could
 then have ended a replica with a date of 400 digits, which overflows a float. Such a status is now refused, and
 no error in this task ends the replica.
+
+## Repeats, full messages and restarts
+
+A review of 0.3.0 found that each try made a new message. Its id changed, and an alarm that had ended meanwhile was
+never sent. An id made of the events alone was rejected, since receivers would drop the next alarm of the same text. So one
+failed message is kept until it arrives. In a full message a revocation displaces another event, and alarms wait for the next.
+
+Raised alarms could be kept in the catalog, but the alarm that matters most is raised when nothing can be written.
+Each replica keeps its own in a file.

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from keelmirror.client.roster import current
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -48,11 +49,21 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
             serving[peer] = answer
         else:
             trouble = f"{peer.name}: {answer if isinstance(answer, str) else 'catching up'}"
-    caller = Caller(auditing_token(config.token), config.ca)
+    caller = Caller(config.token, config.ca)
+
+    async def read(url: str) -> Stops:
+        try:
+            return await _read(caller.showing(auditing_token), url, targets, timeout)
+        except HttpError as error:
+            # A replica of 0.3.0 sees the scope revoke only in a whole token.
+            if error.status == 403 and url in [it.url for it in (await current(config)).replicas]:
+                return await _read(caller, url, targets, timeout)
+            raise
+
     try:
         for peer in sorted(serving, key=lambda peer: -serving[peer].version):
             try:
-                stops = await _read(caller, peer.url, targets, timeout)
+                stops = await read(peer.url)
                 said = replace(serving[peer], version=stops.version)
                 return stops._replace(doubt=doubt_about(said, answers))
             except NODE_FAILURES as error:

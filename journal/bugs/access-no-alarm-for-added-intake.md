@@ -1,0 +1,8 @@
+# access-no-alarm-for-added-intake
+
+- **Found by:** an independent tester of the operator's tools
+- **How it showed:** The death of an intake node that `keel up` had added was never posted.
+- **Cause:** Replicas kept the intake nodes that they started with.
+- **Fix:** The catalog lists them. See [Where a whole token goes](../where-a-whole-token-goes.md).
+- **Test:** `tests/incident/test_webhook_outages.py::test_the_death_of_an_intake_node_that_was_added_later_is_posted`
+- **Cost:** none known

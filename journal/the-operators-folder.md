@@ -1,0 +1,31 @@
+# The operator's folder is a second source of truth
+
+## The problem
+
+A review of 0.3.0 interrupted changes, ran two at once, and put the folder back from a backup. Withdrawn tokens came
+back or never ended, later settings were undone, and `keel up` went by changes that the authority had never seen.
+The options below were judged by reading. Nothing was measured.
+
+## A change is recorded whole
+
+- The record is read after the lock is taken, in one function.
+- Files and nodes go by the record as the authority has confirmed it.
+- Stopping and moving aside replaced nodes is part of ending a change, so `resume` repeats it.
+- A new admin token and the old one's withdrawal cannot be one write: if its answer is lost, the operator is locked out.
+  Instead of recording a second step, ending any change withdraws every token that its holder has replaced. That also
+  mends a folder that 0.3.0 left in this state.
+
+## Which setting is later
+
+| Option | Verdict |
+|---|---|
+| Compare catalog versions | They jump at a restore. |
+| Overwrite only a value that this folder once sent | A limit of 1, then 1,000, the folder's backup, then 1 again: the backup would put 1,000 back. |
+| One mark for the last change of any setting | A new change from an old folder would make it vouch for all its settings. |
+| A date beside each setting | Chosen. It is a setting itself, so neither format changes. It never goes back within one folder. |
+
+Settings that 0.3.0 saved have no date. Where two of those differ, `resend` keeps the catalog's and names it.
+Two copies of a folder on machines with different clocks can be ordered wrongly.
+
+**Left open:** a new `add-mirror` or `webhook add` from an old copy of the folder still writes that copy's whole list.
+Refusing it would need a command that brings a folder up to date.

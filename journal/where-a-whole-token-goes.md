@@ -1,0 +1,52 @@
+# Where a token that can write may go
+
+## The problem
+
+A review of 0.3.0 put recording relays before mirrors and intake, and a listener at the address of a replaced
+replica. All three were shown tokens that can write. Each call site picked a token, and picked the whole one
+wherever no weaker form had the scope. And each took its addresses from a file, which a change of members leaves behind.
+
+Nothing here was measured for speed. The options were judged by reading, except where a test is named.
+
+## Weaker forms
+
+| Option | Verdict |
+|---|---|
+| A new form for nodes | A token's id is the end of a chain of hashes, so a new link changes every id. |
+| Try the weak form, and fall back to the whole token | Any mirror could then ask for it. |
+| The auditing form keeps `node`, and has `review` for `revoke` | Chosen. Mirrors and intake of 0.3.0 refuse it, so they must be upgraded before a restore. |
+
+Mirrors see the auditing form in `keel who`, so it must not dismiss alerts. A replica could relay the request, but its
+own auditing form is seen by mirrors too. So the leader, which sees the whole token, signs its id, and intake takes that.
+
+The backup was first given the weak form too. That failed `test_this_release_backs_up_a_cluster_that_is_not_upgraded_yet`.
+It now shows the whole token to confirmed replicas, and so does `keel review` when an old replica answers 403.
+
+## Which addresses are replicas
+
+| Option | Verdict |
+|---|---|
+| Believe whoever says that it leads | A stolen machine keeps its certificate, and can say so. |
+| Require the address to be in a majority's lists | A file may reach a replica through a proxy, whose address is in no list. |
+| A majority of the file's addresses must not know it as replaced | Sound, but with one replica moved and another dead, only one of three can vote, and a working cluster refuses revocations. |
+| Let an address that one replica names vote too | The stolen machine names a second port of its own, and has two votes. |
+| A majority of the file's addresses, or of the newest root's keys | Chosen. Answers are signed with a nonce, and bring the later roots. |
+
+A replica of 0.3.0 answers 404, which counts as agreeing with the file. The poll runs beside the search for the
+leader, so it adds a connection and a signature for each replica, but no round trip. A writer that reaches only
+the leader of three can no longer write.
+
+The same poll gives `keel status`, `review` and `log` their nodes. A role's list replaces the file's only if the
+catalog has changed it, or the file has none. Intake nodes got such a list, which also lets running replicas see an added one.
+
+**Left open:** a majority of a file's replicas that are stolen or behind; a mirror that withholds the new root from an
+agent and also holds a stolen key; and a node that starts on an empty disk with an old `node.toml`, which shows its own
+token to the addresses there until it has a catalog.
+
+## One node's word
+
+A refusal ends a write only when a majority gives it. `keel review` and `keel log` still answer without a leader, since
+they are needed in outages, and say so. A decision first learns the leader's version, and the leader checks that an
+advisory still holds each target. That check was first made for every revocation on an advisory's word, which stalled a
+test that uses the flag on bare digests. It now applies to those that say which version they were decided at, as
+`keel review` does. The stores are "up to date" only with a leader, and replicas that name the same ones.
