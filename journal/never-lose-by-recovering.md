@@ -67,6 +67,23 @@ made while the original is down, or from an older backup, or by copying a data f
 A backup took "no blob is remembered as missing" for "whole". It now counts every file on its own disk
 afterwards, goes on while rounds gain, switches to the new catalog in any case, and fails if any is lacking.
 
+## What a second look found
+
+An independent tester ran three clusters for seven minutes each, from 0.3.0 through a rolling upgrade, and then
+through random kills, power cuts, lost disks, new keys, backups and about 50 restores. None stopped signing or lost
+a write. Reading the checks above gave four cases that random steps had missed:
+
+- **Retired keys.** "No majority of the newest keys" was true after one rotation. A thief's beat has only stolen
+  keys, so a mirror now keeps its revocations while any signer is left. The alarm and the merge still want a
+  majority: there, one stolen key could otherwise stop signing, or bring a thief's files in.
+- **What cannot be revoked again.** A mirror asked for the revocation of a version that the restore had never
+  heard of. It now asks for the tombstones alone, if the files were published here. An upstream's version can be
+  revoked by name, and must be, since intake could bring it back.
+- **0.3.0's alarm** had the words of the new mark, but also lay on intact replicas. Telling them apart by the
+  index, or by the presence of a log, would have been code for an old release. New words need none.
+- **A marker cannot tell whether its last entry was confirmed.** If the leader alone had it and loses its disk,
+  and the others have rebooted, signing stops until a repair. That stays: the same evidence can mean a lost revocation.
+
 ## Not done
 
 A restore still copies every file to the replica's disk, also those that belong in the stores.

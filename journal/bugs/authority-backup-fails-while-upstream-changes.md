@@ -7,3 +7,4 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_a_backup_needs_no_page_of_an_upstream
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

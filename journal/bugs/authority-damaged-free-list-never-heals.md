@@ -9,3 +9,4 @@
   ([design](../unwritable-catalog.md)).
 - **Test:** tests/faults/test_unwritable_catalog.py::test_nodes_heal_from_a_damaged_free_list
 - **Cost:** A start after a crash also copies the catalog, if there is room. Not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

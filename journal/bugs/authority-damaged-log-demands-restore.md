@@ -7,3 +7,4 @@
 - **Fix:** They name `keel repair` first ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/consensus/test_store.py and test_driver.py match the message; not seen to fail
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,6 @@
 - **Test:**
   tests/cluster/test_restores.py::test_a_restore_that_was_broken_off_does_not_stop_the_other_replicas
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester upgraded after such a restore under 0.3.0, and found [a
+  loss of files](authority-old-alarm-makes-restore-erase-replica.md). If the restore is then done on another
+  replica, all wait for the first, whose alarm says why.

@@ -9,3 +9,6 @@
 - **Test:**
   tests/cluster/test_restores.py::test_a_lagging_replica_does_not_take_a_restore_that_the_majority_passes_over
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester ran about 50 documented restores on real clusters of one
+  and three replicas, upgraded from 0.3.0, among random kills, power cuts, lost disks, key rotations and
+  backups. The new check refused nothing valid. This bug's own steps were not varied.

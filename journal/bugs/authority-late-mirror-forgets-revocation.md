@@ -9,3 +9,6 @@
 - **Test:** tests/cluster/test_restores.py::test_a_mirror_that_was_left_out_keeps_its_revocation_and_names_it
 - **Cost:** That mirror is stale until the revocation is made again. A bulk load takes one more pass, not
   measured.
+- **Attempt to break it:** An independent tester tried key rotations, and versions newer than the backup,
+  and found [two](authority-one-new-key-makes-mirror-forget.md)
+  [gaps](authority-mirror-waits-for-impossible-revocation.md).

@@ -7,3 +7,4 @@
 - **Fix:** The node aborts, and its supervisor starts it again ([design](../unwritable-catalog.md)).
 - **Test:** tests/faults/test_unwritable_catalog.py::test_a_node_outlasts_a_failed_write_of_the_meta_page
 - **Cost:** One restart of that node.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

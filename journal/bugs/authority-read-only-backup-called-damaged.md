@@ -7,3 +7,4 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_a_backup_may_be_copied_without_its_links_and_made_read_only
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** Denied access fails the start. A damaged catalog is set aside ([design](../unwritable-catalog.md)).
 - **Test:** tests/faults/test_unwritable_catalog.py::test_a_catalog_that_may_not_be_opened_is_left_as_it_is
 - **Cost:** A damaged catalog takes its room until a whole one has been copied.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,6 @@
 - **Fix:** Only a restore does, and it can be run again as it is ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_a_restore_that_was_broken_off_is_finished_by_a_restore_only
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester upgraded after such a restore under 0.3.0, and found [a
+  loss of files](authority-old-alarm-makes-restore-erase-replica.md). If the restore is then done on another
+  replica, all wait for the first, whose alarm says why.

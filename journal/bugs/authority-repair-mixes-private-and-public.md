@@ -7,3 +7,4 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/authority/test_merge.py::test_a_name_gets_files_from_one_source_only
 - **Cost:** One more pass over the catalog. Not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

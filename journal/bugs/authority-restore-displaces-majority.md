@@ -8,3 +8,5 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_a_restore_does_not_displace_a_rebooted_majority
 - **Cost:** Signing stops until `keel repair`. A bulk load takes one more pass, not measured.
+- **Attempt to break it:** An independent tester restored beside one replica that had a later publish. That
+  raised the alarm, and a repair kept the file. The other two signed for a moment before the alarm.

@@ -7,3 +7,5 @@
 - **Fix:** It goes back from the newest version, only as far as records are kept.
 - **Test:** tests/cluster/test_restores.py::test_many_revocations_and_then_a_restore_hang_no_node
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester restored twice in the wake of 25,000 revocations, with a
+  replica and a mirror that had been killed halfway through them. Every node caught up.

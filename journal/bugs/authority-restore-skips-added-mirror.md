@@ -6,3 +6,4 @@
 - **Fix:** Those in the backup's catalog are asked too ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_a_restore_asks_a_mirror_that_node_toml_lacks
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

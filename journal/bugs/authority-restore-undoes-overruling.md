@@ -7,3 +7,4 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/authority/test_merge.py::test_an_overruling_that_both_have_stays
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -8,3 +8,4 @@
 - **Fix:** The zeros are synced before the row is deleted. [Durable first](../durable-first.md).
 - **Test:** tests/blobs/test_lost_rows.py::test_a_cache_syncs_an_erasure_before_it_forgets_the_row
 - **Cost:** Mirrors and clients sync each pack from which they erase, with the store's lock held; not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -8,3 +8,6 @@
   ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/cluster/test_restores.py::test_no_node_starts_on_another_clusters_data
 - **Cost:** A new small file in each data folder.
+- **Attempt to break it:** An independent tester ran about 50 documented restores on real clusters of one
+  and three replicas, upgraded from 0.3.0, among random kills, power cuts, lost disks, key rotations and
+  backups. The new check refused nothing valid. This bug's own steps were not varied.

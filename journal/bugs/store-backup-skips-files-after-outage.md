@@ -9,3 +9,4 @@
 - **Test:** tests/cluster/test_restores.py::test_a_backup_counts_more_missing_files_than_a_replica_remembers
   (with that limit lowered)
 - **Cost:** One more pass over the catalog. Not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

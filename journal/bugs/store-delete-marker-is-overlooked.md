@@ -8,3 +8,4 @@
   answers](../a-stores-answers.md).
 - **Test:** tests/origin/test_answers.py::test_a_copy_under_a_delete_marker_is_listed_as_lost
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -9,3 +9,6 @@
   first](../durable-first.md).
 - **Test:** tests/blobs/test_lost_rows.py::test_a_large_blob_counts_only_once_its_name_is_synced
 - **Cost:** An erasure on a replica also tries to unlink each digest's file; not measured.
+- **Attempt to break it:** An independent tester killed replicas in 59 rounds under publishes and
+  revocations. All 6,836 confirmed files were served, and none of the last 600 revoked ones was on a disk.
+  Damage to the index and failed syncs were not tried.

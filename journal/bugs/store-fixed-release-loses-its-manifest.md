@@ -10,3 +10,4 @@
 - **Test:** tests/origin/test_two_copies.py::test_a_slow_publish_keeps_the_manifest_that_it_shares_with_a_revoked_file
 - **Cost:** A revoked file's attachments stay on replicas until the collector takes them, after an hour or more. They
   are not served meanwhile.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

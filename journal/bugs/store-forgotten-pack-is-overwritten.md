@@ -10,3 +10,6 @@
 - **Test:** tests/blobs/test_lost_rows.py::test_a_flipped_bit_in_the_index_log_costs_no_blob, and
   ::test_a_blob_whose_row_is_lost_is_erased_and_its_neighbour_is_not
 - **Cost:** One small read of each pack after a start; not measured.
+- **Attempt to break it:** An independent tester killed replicas in 59 rounds under publishes and
+  revocations. All 6,836 confirmed files were served, and none of the last 600 revoked ones was on a disk.
+  Damage to the index and failed syncs were not tried.

@@ -6,3 +6,4 @@
 - **Fix:** A listing fails if its next request would repeat an earlier one. [A store's answers](../a-stores-answers.md).
 - **Test:** tests/origin/test_answers.py::test_a_listing_that_leads_to_no_next_page_fails
 - **Cost:** Such a store cannot be audited, and is reported as refusing writes.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,4 @@
 - **Test:** tests/origin/test_answers.py::test_a_replica_outlasts_a_stores_maintenance_and_catches_up, and
   ::test_a_size_that_cannot_be_read_fails_the_request
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

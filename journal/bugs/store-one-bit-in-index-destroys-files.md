@@ -9,3 +9,6 @@
   first](../durable-first.md).
 - **Test:** tests/blobs/test_lost_rows.py::test_a_flipped_bit_in_the_index_log_costs_no_blob
 - **Cost:** One more query and one small read for each write; not measured.
+- **Attempt to break it:** An independent tester killed replicas in 59 rounds under publishes and
+  revocations. All 6,836 confirmed files were served, and none of the last 600 revoked ones was on a disk.
+  Damage to the index and failed syncs were not tried.

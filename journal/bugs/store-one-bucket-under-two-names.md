@@ -10,3 +10,6 @@
   ::test_a_second_address_of_its_own_regions_bucket_confirms_no_publish
 - **Cost:** Five requests for each pair of stores at a replica's start, and one small object for each replica in each
   bucket. Two buckets on one server still pass for two stores.
+- **Attempt to break it:** An independent tester ran two clusters with two mock stores from 0.3.0 through a
+  rolling upgrade, store outages and losses, emptied replicas, revocations and restores. No file was lost or
+  left unerased. Aliases were not tried.

@@ -9,3 +9,6 @@
 - **Test:** tests/origin/test_two_copies.py::test_an_empty_replica_fetches_just_the_files_that_are_in_one_store
 - **Cost:** An empty replica asks two stores about each file instead of one, and while a store is down it asks its peers
   too; not measured.
+- **Attempt to break it:** An independent tester ran two clusters with two mock stores from 0.3.0 through a
+  rolling upgrade, store outages and losses, emptied replicas, revocations and restores. No file was lost or
+  left unerased.

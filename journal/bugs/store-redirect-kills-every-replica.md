@@ -9,3 +9,4 @@
 - **Test:** tests/origin/test_answers.py::test_a_replica_outlasts_a_stores_maintenance_and_catches_up, and
   ::test_an_answer_that_is_not_s3s_fails_the_call_at_once
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

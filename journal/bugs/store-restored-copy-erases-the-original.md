@@ -7,3 +7,4 @@
   is possible, since the copy has all its secrets ([design](../never-lose-by-recovering.md)).
 - **Test:** tests/origin/test_trial_restore.py::test_a_copy_may_not_share_the_stores_of_a_running_cluster
 - **Cost:** A new file `origin.json` in a backup. One made by 0.3 has none until it is updated.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

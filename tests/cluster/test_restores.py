@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from keelmirror.authority.alarm import Alarm
 from keelmirror.authority.member import marker_path
 from keelmirror.wire.writes import Describe
 from tests.support.authority import (
@@ -159,6 +160,48 @@ def test_a_mirror_that_was_left_out_keeps_its_revocation_and_names_it(backed_up,
     healthy(cluster, M)
     fetch(cluster, "good")
     fetch(cluster, "bad", code=3)
+
+
+def restore_without_mirrors(cluster, backup):
+    names = cluster.names("authority")
+    cluster.kill(*cluster.names("mirror"))
+    cluster.wipe(*names)
+    on_replica(cluster, "restore", backup, *(f"--without={n}" for n in cluster.names() if n != A))
+    cluster.start(*names)
+
+
+@pytest.mark.parametrize("way", ["revoke", "repair"])
+def test_a_mirror_that_was_left_out_can_be_satisfied_about_a_later_version(backed_up, backup, way):
+    cluster = backed_up()
+    publish(cluster, [LATER])
+    healthy(cluster, M, write(cluster, revoke("pkg:pypi/later@1.0")).version)
+    restore_without_mirrors(cluster, backup)
+    cluster.start(M, wait=False)
+    eventually(lambda: "Revoke these again" in warnings(cluster, M))
+    if way == "revoke":
+        cluster.revoke(*warnings(cluster, M).partition("again: ")[2].split())
+    else:
+        cluster.stop(A)
+        on_replica(cluster, "repair")
+        cluster.start(A)
+    healthy(cluster, M, status(cluster, A)["version"])
+    fetch(cluster, "good")
+    assert blob(cluster, M, LATER)[0] != 200
+
+
+def test_a_mirror_keeps_its_revocation_until_all_its_signers_are_replaced(backed_up, backup):
+    cluster = backed_up(authorities=3, mirrors=2)
+    _, second, third = cluster.names("authority")
+    cluster.kill("mirror-1", third)  # so the other two sign
+    revoke_bad(cluster, M)
+    restore_without_mirrors(cluster, backup)
+    cluster.start("mirror-1")
+    admin(cluster, "rotate-key", A)
+    cluster.start(M, wait=False)
+    eventually(lambda: "Revoke these again" in warnings(cluster, M))
+    assert blob(cluster, M, BAD)[0] != 200
+    admin(cluster, "rotate-key", second)
+    healthy(cluster, M, status(cluster, A)["version"])
 
 
 def test_a_restore_does_not_displace_a_rebooted_majority(backed_up, backup):
@@ -327,6 +370,22 @@ def test_a_restore_that_was_broken_off_does_not_stop_the_other_replicas(backed_u
     eventually(lambda: "ALARM" in warnings(cluster, A))
     index = write(cluster).index
     eventually(lambda: all(status(cluster, name)["index"] > index + 3 for name in others))
+
+
+def test_an_alarm_that_release_0_3_passed_on_erases_no_replica(backed_up, backup):
+    cluster = backed_up(authorities=3)
+    names, version = cluster.names("authority"), publish(cluster, [LATER]).version
+    for name in names:
+        healthy(cluster, name, version)
+    cluster.kill(*names)
+    for name in names:  # as a peer's unfinished restore left them
+        Alarm(cluster.node_config(name)).guard(0, "a restore has not been finished")
+    assert "not empty" in on_replica(cluster, "restore", backup, code=1).stderr
+    cluster.start(*names[1:], wait=False)
+    eventually(lambda: all("until `keel repair`" in warnings(cluster, it) for it in names[1:]))
+    on_replica(cluster, "repair")
+    cluster.start(A)
+    fetch(cluster, "later")
 
 
 @pytest.mark.parametrize("labelled", [True, False])

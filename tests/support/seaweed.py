@@ -149,7 +149,8 @@ class SeaweedBucket:
 
     def keys(self):
         found = self._listed("list_objects_v2", "Contents")
-        return {bytes.fromhex(key[-64:]): key for key in found if re.search("/[0-9a-f]{64}$", key)}
+        blobs = (key for key in found if not re.search("/(probe-[^/]+)?$", key))
+        return {bytes.fromhex(key[-64:]): key for key in blobs}
 
     def traces(self, digest):
         """How many versions, delete markers and unfinished uploads it has of a blob."""

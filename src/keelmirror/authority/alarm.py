@@ -16,7 +16,8 @@ log = logging.getLogger(__name__)
 
 FORMAT = 1
 REPAIRED = "authority", "repaired"  # the setting that holds the index of the last repair
-RESTORING, REPAIRING = "a restore has not been finished", "a repair has not been finished"
+# Not the words of 0.3, whose replicas passed such an alarm on to peers that had all their data.
+RESTORING, REPAIRING = "its restore has not been finished", "its repair has not been finished"
 
 
 class AlarmCause(Packed, frozen=True):

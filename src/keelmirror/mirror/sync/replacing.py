@@ -34,11 +34,14 @@ def require_revocations(old: View, new: View) -> None:
 
 
 def _is_signed_by_retired_keys(old: View, new: View) -> bool:
-    """They may have been stolen, and a thief's revocations must not stay for good."""
+    """They may have been stolen, and a thief's revocations must not stay for good.
+
+    A thief's beat has only stolen keys, so one signer that is still trusted shows it to be genuine.
+    """
     if not (kept := old.beat(old.version)):
         return False
     beat, root = beats.decode_beat(kept), None
     version = beat.says.keys
     while raw := new.setting(TUF_SETTINGS, f"{(version := version + 1)}.root.json"):
         root = raw
-    return root is not None and not beats.still_counts(beat, Root(root))
+    return root is not None and not beats.signers(beat, Root(root), whole=False)
