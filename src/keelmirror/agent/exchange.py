@@ -28,7 +28,8 @@ from keelmirror.wire.queries import MAX_SUBJECTS, UpstreamQuery
 def origin_of(request: web.Request) -> str:
     # Of an absolute URL, aiohttp's own `scheme` and `host` give neither the scheme nor the port.
     scheme = "https" if request.raw_path.startswith("https:") else request.scheme
-    return f"{scheme}://{request.headers.get('Host', request.host)}"
+    host = request.headers.get("Host", request.host).replace(".:", ":").removesuffix(".")
+    return f"{scheme}://{host}"
 
 
 def url_of(request: web.Request) -> str:

@@ -13,7 +13,7 @@ from keelmirror.agent.passing import reset_on_close, unreachable
 from keelmirror.agent.service import Service
 from keelmirror.agent.withheld import Withheld
 from keelmirror.ecosystems.installer import authority
-from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, UPLOADERS
+from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, TOOLCHAINS, UPLOADERS
 
 ESTABLISHED = b"HTTP/1.1 200 Connection established\r\n\r\n"
 END_OF_HEAD = b"\r\n\r\n"
@@ -54,7 +54,12 @@ async def is_forwarded(
     named = await asyncio.to_thread(lambda: caller.indexes)
     urls = [*named, *(url for _, url in service.config.sources)]
     urls += [upstream.url for upstream in await service.client.upstream.addresses()]
-    return f"{host}:{port}" not in map(authority, urls)
+    if f"{host}:{port}" in map(authority, urls):
+        return False
+    for name, toolchain in TOOLCHAINS.items():
+        if toolchain.unreported_sources and re.match(toolchain.unreported_sources, agent):
+            caller.only_as = name
+    return not caller.only_as
 
 
 async def forward(

@@ -50,6 +50,8 @@ async def answer(request: web.Request, *, own: bool = False) -> web.StreamRespon
 async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
     addresses, address = request[SERVICE].addresses, address_of(url_of(request))
     reads = request.method in READ and not own
+    if (caller := CALLER.get()) and caller.only_as and not own:
+        return await _if_known(request, caller.only_as)
     # A registry may keep a file under any path, which its listing or a lockfile has then given.
     known = addresses.file_at(address) if reads else None
     if not (known and addresses.file_at(address, Witness.HOST)):
@@ -78,6 +80,20 @@ async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
         "it is not a file of the catalog, so nothing says whether it is revoked",
         "publish it with `keel publish`, or depend on a git URL or a local path",
     )
+
+
+async def _if_known(request: web.Request, ecosystem: str) -> web.StreamResponse:
+    """At a host that may be anything, the catalog answers only for what it has heard of."""
+    for route, exchange in _candidates(request, re.sub("//+", "/", request.path), own=False):
+        try:
+            if exchange.ecosystem == ecosystem:
+                return await route.handler(exchange)
+        except NoRoute:
+            pass
+        except KeelError as error:
+            if status_of(error) != 404:
+                raise
+    raise PassOn
 
 
 async def _is_at_registry(request: web.Request) -> bool:

@@ -86,6 +86,7 @@ class Toolchain(ABC):
     questions: tuple[str, ...] = ()  # the kinds that its hooks ask
     # Regular expressions, each of which may be empty:
     plain_not_found = ""  # the User-Agents that take a 404 with problem details for a failure
+    unreported_sources = ""  # those that may take packages from any host, and other things too
     interpreters = ""  # the names of the programs that go by the name of the script that they run
     uploaders = ""  # a name, a space and a first argument, where such a call only publishes
     source_keys = ""  # in the names of the settings for sources, besides `index` and `registry`
