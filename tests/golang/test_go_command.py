@@ -195,3 +195,63 @@ def test_a_go_that_is_started_by_its_path_keeps_its_settings(site):
     for setting in (f"GOPROXY={site.proxy.url}", f"GOMODCACHE={site.trial.dist}"):
         result = site.trial.run("sh", "-c", f"{setting} {go} mod download {lib}", code=3)
         assert f"its own {setting.partition('=')[0]}" in result.output
+
+
+def test_a_go_below_another_keeps_the_users_settings(site):
+    golang.project(site.project, [])
+    write(site.project / "generate.go", "package main\n\n//go:generate go env GOPRIVATE CC\n")
+    site.go("env", "-w", "CC=own", "GOPRIVATE=a.test")
+    assert site.go("generate").split() == ["a.test", "own"]
+
+
+def test_a_go_that_is_started_by_its_path_asks_about_private_modules(site):
+    trial, hidden = site.trial, f"{HOST}/hidden/lib.git"
+    for name, text in module_files(hidden, "git").items():
+        write(trial.dist / "lib" / name, text)
+    settings = f'[user]\nname=A\nemail=a@{HOST}\n[url "{trial.dist}"]\n'
+    write(trial.user / ".gitconfig", f"{settings}insteadOf=https://{HOST}/hidden\n")
+    steps = "git init -q && git add . && git commit -qm one && git tag v1.0.0"
+    trial.plain("sh", "-c", steps, cwd=trial.dist / "lib")
+    command, private = f"{trial.folder}/bin/go run {hidden}/cmd/say@latest", f"{HOST}/hid*"
+
+    def run(script, code, **env):
+        return trial.run("sh", "-c", script, code=code, env=env).output
+
+    assert f"<{hidden} git>" in run(command, 0, GOPRIVATE=private)
+    assert not site.heard_of("hidden")
+    site.cluster.revoke(f"pkg:golang/{hidden}@v1.0.0", reason=REASON, code=5)
+    site.proxy.asked.clear()  # the revocation has looked for it
+    for name in ("GOPRIVATE", "GONOPROXY"):
+        assert REASON in run(command, 1, **{name: private})
+    assert "its own GOPRIVATE" in run(f"GOPRIVATE={private} {command}", 3)
+    assert not site.heard_of("hidden")
+
+
+@pytest.mark.parametrize("how", ["on the web", "on the web, and private", "in a folder"])
+def test_the_teams_proxy_is_not_replaced_by_a_public_namesake(site, how):
+    lib = f"{HOST}/billing"
+    site.proxy.add(lib, files=module_files(lib, "stranger's"))
+    team = site.trial.stack.enter_context(Proxy(site.trial.dist).served())
+    team.add(lib, files=module_files(lib, "team's"))
+    shutil.copytree(site.proxy.at(site.proxy.add(f"{HOST}/same")[:-7]), team.at(f"{HOST}/same"))
+    env = {"GOPROXY": team.folder.as_uri() if how == "in a folder" else team.url, "https_proxy": ""}
+    env |= {"GOPRIVATE": lib, "GONOPROXY": "none"} if "private" in how else {}
+    assert "same v1.0.0>" in site.go("run", f"{HOST}/same/cmd/say@latest", **env)
+    said = site.go("run", f"{lib}/cmd/say@v1.0.0", code=None, **env)
+    assert ("namesake" if how == "on the web" else "team's>") in said and "stranger" not in said
+    assert "private" not in how or not site.heard_of("billing")
+
+
+def test_a_zip_in_a_file_proxy_is_stopped_by_its_digest(site):
+    lib = (folder := Proxy(site.trial.dist)).add(f"{HOST}/lib")
+    golang.project(site.project, [lib], folder)
+    own, go = folder.folder.as_uri(), site.trial.folder / "bin/go"
+    scripts = [f"GOPROXY={it} run ." for it in (f"{own} go", f"{site.proxy.url},{own} go")]
+    scripts.append(f"GOPROXY={own} {go} run .")
+    for script in scripts:
+        site.trial.run("sh", "-c", script)
+    digest = sha256((folder.at(f"{HOST}/lib") / "v1.0.0.zip").read_bytes()).hexdigest()
+    site.cluster.revoke(f"sha256:{digest}", reason=REASON, code=None)
+    for script in scripts:
+        result = site.trial.run("sh", "-c", script, code=None)
+        assert result.returncode and REASON in result.output and "built with" not in result.output

@@ -198,6 +198,22 @@ def linked(build):
     return Attempt(["sh", "-c", "cd link && go run ."])
 
 
+@path
+def generated(build):
+    """`go generate`, which starts another Go by its path, with `vendor/`."""
+    build.plain("go", "mod", "vendor")
+    outer = golang.project(build.folder.with_suffix(".outer"), [])
+    write(outer / "generate.go", f"package main\n\n//go:generate go -C {build.folder} run .\n")
+    return Attempt(["go", "-C", outer, "generate"])
+
+
+@path
+def hermetic(build):
+    """Started by its path, with `GOENV=off` and `vendor/`."""
+    build.plain("go", "mod", "vendor")
+    return Attempt(["sh", "-c", f"GOENV=off {build.go} run ."])
+
+
 @pytest.mark.timeout(900)
 def test_no_path_brings_in_a_revoked_module(tmp_path):
     with Proxy(tmp_path / "upstream").served() as proxy:

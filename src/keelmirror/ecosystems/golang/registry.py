@@ -1,13 +1,16 @@
 """The answers of a module proxy. Only a 404 sends the go command on to another source."""
 
+import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
+from pathlib import Path
 
 from aiohttp import web
 
 from keelmirror.ecosystems.golang import GOLANG
 from keelmirror.ecosystems.golang.archive import info_of, version_in
 from keelmirror.ecosystems.golang.paths import (
+    escape,
     file_named,
     file_of,
     matches,
@@ -16,10 +19,12 @@ from keelmirror.ecosystems.golang.paths import (
     release_of,
     unescape,
 )
+from keelmirror.ecosystems.golang.proxies import Routing, folders_among
 from keelmirror.ecosystems.golang.upstream import PUBLIC_DATABASE
 from keelmirror.ecosystems.listing import Listing, Page
 from keelmirror.ecosystems.locating import subject_of
-from keelmirror.ecosystems.registry import Exchange, Problem, json_answer
+from keelmirror.ecosystems.pins import digest_of
+from keelmirror.ecosystems.registry import Exchange, PassOn, Problem, json_answer
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refused
 from keelmirror.verify.leaves import Entry
@@ -43,22 +48,50 @@ def version_list(listing: Listing) -> Page:
     return Page("text/plain", "".join(f"{it}\n" for it in versions if not pseudo_time(it)).encode())
 
 
-def _is_private(exchange: Exchange, module: Target) -> bool:
-    """Or the start of a private path, for which the go command asks too."""
-    patterns = bytes.fromhex(exchange.parts["private"]).decode(errors="replace")
+def _covers(patterns: str, module: Target) -> bool:
+    """Also the start of a path that they cover, for which the go command asks too."""
     around = any(it.startswith(f"{module.project}/") for it in patterns.split(","))
     return around or matches(patterns, module.project)
 
 
-async def _module(exchange: Exchange, version: str | None = None) -> Target:
-    """A private one is served only if it is published here. No upstream hears of it, and the go
-    command gets it from its repository unless it is stopped.
+async def _module(exchange: Exchange, name: str, version: str | None = None) -> Target:
+    """The module of a request for the file `name`, unless the answer is another source's to give.
+
+    A private one is served only if it is published here. No upstream hears of it, and the go
+    command gets it from its repository or from the user's own proxy, unless it is stopped.
     """
+    stated, own = (
+        Routing.decoded(exchange.parts["private"]),
+        Routing.among(await exchange.sources()),
+    )
     module = await subject_of(exchange, module_at)
-    if _is_private(exchange, module) and not await exchange.is_published_here(module):
-        await _require_clear(exchange, Target("golang", module.project, version))
+    release = Target("golang", module.project, version)
+    if first := folders_among(own.first.split(",")):
+        await _leave_to_folders(exchange, first, release, name)
+    is_direct = _covers(f"{stated.direct},{own.direct}", module)
+    is_private = is_direct or _covers(f"{stated.secret},{own.secret}", module)
+    if is_private and not await exchange.is_published_here(module):
+        await _require_clear(exchange, release)
+        if exchange.can_pass_on and not is_direct:
+            raise PassOn
+        await _leave_to_folders(exchange, folders_among(await exchange.sources()), release, name)
         raise Problem(404, f"{module.project} is private, and is not published here")
+    if stated.closed and not is_private:
+        await _leave_to_folders(exchange, folders_among(await exchange.sources()), release, name)
+        status = 403 if name.endswith((".zip", ".mod")) else 404
+        raise Problem(status, f"no proxy in GOPROXY has {name} of {module.project}")
     return module
+
+
+async def _leave_to_folders(
+    exchange: Exchange, folders: list[Path], release: Target, name: str
+) -> None:
+    """Raises a 404 if a `file:` proxy has the file, which the go command then reads unseen."""
+    for path in (it / escape(f"{release.project}/{name}") for it in folders):
+        if path.is_file():
+            await _require_clear(exchange, release)
+            await _require_clear(exchange, Target(digest=await asyncio.to_thread(digest_of, path)))
+            raise Problem(404, f"it is to come from {path}")
 
 
 async def _require_clear(exchange: Exchange, target: Target) -> None:
@@ -67,7 +100,7 @@ async def _require_clear(exchange: Exchange, target: Target) -> None:
 
 
 async def serve_list(exchange: Exchange) -> web.StreamResponse:
-    module = await _module(exchange)
+    module = await _module(exchange, "@v/list")
     try:
         return await exchange.serve_listing(module)
     except Refused as error:
@@ -81,7 +114,7 @@ async def serve_list(exchange: Exchange) -> web.StreamResponse:
 
 async def serve_latest(exchange: Exchange) -> web.StreamResponse:
     """Upstream's choice, unless that is stopped or the catalog's others are all there is."""
-    module, trouble = await _module(exchange), None
+    module, trouble = await _module(exchange, "@latest"), None
     await _require_clear(exchange, module)
     try:
         if answer := await _resolved(exchange, module):
@@ -107,7 +140,7 @@ def _made_info(file: Entry) -> web.Response:
 
 async def serve_info(exchange: Exchange) -> web.StreamResponse:
     query = unescape(exchange.parts["file"]).removesuffix(".info")
-    module = await _module(exchange, query)
+    module = await _module(exchange, f"@v/{query}.info", query)
     if not (release := release_of(module.project, query)):
         return await _revision(exchange, Target("golang", module.project, query))
     info = file_of(release, ".info")
@@ -141,14 +174,19 @@ async def _revision(exchange: Exchange, query: Target) -> web.Response:
 async def serve_file(exchange: Exchange) -> web.StreamResponse:
     name = unescape(exchange.parts["file"])
     # What is private, and stopped, still has its go.mod in its repository.
-    module = await _module(exchange, name.removesuffix(".zip"))
+    module = await _module(exchange, f"@v/{name}", name.removesuffix(".zip"))
     if not (file := file_named(module.project, name)):
         raise Problem(404, f"{module.project} cannot have {name}")
     try:
         return await exchange.serve_file([file])
-    except Refused as error:
-        goes_direct = error.cause is Cause.UNLISTED and exchange.parts["private"]
-        if goes_direct and not _is_private(exchange, module):
+    except (Refused, Problem) as error:
+        if error.status != 404 if isinstance(error, Problem) else error.cause is not Cause.UNLISTED:
+            raise
+        release = Target("golang", module.project, name.removesuffix(".zip"))
+        folders = folders_among(await exchange.sources())
+        await _leave_to_folders(exchange, folders, release, f"@v/{name}")
+        direct = Routing.decoded(exchange.parts["private"]).direct
+        if direct and not _covers(direct, module):  # which is where a 404 would send it
             raise Problem(403, str(error)) from None
         raise
 

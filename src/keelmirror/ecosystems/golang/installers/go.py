@@ -1,14 +1,14 @@
-"""The go command. The agent is its only module proxy, and it gets a vetted module cache."""
+"""The go command. The agent answers for its module proxies, and it gets a vetted module cache."""
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from keelmirror.ecosystems.golang import AGENT_HOST
+from keelmirror.ecosystems.golang.installers.settings import GoSettings
 from keelmirror.ecosystems.installer import (
     CHECKPOINT,
-    KEPT,
     AgentAccess,
     CachedFile,
     Changes,
@@ -23,13 +23,15 @@ if TYPE_CHECKING:
     from keelmirror.ecosystems.golang.installers.go_call import GoCall
 
 MODULES = "mod"  # the module cache, in the ecosystem's folder
-PROXY = f"http://{AGENT_HOST}"
+# Names the folder of the file `mode`, which Go reads as it starts from 1.23 on, also without GOENV.
+_TELEMETRY = "TEST_TELEMETRY_DIR"
 
 
 class Go(Installer):
     ecosystem = "golang"
     commands = ("go",)
     pauses = True  # it reads the file that GOENV names as it starts
+    vetted_again = True  # its children keep that GOENV, so it needs its settings there
     usual_caches = ("go/pkg/mod",)
 
     def answers_to(self, name: str) -> bool:
@@ -46,14 +48,13 @@ class Go(Installer):
             yield from cached_copies(cache / MODULES, Target("golang", file.project, file.version))
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
-        changes: Changes = {}
-        if not (own := env.get("GOPROXY", "")).startswith(PROXY):
-            changes = {
-                "GOPROXY": ",".join([PROXY, *folders_in(own)]),
-                f"GOPROXY{KEPT}": own or None,
-            }
+        settings = GoSettings(env, Path("/", env.get("PWD", "")))
+        changes = settings.proxies()
+        if env.get("GONOPROXY"):  # or the checkpoint does it, since a script may yet set GOPRIVATE
+            changes |= settings.without_exemptions()
         if access.checkpoint:
             changes["GOENV"] = str(access.checkpoint / CHECKPOINT)
+            changes[_TELEMETRY] = str(_telemetry(access.checkpoint))
         return changes
 
     def installs(self, call: Invocation) -> bool:
@@ -63,24 +64,27 @@ class Go(Installer):
         return False  # it also asks where a private module's repository is
 
     def sources(self, call: Invocation) -> Iterable[str]:
-        return _read(call).other_proxies if self.answers_to(call.name) else ()
+        return _read(call).sources if self.answers_to(call.name) else ()
 
     def settings(self, call: Invocation) -> bytes:
         return _read(call).settings_at_checkpoint()
 
     def aside(self, call: Invocation) -> Changes:
-        return {name: own_value(call.env, name) for name in ("GOENV", "SSL_CERT_DIR")}
+        return {name: own_value(call.env, name) for name in ("GOENV", "SSL_CERT_DIR", _TELEMETRY)}
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan = _read(call).plan(cache / MODULES)
-        plan.env |= self.aside(call)
+        plan.env[_TELEMETRY] = own_value(call.env, _TELEMETRY)  # each compiler would pause too
         return plan
 
 
-def folders_in(proxies: str) -> list[str]:
-    """The `file:` entries of a GOPROXY. They may have what the catalog has never heard of."""
-    entries = (it.strip() for it in proxies.replace("|", ",").split(","))
-    return [it for it in entries if it.startswith("file:")]
+def _telemetry(checkpoint: Path) -> Path:
+    """Go keeps no counts there, since the folder for them leads nowhere."""
+    (folder := checkpoint.with_name(f"{checkpoint.name}-go")).mkdir(exist_ok=True)
+    for name, target in (("mode", checkpoint / CHECKPOINT), ("local", Path("nowhere"))):
+        with suppress(FileExistsError):
+            (folder / name).symlink_to(target)
+    return folder
 
 
 def _read(call: Invocation) -> "GoCall":

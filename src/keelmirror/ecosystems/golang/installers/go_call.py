@@ -3,27 +3,23 @@
 import re
 import subprocess
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import cached_property
-from ipaddress import ip_address
 from pathlib import Path
-from urllib.parse import urlsplit
 
-from keelmirror.config import user_folder
-from keelmirror.ecosystems.golang.finder import vendored
-from keelmirror.ecosystems.golang.installers.go import PROXY, folders_in
+from keelmirror.ecosystems.golang.finder import cached, vendored
 from keelmirror.ecosystems.golang.installers.prefetch import GoPlan
+from keelmirror.ecosystems.golang.installers.settings import (
+    NONE,
+    GoSettings,
+    entries_of,
+    is_anothers,
+    is_unproxied,
+)
 from keelmirror.ecosystems.golang.paths import DOWNLOADS, file_of, matches, path_of, release_of
 from keelmirror.ecosystems.golang.projects import Workspace, holding
-from keelmirror.ecosystems.installer import (
-    CHECKPOINT,
-    Changes,
-    Invocation,
-    Plan,
-    own_value,
-    unsafe,
-)
-from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes
+from keelmirror.ecosystems.golang.proxies import Routing, folders_among
+from keelmirror.ecosystems.installer import Invocation, Plan, unsafe
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 
 _PASSIVE = {"", "bug", "clean", "env", "fmt", "help", "telemetry", "version"}
@@ -35,13 +31,12 @@ _VALUED = re.compile(
     "C|o|p|(asm|gc|gccgo|ld)flags|buildmode|compiler|cover(mode|pkg)|(tool)?exec|installsuffix"
     "|mod(file)?|overlay|pgo|pkgdir|tags"
 )
-_PRIVATE = f"{PROXY}/@private/"
-_NONE = "none"
 
 
 class GoCall:
     def __init__(self, call: Invocation) -> None:
         self._call, self._words, self._flags = call, list[str](), dict[str, str]()
+        self._settings = GoSettings(call.env, call.cwd)
         arguments = iter(call.arguments)
         for word in arguments:
             if word in ("-args", "--args"):
@@ -63,59 +58,41 @@ class GoCall:
     def installs(self) -> bool:
         return self._command not in _PASSIVE
 
-    @cached_property
-    def _env(self) -> dict[str, str]:
-        """With the user's own file of settings."""
-        env = dict(self._call.env)
-        if env.get("GOENV", "").endswith(f"/{CHECKPOINT}"):
-            env["GOENV"] = own_value(env, "GOENV") or ""
-        return env
-
-    @cached_property
-    def _written(self) -> bytes:
-        """By `go env -w`."""
-        usual = user_folder(self._env, "XDG_CONFIG_HOME", ".config") / "go/env"
-        with suppress(OSError, Unreadable):
-            if (named := self._env.get("GOENV")) != "off":
-                return read_bytes(self._call.cwd / named if named else usual)
-        return b""
-
-    def _saved(self, name: str) -> str:
-        values = re.findall(f"^{name}=(.*)", self._written.decode(errors="replace"), re.MULTILINE)
-        return "".join(values[-1:]).strip()
-
-    def _setting(self, name: str) -> str:
-        return self._env.get(name) or self._saved(name)
-
     def _flag(self, name: str) -> str:
-        usual = re.findall(rf"""(?<![^\s'"])--?{name}=([^\s'"]*)""", self._setting("GOFLAGS"))
+        flags = self._settings.get("GOFLAGS")
+        usual = re.findall(rf"""(?<![^\s'"])--?{name}=([^\s'"]*)""", flags)
         return self._flags.get(name, "".join(usual[-1:]))
 
     def settings_at_checkpoint(self) -> bytes:
         """A call that changes them would change only the checkpoint, so it is made for it too."""
-        call = self._call
-        if self._env.get("GOENV") == call.env.get("GOENV"):
+        call, settings = self._call, self._settings
+        if not settings.reads_checkpoint:
             return b""
         if self._command == "env" and {"w", "u"} & self._flags.keys():
-            env = self._env | {"GOTOOLCHAIN": "local"}
+            env = settings.env | {"GOTOOLCHAIN": "local", "TEST_TELEMETRY_DIR": ""}
             command = [str(call.program), *call.arguments]
             subprocess.run(command, cwd=call.cwd, env=env, capture_output=True, check=False)
-        return b"\n" + self._written
-
-    @property
-    def other_proxies(self) -> list[str]:
-        entries = filter(None, map(str.strip, re.split("[,|]", self._setting("GOPROXY"))))
-        named = (it for it in entries if it not in ("off", "direct") and not it.startswith(PROXY))
-        return [it if ":/" in it else f"https://{it}" for it in named]
+            settings = GoSettings(call.env, call.cwd)
+        lifted = self.installs and self._lifts_exemptions
+        return b"\n" + settings.written + f"\nGONOPROXY={NONE}\n".encode() * lifted
 
     @cached_property
-    def _private(self) -> str:
-        """The patterns of the modules that no proxy may hear of, with those of a go above it."""
-        above = re.match(f"{re.escape(_PRIVATE)}((?:[0-9a-f]{{2}})+)", self._setting("GOPROXY"))
-        own = self._setting("GONOPROXY") or self._setting("GOPRIVATE")
-        if own == _NONE and above:
-            return bytes.fromhex(above[1]).decode(errors="replace")
-        return "" if own == _NONE else own
+    def _proxies(self) -> list[str]:
+        """Those that it asks, once it has started."""
+        return entries_of(self._settings.get("GOPROXY"))
+
+    @property
+    def _lifts_exemptions(self) -> bool:
+        """Whether the checkpoint can have it ask the agent about private modules."""
+        settings = self._settings
+        is_open = settings.reads_checkpoint and not settings.env.get("GONOPROXY")
+        return is_open and "" != settings.routing.direct == Routing.among(self._proxies).direct
+
+    @property
+    def sources(self) -> list[str]:
+        named = (*self._settings.own_proxies, *self._proxies)
+        others = (it for it in named if is_anothers(it) or it.startswith("file:"))
+        return [self._settings.routing.address, *others]
 
     @cached_property
     def _has_versions(self) -> bool:
@@ -125,7 +102,7 @@ class GoCall:
 
     def _nearest(self, name: str) -> Path | None:
         """The go command keeps to the links by which a shell has come to its folder."""
-        cwd, stated = self._cwd.resolve(), Path(self._env.get("PWD", ""))
+        cwd, stated = self._cwd.resolve(), Path(self._call.env.get("PWD", ""))
         cwd = stated if stated.is_absolute() and stated.resolve() == cwd else cwd
         folders = cwd, *cwd.parents
         return next((it / name for it in folders if (it / name).is_file()), None)
@@ -134,9 +111,9 @@ class GoCall:
     def _project(self) -> tuple[Workspace, Path] | None:
         """With the folder that its vendored modules would be in."""
         alone = self._command in ("install", "run") and self._has_versions
-        if alone or self._setting("GO111MODULE") == "off":
+        if alone or self._settings.get("GO111MODULE") == "off":
             return None
-        named = self._setting("GOWORK")
+        named = self._settings.get("GOWORK")
         work = self._nearest("go.work") if named in ("", "auto") else Path(named)
         if work and named != "off" and self._command not in ("mod tidy", "mod vendor"):
             return Workspace(work, is_work=True), work.parent
@@ -166,6 +143,13 @@ class GoCall:
             yield vendored(self._vendored)
         if self._project and not self._resolves:
             yield from self._project[0].holdings()
+            yield from () if self._vendored else self._unseen(self._project[0])
+
+    def _unseen(self, workspace: Workspace) -> Iterator[Holding]:
+        """The zips in a `file:` proxy that it reads without asking the agent first."""
+        for folder in folders_among(self._proxies[:1] if self._call.paused else ()):
+            zips = (file_of(it, ".zip") for each in workspace.selected.values() for it in each)
+            yield from (cached(at, it) for it in zips if (at := folder / path_of(it)).is_file())
 
     def _wanted(self, cache: Path) -> Iterator[Target]:
         """What go.sum has, and the cache lacks. A release stands for its three files."""
@@ -175,40 +159,35 @@ class GoCall:
         selected = {it for each in workspace.selected.values() for it in each}
         zips = {file_of(it, ".zip") for it in selected}.intersection(workspace.summed)
         whole = {it.release for it in zips}
+        private = f"{self._settings.routing.direct},{self._settings.routing.secret}"
         for file in workspace.summed:
             is_zip = str(file.filename).endswith(".zip")
-            wanted = is_zip == (file.release in whole) and not matches(self._private, file.project)
+            wanted = is_zip == (file.release in whole) and not matches(private, file.project)
             if wanted and not (cache / DOWNLOADS / path_of(file)).exists():
                 yield file.release if is_zip else file
 
     def plan(self, cache: Path) -> Plan:
-        if self._call.paused:
-            self._require_agent()
-        return GoPlan(
-            self._sources(), check=list(self._holdings()), prefetch=[*self._wanted(cache)]
-        )
-
-    def _sources(self) -> Changes:
-        """The agent is asked about private modules too, so that it can refuse a stopped one."""
-        if self._private:
-            proxies = f"{_PRIVATE}{self._private.encode(errors='replace').hex()}"
-            return {"GOPROXY": f"{proxies},direct", "GONOPROXY": _NONE}
-        folders = folders_in(self._setting("GOPROXY")) or folders_in(self._saved("GOPROXY"))
-        return {"GOPROXY": ",".join([PROXY, *folders])}
-
-    def _require_agent(self) -> None:
-        """Its settings are past changing. Where they lead around the agent, it may get only what
-        its go.mod names, since that is checked.
-        """
-        first = re.split("[,|]", self._setting("GOPROXY"))[0].strip()
-        hosts = (urlsplit(it).hostname or "localhost" for it in self.other_proxies)
-        is_local = not first.startswith(PROXY) and any(map(_is_loopback, hosts))
-        if (first == "direct" or is_local) and (self._resolves or self._flag("mod") == "mod"):
-            why = "it was started past the shim, with its own GOPROXY, and may choose versions"
+        if self._call.paused and (setting := self._escape()):
+            why = f"it was started past the shim, with its own {setting}, and may choose versions"
             raise unsafe("this go", why, "put `keel run --` in front of it")
+        env = self._settings.proxies() | self._settings.without_exemptions()
+        return GoPlan(env, check=list(self._holdings()), prefetch=[*self._wanted(cache)])
 
-
-def _is_loopback(host: str) -> bool:
-    with suppress(ValueError):
-        return ip_address(host).is_loopback
-    return host == "localhost"
+    def _escape(self) -> str | None:
+        """Its settings are past changing. Where they lead around the agent, or past the user's own
+        proxy, it may get only what its go.mod names, since that is checked.
+        """
+        settings = self._settings
+        if not (self._resolves or self._flag("mod") == "mod"):
+            return None
+        web = filter(is_anothers, self._proxies)
+        if any(map(is_unproxied, (*self._proxies[:1], *web))):
+            return "GOPROXY"
+        if any(map(is_anothers, settings.own_proxies)) and not any(map(is_anothers, self._proxies)):
+            return "GOPROXY"
+        direct = settings.routing.direct
+        if not direct or settings.get("GONOPROXY") == NONE or self._lifts_exemptions:
+            return None
+        named = [it.partition("@")[0] for it in self._words if "@" in it]
+        is_public = self._project is None and named and not any(matches(direct, it) for it in named)
+        return None if is_public else "GOPRIVATE or GONOPROXY"
