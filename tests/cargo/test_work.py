@@ -129,3 +129,36 @@ def test_the_agent_answers_in_the_name_of_crates_io(site, name):
     assert listed.body == site.index.page(name).read_bytes()
     assert site.agent.get(f"{download}/{name}/1.0.0+m/download").body == file.read_bytes()
     assert folder_name("sparse+https://index.crates.io/") == "index.crates.io-1949cf8c6b5b557f"
+
+
+def test_a_publish_builds_no_stopped_crate(site, trial, name):
+    witness = trial.dist / "ran"
+    script = f'fn main() {{ std::fs::write("{witness}", "").unwrap(); }}'
+    site.index.add(name, files={"build.rs": script})
+    trial.env["CARGO_REGISTRIES_KEEL_INDEX"] = f"sparse+{trial.agent}/cargo/"
+    trial.env["CARGO_REGISTRIES_KEEL_TOKEN"] = site.cluster.admin_config.token
+
+    def publish(crate, *options, code):
+        cargo.project(folder := trial.project / crate, {name: "1"}, name=name + crate)
+        return trial.run("cargo", "publish", "--registry", "keel", *options, cwd=folder, code=code)
+
+    publish("first", code=0)
+    witness.unlink()
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    for options in ([], ["--dry-run"]):
+        result = publish("second", *options, code=None)
+        assert result.returncode and REASON in result.output and not witness.exists()
+    assert site.download(f"{name}second", "0.1.0").status == 404
+
+
+@pytest.mark.parametrize("where", ["settings", "variable"])
+def test_a_cargo_that_is_started_by_its_path_keeps_its_rustc_wrapper(trial, where):
+    cargo.project(trial.project, {})
+    log = trial.dist / "log"
+    own = write(trial.project / "tools/own", f'#!/bin/sh\necho "$@" >>{log}\nexec "$@"\n')
+    if where == "settings":
+        write(trial.project / ".cargo/config.toml", 'build.rustc-wrapper = "tools/own"\n')
+    else:
+        trial.env["CARGO_BUILD_RUSTC_WRAPPER"] = str(own)
+    trial.run("sh", "-c", f"{CARGO} build")
+    assert "--crate-name app" in log.read_text()

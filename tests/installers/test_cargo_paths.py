@@ -4,6 +4,7 @@ One machine plays all the paths, each with its own crate: while that is allowed,
 metadata, once it is revoked, and then without `keel run`.
 """
 
+import json
 import shutil
 from functools import partial
 
@@ -179,6 +180,28 @@ def by_path_vendored(build):
     build.vendored()
     build.locks = False
     return build.script("run --offline")
+
+
+@path
+def by_path_own_home(build):
+    """The same with its own `CARGO_HOME`, and no lockfile."""
+    home = build.folder / "home"
+    shutil.copy(build.trial.user / ".cargo/config.toml", write(home / "config.toml", ""))
+    build.locks = False
+    return ["sh", "-c", f"CARGO_HOME={home} {CARGO} run --offline || CARGO_HOME={home} {CARGO} run"]
+
+
+@path
+def shared_disk(build):
+    """A git index whose downloads are `file:` addresses, with no lockfile."""
+    other = build.other_index()
+    index = other.folder / "index"
+    write(index / "config.json", json.dumps({"dl": f"file://{other.folder}/{other.template}"}))
+    commit = "git init -q && git add . && git -c user.name=a -c user.email=a@b commit -qm a"
+    build.trial.plain("sh", "-c", commit, cwd=index)
+    build.settings(cargo.replacing("shared", registry=index.as_uri()))
+    build.locks = False
+    return RUN
 
 
 @pytest.mark.timeout(1500)

@@ -25,6 +25,10 @@ class Arguments(Words):
         self.command, *self.operands = plain or [""]
 
     @property
+    def uploads(self) -> bool:
+        return self.command == "publish" and not self.has("--dry-run", "-n")
+
+    @property
     def takes_crates(self) -> bool:
         """A command that keel does not know may, since it can be an alias or a plug-in."""
         lists = {"install": "--list", "metadata": "--no-deps"}.get(self.command, "")

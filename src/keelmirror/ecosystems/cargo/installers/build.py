@@ -1,29 +1,34 @@
 """The plan for one call of Cargo."""
 
 import json
+import shlex
+import sys
 from collections.abc import Iterator, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.cargo import holdings
 from keelmirror.ecosystems.cargo.archive import listed_dependency
-from keelmirror.ecosystems.cargo.installers import unpacked
+from keelmirror.ecosystems.cargo.installers import unpacked, unserved, wrapper
 from keelmirror.ecosystems.cargo.installers.arguments import Arguments
 from keelmirror.ecosystems.cargo.installers.cache_files import SPARSE, folder_name
-from keelmirror.ecosystems.cargo.installers.home import HOME, linked_home, own_home
+from keelmirror.ecosystems.cargo.installers.home import HOME, is_linked, linked_home, own_home
 from keelmirror.ecosystems.cargo.installers.prefetch import CargoPlan
 from keelmirror.ecosystems.cargo.installers.settings import CargoSettings
 from keelmirror.ecosystems.cargo.installers.workspace import registry_requirements, workspace_root
 from keelmirror.ecosystems.cargo.manifests import MANIFEST, Requirement, allows, read_manifest
 from keelmirror.ecosystems.installer import (
     KEPT,
+    LAUNCHER,
     AgentAccess,
     Changes,
     Invocation,
     Plan,
     generate,
     own_value,
+    unsafe,
 )
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Unreadable, cause_of
 from keelmirror.ecosystems.targets import Target
@@ -35,58 +40,102 @@ _FOR_ALL_PLATFORMS = ("fetch", "vendor", "metadata")
 _BUILT_IN = (
     *(*_REPAIRS, *_FOR_ALL_PLATFORMS, "build", "b", "check", "c", "doc", "d", "run", "r"),
     *("test", "t", "bench", "fix", "clippy", "rustc", "rustdoc", "install", "package", "tree"),
+    "publish",
 )
 _MAX_ALIASES = 10
 
 
-def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+@contextmanager
+def _reading() -> Iterator[None]:
     try:
-        return _plan(call, access, cache)
+        yield
     except Unreadable:
         raise
     except READ_ERRORS as error:
         raise Unreadable("Cargo's project or settings", cause_of(error)) from None
 
 
-def _plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
-    given = Arguments(call.arguments)
-    cwd = call.cwd if call.paused else call.cwd / given.value("-C")
-    home = own_home(call.env, call.cwd)
-    words = _without_aliases(given, CargoSettings(cwd, cwd, home, given.values("--config")), call)
-    installs_program, start = words.command == "install", cwd
-    if installs_program:  # which looks for settings from its home, and not the working folder
-        start = cwd / words.value("--path") if words.has("--path") else cache
-    settings = CargoSettings(cwd, start, home, words.values("--config"))
-    result = _for_project(words, cwd)
+class _Build:
+    """What a call says before it runs. `elsewhere` is a folder that no project is above."""
+
+    def __init__(self, call: Invocation, elsewhere: Path) -> None:
+        self.given = given = Arguments(call.arguments)
+        self.cwd = cwd = call.cwd if call.paused else call.cwd / given.value("-C")
+        self.home = own_home(call.env, call.cwd)
+        aliases = CargoSettings(cwd, cwd, self.home, given.values("--config"))
+        self.words = words = _without_aliases(given, aliases, call)
+        self.installs_program, self.start = words.command == "install", cwd
+        if self.installs_program:  # which looks for settings from its home, not the working folder
+            self.start = cwd / words.value("--path") if words.has("--path") else elsewhere
+        self.settings = CargoSettings(cwd, self.start, self.home, words.values("--config"))
+        self.is_replaced = words.command != "vendor" or words.has("--respect-source-config")
+
+
+@_reading()
+def before_resolving(link: Path, call: Invocation) -> list[Holding]:
+    """For the rustc wrapper: what a Cargo with its own home may take without asking the agent."""
+    build = _Build(call, Path("/"))
+    named = build.settings.get("build", "rustc-wrapper")
+    named = build.settings.path("build", "rustc-wrapper") if "/" in str(named) else named
+    stated = wrapper.without_wrapper(call.env)[wrapper.WRAPPER]
+    wrapper.lead_to(link, named if stated is None else stated)
+    if is_linked(call.env) or not build.words.takes_crates or build.words.command in _REPAIRS:
+        return []
+    project = _for_project(build.words, build.cwd)
+    only = {pin.release for it in project.check for pin in it.pins} if project.settled else None
+    if only is None and call.env.get("CARGO_HTTP_PROXY") != call.env.get("KEEL_PROXY"):
+        why = "it was started past the shim, with its own CARGO_HOME and CARGO_HTTP_PROXY"
+        raise unsafe("this cargo", why, "put `keel run --` in front of it")
+    cached = unserved.crates_in(build.home / "registry", lambda it: only is None or it in only)
+    local = _local_crates(build.settings) if build.is_replaced else ()
+    return [*project.check, *cached, *(it for it in local if only is None or _has_any(it, only))]
+
+
+@_reading()
+def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+    build = _Build(call, cache)
+    given, words, settings, home = build.given, build.words, build.settings, build.home
+    result = _for_project(words, build.cwd)
     is_locked = words.has("--locked", "--frozen") or call.paused
     # Anything else may choose further crates.
     locked = {pin.release for it in result.check for pin in it.pins}
-    only = locked if result.check and is_locked and not installs_program else None
-    is_replaced = words.command != "vendor" or words.has("--respect-source-config")
+    only = locked if result.check and is_locked and not build.installs_program else None
     if words.command not in _REPAIRS:
         unpacked.restore(cache, locked if only or result.settled else None)
-        if is_replaced and (local := list(_local_crates(settings))):
+        if build.is_replaced and (local := list(_local_crates(settings))):
             result.check += (it for it in local if only is None or _has_any(it, only))
             result.prefetch, result.needs = [], []
     if call.paused:
-        if installs_program and not words.has("--root"):
+        if build.installs_program and not words.has("--root"):
             with suppress(OSError):  # its link may lead nowhere yet
                 (home / "bin").mkdir(parents=True, exist_ok=True)
         result.prefetch, result.needs = [], []
-    elif given.command == "publish":  # which keeps the user's own network and home
+        result.follow = partial(unserved.crates, only=only)
+    elif given.uploads:  # which keeps the user's own network and home
         result.prefetch, result.needs = [], []
         result.env = {"SSL_CERT_DIR": own_value(call.env, "SSL_CERT_DIR")}
+        if not given.has("--no-verify"):
+            result.program, result.arguments = Path("/bin/sh"), _verified_first(call, given)
     else:
         result.env = _variables(call, settings, access) | {
-            HOME: linked_home(call.env, call.cwd, start, cache, access)
+            HOME: linked_home(call.env, call.cwd, build.start, cache, access)
         }
-        if installs_program and not settings.get("install", "root"):
+        if build.installs_program and not settings.get("install", "root"):
             result.env["CARGO_INSTALL_ROOT"] = call.env.get("CARGO_INSTALL_ROOT", str(home))
         result.arguments = _arguments(given, access)
         if result.settled and result.prefetch:
-            result.folders = _folders(result.check[0].path, settings) if is_replaced else {}
+            result.folders = _folders(result.check[0].path, settings) if build.is_replaced else {}
             result.follow = result.wait_for_cache if result.folders else None
+    result.env |= wrapper.without_wrapper(call.env)
     return result
+
+
+def _verified_first(call: Invocation, words: Arguments) -> list[str]:
+    """For a shell: the build before an upload is vetted, and the upload builds nothing."""
+    shim = [sys.executable, "-IS", str(LAUNCHER), str(call.program)]
+    verify = shlex.join([*shim, *words.rewritten(more=["--dry-run"])])
+    upload = [str(call.program), *words.rewritten(more=["--no-verify"])]
+    return ["-c", f'{verify} && exec "$@"', "sh", *upload]
 
 
 def _without_aliases(words: Arguments, settings: CargoSettings, call: Invocation) -> Arguments:

@@ -6,6 +6,7 @@ from pathlib import Path
 from keelmirror.ecosystems.cargo import CARGO
 from keelmirror.ecosystems.cargo.installers.arguments import ACCOUNTS, Arguments
 from keelmirror.ecosystems.cargo.installers.home import HOME, linked_home
+from keelmirror.ecosystems.cargo.installers.wrapper import with_wrapper, without_wrapper
 from keelmirror.ecosystems.installer import (
     AgentAccess,
     CachedFile,
@@ -22,6 +23,7 @@ class CargoCli(Installer):
     ecosystem = "cargo"
     commands = ("cargo",)
     pauses = True
+    vetted_again = True  # by then it has also copied the crates of `file:` addresses
     own_variables = ("CARGO_HTTP_PROXY",)
     usual_caches = (".cargo/registry",)
 
@@ -47,13 +49,18 @@ class CargoCli(Installer):
             "CARGO_HTTP_CAINFO": env["SSL_CERT_FILE"],
             # It would clean the user's git folder by what it has seen under keel.
             "CARGO_CACHE_AUTO_CLEAN_FREQUENCY": "never",
+            **with_wrapper(env, access),
         }
 
     def installs(self, call: Invocation) -> bool:
         return Arguments(call.arguments).takes_crates
 
     def manages(self, call: Invocation) -> bool:
-        return Arguments(call.arguments).command in (*ACCOUNTS, "publish")
+        words = Arguments(call.arguments)
+        return words.command in ACCOUNTS or words.uploads
+
+    def aside(self, call: Invocation) -> Changes:
+        return without_wrapper(call.env)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return False  # it fetches from git as well

@@ -22,10 +22,12 @@ _DOWNLOAD_LOCK, _BUILD_LOCK = ".package-cache", ".package-cache-mutate"
 _RECORDS = (".crates.toml", ".crates2.json", "credentials.toml")
 
 
+def is_linked(env: Mapping[str, str]) -> bool:
+    return f"/{_HOMES}/" in env.get(HOME, "")
+
+
 def own_home(env: Mapping[str, str], cwd: Path) -> Path:
-    named = env.get(HOME)
-    if named and f"/{_HOMES}/" in named:
-        named = own_value(env, HOME)
+    named = own_value(env, HOME) if is_linked(env) else env.get(HOME)
     return Path(cwd, named or os.path.join(env.get("HOME") or Path.home(), ".cargo"))
 
 
