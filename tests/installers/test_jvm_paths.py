@@ -4,6 +4,8 @@ A JVM is slow to start, so one machine plays several of an installer's paths, ea
 package: while it is allowed, without fresh metadata, once it is revoked, and without `keel run`.
 """
 
+import hashlib
+import json
 import shlex
 import shutil
 from functools import partial
@@ -17,7 +19,7 @@ from tests.support.maven import GROUP, Repository, element, needing, write
 from tests.support.paths import REASON, Trial, only, record
 
 MAX_AGE = 30
-MACHINES = 4  # for each installer
+MACHINES = 6  # for each installer
 PATHS = []
 
 
@@ -58,6 +60,19 @@ class Build:
         for name in (self.name, self.top):
             shutil.copytree(self.central.at(name), Repository(folder).at(name))
         return folder
+
+    def other_url(self):
+        other = Repository(self.copy_to(self.folder.with_name(f"{self.name}-other")))
+        return self.trial.stack.enter_context(other.served()).url
+
+    def on_own_classpath(self, block, url):
+        """A Gradle script that gathers the package from the classpath which that block gives it."""
+        return (
+            f"{block} {{ repositories {{ {maven.gradle_repository(repr(url))} }}\n"
+            f"  dependencies {{ classpath '{GROUP}:{self.top}:1.0.0' }} }}\n"
+            f"def jars = {block}.configurations.classpath.files\n"
+            "gradle.rootProject { it.afterEvaluate { it.tasks.gather.from(jars) } }\n"
+        )
 
     def renamed_jar(self):
         (self.folder / "libs").mkdir(parents=True)
@@ -115,8 +130,7 @@ def locked(build):
 @path
 def other_repository(build):
     """Another repository in the project."""
-    other = Repository(build.copy_to(build.folder.with_name(f"{build.name}-other")))
-    build.project(build.trial.stack.enter_context(other.served()).url)
+    build.project(build.other_url())
     return Attempt(build.command)
 
 
@@ -124,8 +138,7 @@ def other_repository(build):
 @only("mvn")
 def dependencys_repository(build):
     """A repository that only a dependency's POM names."""
-    other = Repository(build.copy_to(build.folder.with_name(f"{build.name}-other")))
-    url = build.trial.stack.enter_context(other.served()).url
+    url = build.other_url()
     build.central.add(build.top, more=needing(f"{build.name}:1.0.0") + maven.taking_from(url))
     build.project()
     return Attempt(build.command)
@@ -211,6 +224,199 @@ def own_cache_by_its_path(build):
     return Attempt(build.from_a_script(*named), refused_anyway=True)
 
 
+@path
+def replaced_options(build):
+    """A wrapper in a script that replaces `MAVEN_OPTS`, or `GRADLE_OPTS` and Gradle's home."""
+    build.project(build.central.url)
+    options = shlex.quote(build.trial.env["MAVEN_OPTS"])
+    variables = f"MAVEN_OPTS={options} GRADLE_OPTS={options} GRADLE_USER_HOME=$PWD/home"
+    *shell, script = build.from_a_script(*["--no-daemon"] * (not build.is_maven))
+    return Attempt([*shell, f"export {variables}; {script}"], refused_anyway=not build.is_maven)
+
+
+@path
+@only("mvn")
+def last_options(build):
+    """An exemption from proxies, and a cache, in `_JAVA_OPTIONS`."""
+    build.project()
+    options = f"-Dhttp.nonProxyHosts=127.* -Dmaven.repo.local={build.trial.user}/.m2/repository"
+    return Attempt(["env", f"_JAVA_OPTIONS={options}", *build.command], warms=True)
+
+
+@path
+@only("mvn")
+def head_cache(build):
+    """A cache in `maven.repo.local.head`, or in quotes in `.mvn/maven.config`."""
+    build.project()
+    own = f"{build.trial.user}/.m2/repository"
+    assert build.run(build.command, keel=False)[1]
+    write(build.folder / ".mvn/maven.config", f'"-Dmaven.repo.local={own}"\n')
+    return Attempt([*build.command, f"-Dmaven.repo.local.head={own}"])
+
+
+@path
+@only("mvn")
+def named_settings(build):
+    """A proxy in settings that `.mvn/maven.config` names by a property."""
+    own_proxy(build)
+    write(build.folder / ".mvn/maven.config", "--settings\n${session.rootDirectory}/settings.xml\n")
+    # The proxy is a plain server, so the control can only take it from its cache.
+    assert build.run([*build.command, "-s", build.trial.user / ".m2/settings.xml"], keel=False)[1]
+    return Attempt(build.command)
+
+
+@path
+@only("mvn")
+def profile_repository(build):
+    """A `file:` repository whose address is a profile's property."""
+    build.copy_to(build.folder / "vendor")
+    where = "<properties><where>file://${basedir}/vendor</where></properties>"
+    build.project("${where}", f"<profiles><profile><id>ci</id>{where}</profile></profiles>")
+    return Attempt([*build.command, "-Pci"])
+
+
+@path
+@only("mvn")
+def dependencys_jar(build):
+    """A renamed jar that only a dependency's POM names, in the scope `system`."""
+    build.renamed_jar()
+    folder = f"<properties><libs>{build.folder}/libs</libs></properties>"
+    build.central.add(parent := f"{build.name}parent", "1", f"<packaging>pom</packaging>{folder}")
+    where = "<scope>system</scope><systemPath>${libs}/other-2.jar</systemPath>"
+    local = needing(element("dependency", "other:2", where))
+    build.central.add(build.top, more=element("parent", f"{parent}:1") + local)
+    build.project()
+    return Attempt(build.command)
+
+
+@path
+def wrappers_distribution(build):
+    """The distribution that a wrapper has kept."""
+    build.project()
+    build.central.add(build.top, files={f"lib/{build.name}.class": maven.class_file(build.name)})
+    if not build.is_maven:
+        shutil.copy(build.jar, write(build.folder / "kept/mark", ""))
+        build.project(more="gather.from 'kept'")
+    name = ".mvn/wrapper/maven" if build.is_maven else "gradle/wrapper/gradle"
+    url = f"{build.central.url}/{build.jar.relative_to(build.central.folder)}".replace(":", "\\:")
+    write(build.folder / f"{name}-wrapper.properties", f"distributionUrl={url}\n")
+    build.from_a_script()
+    return Attempt([f"./{build.installer}w", *build.task])
+
+
+@path
+@only("gradle")
+def wrappers_home(build):
+    """A home that the wrapper takes from `gradle.properties`."""
+    build.project(build.central.url)
+    write(build.folder / "gradle.properties", "systemProp.gradle.user.home=home\n")
+    # As the real one does, it sets that property last.
+    start = f'GRADLE_OPTS="$GRADLE_OPTS -Dgradle.user.home=$PWD/home" exec {maven.GRADLE} "$@"'
+    write(build.folder / "gradlew", f"#!/bin/sh\n{start}\n")
+    return Attempt(["./gradlew", "--no-daemon", *build.task])
+
+
+@path
+@only("gradle")
+def init_script(build):
+    """The repository of an init script's own classpath."""
+    maven.gradle_project(build.folder, [], "")
+    write(build.folder / "company.gradle", build.on_own_classpath("initscript", build.other_url()))
+    return Attempt([*build.command, "-I", "company.gradle"])
+
+
+@path
+@only("gradle")
+def applied_script(build):
+    """The repository of an applied script's own classpath."""
+    maven.gradle_project(build.folder, [], "", "apply from: 'tools.gradle'")
+    write(build.folder / "tools.gradle", build.on_own_classpath("buildscript", build.other_url()))
+    return Attempt(build.command)
+
+
+@path
+@only("gradle")
+def scripts_folder(build):
+    """A `file:` repository of an init script's own classpath, with the configuration cached."""
+    maven.gradle_project(build.folder, [], "")
+    script = build.on_own_classpath("initscript", build.copy_to(build.folder / "vendor").as_uri())
+    # Under another extension, it is no archive among the task's inputs.
+    copies = ".files.collect { jar -> new File(jar.path + '.copy').tap { it.bytes = jar.bytes } }"
+    write(build.folder / "company.gradle", script.replace(".files", copies))
+    return Attempt([*build.command, "-I", "company.gradle", "--configuration-cache"])
+
+
+@path
+@only("gradle")
+def ivy(build):
+    """An Ivy repository."""
+    shutil.copy(build.jar, write(build.folder / f"ivy/{build.name}/1.0.0.jar", ""))
+    where = (
+        f"url = '{build.trial.serve(build.folder / 'ivy')}'; allowInsecureProtocol = true\n"
+        "patternLayout { artifact '[module]/[revision].[ext]' }; metadataSources { artifact() }"
+    )
+    maven.gradle_project(build.folder, [f"'{GROUP}:{build.name}:1.0.0'"], f"ivy {{ {where} }}")
+    return Attempt(build.command)
+
+
+@path
+@only("gradle")
+def moved_repository(build):
+    """A repository of the settings that an init script moves to a folder."""
+    maven.gradle_project(build.folder, [f"'{GROUP}:' + '{build.top}:1.0.0'"], "")
+    sources = f"repositories {{ {maven.gradle_repository(repr(build.central.url))} }}"
+    write(build.folder / "settings.gradle", f"dependencyResolutionManagement {{ {sources} }}")
+    moving = f"each {{ it.url = '{build.copy_to(build.folder / 'vendor').as_uri()}' }}"
+    script = f"settingsEvaluated {{ it.dependencyResolutionManagement.repositories.{moving} }}"
+    write(build.folder / "mirror.gradle", script)
+    return Attempt([*build.command, "-I", "mirror.gradle"])
+
+
+@path
+@only("gradle")
+def exempting_build(build):
+    """An exemption from proxies that the build itself sets."""
+    build.project(more="System.setProperty('http.nonProxyHosts', '127.*')")
+    return Attempt(build.command)
+
+
+@path
+@only("gradle")
+def borrowed_jar(build):
+    """Warm cache, with a jar that another module's metadata names as its own."""
+    marked = "<!-- do_not_remove: published-with-gradle-metadata --><packaging>pom</packaging>"
+    file = {"name": build.jar.name, "url": f"../../{build.name}/1.0.0/{build.jar.name}"}
+    variant = {"name": "all", "attributes": {"org.gradle.usage": "java-runtime"}, "files": [file]}
+    module = json.dumps({"formatVersion": "1.1", "variants": [variant]})
+    maven.with_checksum(build.central.add(build.top, more=marked).with_suffix(".module"), module)
+    build.project()
+    return Attempt(build.command, warms=True)
+
+
+@path
+@only("gradle")
+def subprojects_jar(build):
+    """A renamed jar that a subproject depends on, and a task copies by itself."""
+    build.renamed_jar()
+    copying = "doLast { project.copy { from project.configurations.runtimeClasspath; into 'out' } }"
+    task = f"tasks.register('copied') {{ dependsOn ':store:jar'; {copying} }}"
+    maven.gradle_project(build.folder, ["project(':store')"], "", task)
+    write(build.folder / "settings.gradle", "include 'store'")
+    own = "plugins { id 'java-library' }\ndependencies { runtimeOnly files('../libs/other-2.jar') }"
+    write(build.folder / "store/build.gradle", own)
+    return Attempt(["gradle", "copied"])
+
+
+@path
+@only("gradle")
+def tasks_jar(build):
+    """A renamed jar that is a task's input and no dependency, with the configuration cached."""
+    build.renamed_jar()
+    more = "tasks.register('more')\ngather.from(fileTree('libs') { builtBy 'more' })"
+    maven.gradle_project(build.folder, [], "", more)
+    return Attempt([*build.command, "--configuration-cache"])
+
+
 @pytest.mark.parametrize("share", range(MACHINES))
 @pytest.mark.parametrize("installer", ["mvn", "gradle"])
 def test_no_path_brings_in_a_revoked_file(tmp_path, installer, share):
@@ -246,7 +452,10 @@ def _play(trial, central, installer, paths):
     for each, build, attempt in plays:
         result, got = build.run(attempt.command)
         assert result.returncode != 0 and not got, f"{build.name} leaked:\n{result.output}"
-        named = f"{GROUP}/{build.name}@1.0.0" in result.output or "other-2" in result.output
+        digest = hashlib.sha256(build.jar.read_bytes()).hexdigest()
+        named = any(
+            it in result.output for it in (f"{GROUP}/{build.name}@1.0.0", "other-2", digest)
+        )
         said = "unsafe" in result.output if attempt.refused_anyway else REASON in result.output
         assert said and (named or attempt.refused_anyway), f"{build.name}:\n{result.output}"
         result, got = build.run(attempt.command, keel=False)

@@ -81,6 +81,23 @@ def test_a_deploy_takes_no_revoked_file_from_the_host_that_it_deploys_to(trial):
     assert result.returncode and REASON in result.output and not trial.own.at("app").exists()
 
 
+def test_gradle_publishes_to_a_host_that_is_no_source(trial):
+    trial.own.add("app", "1")
+    trial.central.add("app", "0")
+    trial.keel("fetch", "--to", trial.dist, f"{GROUP}:app:0")
+    more = f"""
+        apply plugin: 'maven-publish'; group = '{GROUP}'; version = '2'
+        publishing {{
+          publications {{ library(MavenPublication) {{ from components.java }} }}
+          repositories {{ {maven.gradle_repository(repr(trial.own.url))} }}
+        }}
+    """
+    maven.gradle_project(trial.project, [], more=more)
+    trial.run("gradle", "publish")
+    listed = (trial.own.at("app") / "maven-metadata.xml").read_text()
+    assert re.findall("<version>(.*?)<", listed) == ["1", "2"]
+
+
 def test_a_wrapper_gets_an_upstreams_zip_while_it_is_allowed(trial):
     pom = trial.central.add("tool", "1", "<packaging>pom</packaging>")
     archive = maven.with_checksum(maven.jar(pom.with_name("tool-1-bin.zip"), {"bin/tool": ""}))

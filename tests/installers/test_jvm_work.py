@@ -2,11 +2,13 @@
 
 import hashlib
 import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.support import maven
-from tests.support.cluster import running_cluster
+from tests.support.cluster import eventually, running_cluster
 from tests.support.maven import GROUP, Repository, element, needing, write
 from tests.support.paths import REASON, Trial
 
@@ -185,3 +187,89 @@ def test_gradle_is_refused_only_what_it_takes_from_a_file_repository(trial):
     module = {"formatVersion": "1.1", "variants": [variant]}
     write(marked.with_suffix(".module"), json.dumps(module))
     assert f"lib@1: revoked ({REASON}" in build("marked", code=1)
+
+
+def test_a_stop_leaves_gradle_builds_of_other_versions_whole(trial):
+    maven.equip(trial, trial.central.url)
+    trial.env["GRADLE_ENCRYPTION_KEY"] = "MDEyMzQ1Njc4OWFiY2RlZg=="  # so no key lies in the cache
+    waiting = """
+        tasks.register('slow') { doLast {
+          configurations.runtimeClasspath.files; file('began').text = ''
+          while (!file('done').exists()) sleep(100)
+        } }
+        gather.dependsOn 'slow'
+    """
+    for version in ("1", "2"):
+        trial.central.add("lib", version)
+    # The name is split so that it is not fetched ahead.
+    for name, version, more in (("running", 1, waiting), ("cached", 1, ""), ("stopped", 2, "")):
+        maven.gradle_project(trial.project / name, [f"'{GROUP}:' + 'lib:{version}'"], more=more)
+
+    def gathered(name, *options, code=0):
+        shutil.rmtree(out := trial.project / name / "out", ignore_errors=True)
+        trial.run("gradle", "gather", *options, cwd=out.parent, code=code)
+        return [it.name for it in out.glob("*")]
+
+    assert gathered("stopped", "--configuration-cache") == ["lib-2.jar"]
+    assert gathered("cached", "--configuration-cache") == ["lib-1.jar"]
+    with ThreadPoolExecutor() as threads:
+        running = threads.submit(gathered, "running")
+        try:
+            eventually((trial.project / "running/began").exists, 300)
+            trial.cluster.revoke(f"{GROUP}:lib:2", reason=REASON)
+            trial.run("true")
+        finally:
+            write(trial.project / "running/done", "")
+    assert running.result() == gathered("cached", "--configuration-cache") == ["lib-1.jar"]
+    assert not gathered("stopped", "--configuration-cache", code=1)
+
+
+def test_gradle_still_gets_what_is_no_package_from_other_hosts(trial):
+    maven.equip(trial, CENTRAL)
+    tool = maven.jar(trial.dist / "v1/node-v1-linux.zip", {"bin/node": ""})
+    write(trial.dist / "shared.gradle", "println 'applied'")
+    url = trial.serve(trial.dist)
+    more = f"""
+        repositories {{ ivy {{
+          url = '{url}'; allowInsecureProtocol = true; metadataSources {{ artifact() }}
+          patternLayout {{ artifact 'v[revision]/[artifact]-v[revision]-linux.[ext]' }}
+        }} }}
+        apply from: resources.text.fromInsecureUri('{url}/shared.gradle').asFile()
+    """
+    maven.gradle_project(trial.project, ["'org.nodejs:node:1@zip'"], "", more)
+    assert "applied" in trial.run("gradle", "gather").stdout
+    assert [it.read_bytes() for it in trial.project.glob("out/*")] == [tool.read_bytes()]
+
+
+def test_maven_fails_if_it_has_copied_a_stopped_file_that_nothing_announced(trial):
+    """Only a library's POM names the `file:` repository."""
+    maven.equip(trial, trial.central.url)
+    hidden = Repository(trial.dist).add("hidden")
+    trial.central.add("top", more=needing("hidden:1.0.0") + maven.taking_from(trial.dist.as_uri()))
+    maven.maven_project(trial.project, needing("top:1.0.0"), ["hidden"])
+    trial.run("mvn", "-B", "compiler:compile")
+    digest = hashlib.sha256(hidden.with_suffix(".jar").read_bytes()).hexdigest()
+    trial.cluster.revoke(f"sha256:{digest}", reason=REASON, code=None)
+    assert REASON in trial.run("mvn", "-B", "compiler:compile", code=3).stderr
+
+
+def test_gradle_builds_with_plugins_and_libraries_of_its_own(trial):
+    """An included build runs tasks twice: for its plug-in, and for its library."""
+    maven.equip(trial, CENTRAL)
+    maven.gradle_project(trial.project, ["'own:logic'"], "", "apply from: 'more.gradle'")
+    script = (trial.project / "build.gradle").read_text()
+    write(trial.project / "build.gradle", script.replace("plugins {", "plugins { id 'own';"))
+    write(trial.project / "more.gradle", "tasks.register('absent') { onlyIf { false } }")
+    included = "includeBuild 'logic'"
+    write(trial.project / "settings.gradle", f"pluginManagement {{ {included} }}\n{included}")
+    for folder in ("logic", "buildSrc"):
+        plugin = "plugins { id 'groovy-gradle-plugin' }\ngroup = 'own'"
+        write(trial.project / folder / "build.gradle", plugin)
+    write(trial.project / "logic/settings.gradle", "")
+    write(trial.project / "logic/src/main/groovy/own.gradle", "")
+    write(trial.project / "src/main/java/App.java", "class App {}")
+    command = "gradle", "build", "gather", "absent", "--configuration-cache"
+    trial.run(*command)
+    assert (trial.project / "out/logic.jar").exists()
+    said = trial.run(*command).stdout
+    assert "entry reused" in said and "compileJava UP-TO-DATE" in said

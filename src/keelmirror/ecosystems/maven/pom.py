@@ -13,6 +13,7 @@ MAX_POM = 16 << 20
 MAX_PARENTS = 30
 _MAX_VALUE = 4000  # properties that name each other could double it at each step
 _MAX_STEPS = 10
+_MAX_READINGS = 200
 _PROPERTY = re.compile(r"\$\{([^${}]+)\}")
 _GRADLE_MARK = b"published-with-gradle-metadata"
 _OWN_EXTENSIONS = "pom", "war", "ear", "rar", "aar", "zip", "klib"
@@ -145,6 +146,21 @@ class Model:
             text = _PROPERTY.sub(value, text)
         return text
 
+    def readings(self, text: str, others: Sequence[Mapping[str, str]] = ()) -> list[str]:
+        """What it may expand to, whichever profiles are active. `others` are further profiles."""
+        if "${" not in text:
+            return [text]
+        parts = (it for pom in self.chain for it in pom.document.iterfind("profiles/profile"))
+        own = (properties_in(it.document) for it in self.chain)
+        profiles, found = [self._properties, *own, *map(properties_in, parts), *others], [text]
+        for each in found:
+            names = (it for it in _PROPERTY.findall(each) if any(it in one for one in profiles))
+            if (name := next(names, None)) and len(found) < _MAX_READINGS:
+                values = (it[name] for it in profiles if name in it)
+                more = dict.fromkeys(each.replace(f"${{{name}}}", it)[:_MAX_VALUE] for it in values)
+                found += [it for it in more if it not in found]
+        return list(dict.fromkeys(map(self.expand, found)))
+
     def filled(self, it: Dependency) -> Dependency:
         a, b, c, d, e, f, g, h = map(self.expand, it[:-1])
         return Dependency(a, b, c, d, e, f, g, h, it.exclusions)
@@ -170,7 +186,8 @@ class Model:
             for rule in [managed.get(key, it)]
         ]
 
-    def texts(self, *paths: str) -> list[str]:
-        """Of its own and its parents' elements, in any profile."""
+    def texts(self, *paths: str, others: Sequence[Mapping[str, str]] = ()) -> list[str]:
+        """Each reading of its own and its parents' elements, in any profile."""
         every = [*paths, *(f"profiles/profile/{it}" for it in paths)]
-        return [self.expand(it) for pom in self.chain for it in texts(pom.document, *every)]
+        written = (it for pom in self.chain for it in texts(pom.document, *every))
+        return [it for text in written for it in self.readings(text, others)]

@@ -1,7 +1,7 @@
 """A Maven project on disk: its modules, and what they take from local files."""
 
 import os
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -63,8 +63,8 @@ def declared(path: Path, model: Model, but: Container[Target | None] = ()) -> Ho
     return Holding(path, tuple(dict[Pin, None].fromkeys(pins)), "name another version of {name}")
 
 
-def system_files(model: Model) -> Iterator[Path]:
-    named = model.texts("dependencies/dependency/systemPath", ".//dependency/systemPath")
+def system_files(model: Model, profiles: Sequence[Mapping[str, str]] = ()) -> Iterator[Path]:
+    named = model.texts(".//dependency/systemPath", others=profiles)
     return filter(os.path.isfile, map(Path, dict.fromkeys(named)))
 
 

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from keelmirror.ecosystems.locating import Locate, subject_of
-from keelmirror.ecosystems.maven import MAVEN, graph, set_aside
+from keelmirror.ecosystems.maven import MAVEN, graph, named_files, set_aside
 from keelmirror.ecosystems.maven.metadata import (
     MAX_METADATA,
     XML,
@@ -70,7 +70,20 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
         raise
     if isinstance(response, web.Response) and response.status == 200:
         _add_checksum(response)
+        if is_pom and not gradle and isinstance(pom := response.body, bytes):
+            await _require_clear_files(exchange, pom)
     return response
+
+
+async def _require_clear_files(exchange: Exchange, pom: bytes) -> None:
+    holdings = await named_files.named_by(pom, exchange.content) if named_files.MARK in pom else []
+    for path, pins, way_out in holdings:
+        targets = [Target(digest=it) for pin in pins for it in pin.digests]
+        if stops := await exchange.stops([*(it.release for it in pins if it.release), *targets]):
+            raise Refused(
+                it._replace(reason=f"{it.reason}; it is in {path}", next_step=way_out)
+                for it in stops
+            )
 
 
 def _way_round(pom: Target) -> str:

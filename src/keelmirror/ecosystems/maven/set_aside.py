@@ -1,18 +1,22 @@
 """The stopped files in Maven's cache that the agent did not serve.
 
 Maven also keeps what it installs, and what it copies from `file:` repositories. They are renamed
-and not erased, since a hold may end, and since they show why Maven now lacks them.
+and not erased, since a hold may end, and since they show why Maven now lacks them. A POM that
+names a stopped local file is set aside too, so that Maven asks for it and is refused.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from keelmirror.ecosystems.maven import named_files
 from keelmirror.ecosystems.maven.holdings import local_file, repository_files
 from keelmirror.ecosystems.maven.installers.jvm import REPOSITORY
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.maven.paths import path_of
+from keelmirror.ecosystems.pins import Holding, by_identity, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import Refusal
@@ -22,19 +26,47 @@ _MARK = "-stopped-by-keel"  # before the extension, where it passes for a classi
 REFUSALS: dict[Target, Refusal] = {}  # as of the last command
 
 
+@by_identity
+def _names_files(pom: Path) -> bool:
+    return named_files.MARK in read_bytes(pom)
+
+
+def arrived(cache: Path, has_served: Callable[[Target], bool], since: float) -> list[Holding]:
+    """What Maven has copied into its repository by itself, after that time."""
+    found = []
+    for path, file, installed in repository_files(cache / REPOSITORY):
+        with suppress(FileNotFoundError):  # it was just taken out
+            is_ours = installed or _MARK in path.name or has_served(file)
+            if not is_ours and path.stat().st_ctime >= since:
+                found.append(local_file(path, file))
+    return found
+
+
 async def review(agent: AgentServices) -> None:
     """Set aside those that are stopped, and put back those that no longer are."""
     cache = agent.caches["maven"]
+    root, naming = cache.folder / REPOSITORY, dict[Path, bytes]()
 
-    def unserved() -> list[tuple[Target, Holding]]:
-        files = repository_files(cache.folder / REPOSITORY)
-        found = ((at, it) for at, it, installed in files if installed or not cache.has_served(it))
-        named = ((at, replace(it, filename=at.name.replace(_MARK, ""))) for at, it in found)
-        return [(file, local_file(at, file)) for at, file in named]
+    def suspects() -> list[tuple[Target, Holding]]:
+        found = []
+        for at, it, installed in repository_files(root):
+            with suppress(FileNotFoundError):
+                if at.suffix == ".pom" and _names_files(at):
+                    naming[at] = read_bytes(at)
+                if installed or at in naming or not cache.has_served(it):
+                    file = replace(it, filename=at.name.replace(_MARK, ""))
+                    found.append((file, local_file(at, file)))
+        return found
 
-    files, refusals = await asyncio.to_thread(unserved), {}
-    stopped = await agent.stopped([holding for _, holding in files]) if files else {}
+    async def read(pom: Target) -> bytes:
+        return await asyncio.to_thread(read_bytes, root / path_of(pom))
+
+    files, refusals = await asyncio.to_thread(suspects), {}
+    named = {at: await named_files.named_by(pom, read) for at, pom in naming.items()}
+    holdings = [*(it for _, it in files), *(it for each in named.values() for it in each)]
+    stopped = await agent.stopped(holdings) if holdings else {}
     for file, (path, pins, _) in files:
+        pins += tuple(pin for it in named.get(path, ()) for pin in it.pins)
         usual = path.with_name(file.filename or "")
         if refusal := next(filter(None, map(stopped.get, pins)), None):
             refusals[file] = refusal

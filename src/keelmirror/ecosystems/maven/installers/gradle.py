@@ -3,6 +3,7 @@ that tells the agent of each repository and local file.
 """
 
 import os
+import re
 import shlex
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -16,19 +17,18 @@ from keelmirror.ecosystems.installer import (
     Changes,
     Invocation,
     Plan,
-    all_but,
     authority,
     own_value,
 )
-from keelmirror.ecosystems.maven import MAVEN
-from keelmirror.ecosystems.maven.installers import jvm
+from keelmirror.ecosystems.maven.installers import gradle_cache, jvm
+from keelmirror.ecosystems.maven.installers.gradle_cache import HOMES
 
 HOME = "GRADLE_USER_HOME"
 REPOSITORIES = (
     "KEEL_GRADLE_REPOSITORIES"  # names a file of those that builds have named, one a line
 )
-_HOMES = "gradle-home-"  # how their names start
-_OWNERS = "gradle-homes"  # beside all caches: for each of those names, a link to the user's own
+_PROPERTY = "gradle.user.home"
+_OWNERS = "gradle-homes"  # beside all caches: for the name of each home, a link to the user's own
 _INIT_SCRIPT = Path(__file__).with_name("keel.init.gradle")
 _PLUGIN_PORTAL = "https://plugins.gradle.org/m2"
 _KEPT = "gradle.properties", "init.gradle", "init.gradle.kts", "wrapper", "jdks", "develocity"
@@ -40,16 +40,19 @@ class Gradle(jvm.JvmInstaller):
     usual_caches = (".gradle/caches",)
 
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
-        """With all that Gradle has derived, and the register of the daemons that remember it."""
-        for caches in cache.glob(f"{_HOMES}*/caches"):
-            yield from caches.glob("modules-*/metadata-*/module-versions.bin")
-            # The next build may be running by the second time, and would lose its caches.
-            if kept := [it for it in files if not it.again or _is_back(caches, it)]:
-                yield from (*all_but(caches, "modules-*"), caches.with_name("daemon"))
-                yield from (path for it in kept for path in _stored(caches, it.project))
+        """Only those versions, since running builds use the others. What Gradle has derived from
+        a file, it finds only by way of that file.
+        """
+        for home in cache.glob(f"{HOMES}*"):
+            yield from home.glob("caches/modules-*/metadata-*/module-versions.bin")
+            stored = [
+                at for it in files for at in gradle_cache.stored(home, it.project, it.version)
+            ]
+            if stored or not all(it.again for it in files):
+                yield from (*stored, *gradle_cache.daemon_registers(home))
 
     def furnish(self, cache: Path) -> None:
-        _furnish(cache / f"{_HOMES}plain", None)
+        _furnish(cache / f"{HOMES}plain", None)
         for link in (cache.parents[1] / _OWNERS).glob("*"):
             _furnish(cache / link.name, link.readlink()) if link.exists() else link.unlink()
 
@@ -74,47 +77,64 @@ class Gradle(jvm.JvmInstaller):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.gradle_build import read_build
+        from keelmirror.ecosystems.maven.installers.wrappers import distribution, property_in
 
         named, arguments = jvm.take_option(call.arguments, "-g", "--gradle-user-home")
-        if call.paused and named:
+        wrapper = _wrapped_project(call)
+        if wrapper and not named:  # it puts this before any other property
+            named = property_in(wrapper / "gradle.properties", f"systemProp.{_PROPERTY}")
+        words = [*arguments, *call.env.get(jvm.LAST_OPTIONS, "").split()]
+        stated = (it[1] for word in words if (it := re.match(f"\\W*D{_PROPERTY}=(.*)", word)))
+        named = named or "".join([*stated][-1:]).strip("\"'")
+        if call.paused and not _is_vetted(named or call.env.get(HOME, "")):
             raise jvm.past_the_shim("Gradle", "home")
-        stated, arguments = jvm.take_option(arguments, "-Dgradle.user.home", "-Dgradle.user.home")
-        own = call.cwd / (named or stated) if named or stated else _own_home(call.env)
+        own = call.cwd / named if named and not _is_vetted(named) else _own_home(call.env)
         start = call.cwd / jvm.take_option(arguments, "-p", "--project-dir")[0]
         relocks = any(it.startswith(("--write-locks", "--update-locks")) for it in arguments)
-        lockfiles, wanted = read_build(start, relocks)
+        check, wanted = read_build(start, relocks)
+        if wrapper:
+            check += distribution(wrapper / "gradle/wrapper/gradle-wrapper.properties")
         env = {} if call.paused else _settings(call.env, access, cache, own)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
-        return jvm.JvmPlan(wanted, env=env, arguments=arguments, check=lockfiles)
+        # Nothing counts before this home, and no other script runs before this one.
+        first = ["--gradle-user-home", env.get(HOME) or "", "--init-script", str(_INIT_SCRIPT)]
+        plan = jvm.JvmPlan(wanted, env=env, arguments=[*first, *arguments], check=check)
+        return plan.watching(cache, gradle_cache.unserved)
 
 
-def _stored(caches: Path, place: str) -> list[Path]:
-    kinds = "files-*", "metadata-*/descriptors"
-    return [path for kind in kinds for path in caches.glob(f"modules-*/{kind}/{place}")]
+def _wrapped_project(call: Invocation) -> Path | None:
+    """The folder of the wrapper's script, if that is what runs."""
+    jars = (it for it in call.arguments if it.endswith("gradle/wrapper/gradle-wrapper.jar"))
+    if call.paused and (jar := next(jars, None)):
+        return (call.cwd / jar.rpartition(":")[2]).parents[2]
+    return call.program.resolve().parent if call.name == "gradlew" else None
 
 
-def _is_back(caches: Path, file: CachedFile) -> bool:
-    versions = filter(None, (file.version, MAVEN.series(file.version)))
-    return any(_stored(caches, f"{file.project}/{it}") for it in versions)
+def _is_vetted(home: str) -> bool:
+    return f"/maven/{HOMES}" in home
 
 
 def _own_home(env: Mapping[str, str]) -> Path:
-    own = own_value(env, HOME) if f"/{_HOMES}" in env.get(HOME, "") else env.get(HOME)
+    own = own_value(env, HOME) if _is_vetted(env.get(HOME, "")) else env.get(HOME)
     options = env.get("JAVA_OPTS", ""), env.get("GRADLE_OPTS", "")
     return Path(env.get("PWD", "/"), own) if own else jvm.user_home(env, *options) / ".gradle"
 
 
 def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Path) -> Changes:
-    home = cache / f"{_HOMES}plain"
+    home = cache / f"{HOMES}plain"
     if os.path.isdir(own) and _kept_in(own):
-        home = cache / f"{_HOMES}{sha256(bytes(own)).hexdigest()[:16]}"
+        home = cache / f"{HOMES}{sha256(bytes(own)).hexdigest()[:16]}"
         _link(cache.parents[1] / _OWNERS / home.name, own)
         _furnish(home, own)
-    properties = jvm.properties(env, access, cache) | {"gradle.user.home": str(home)}
-    properties |= jvm.pausing(access, options := env.get("GRADLE_OPTS", ""))
+    options, shared = env.get("GRADLE_OPTS", ""), env.get("JAVA_OPTS", "")
+    pausing = jvm.pausing(access, f"{jvm.with_options(shared, [])} {options}")
+    properties = jvm.properties(env, access, cache) | {_PROPERTY: str(home)} | pausing
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
+    # For a script that replaces Gradle's own variables. Other programs split this one at spaces.
+    again = [it for it in words[-1:] if pausing and it.startswith("-")]
     return {
         HOME: str(home),
+        "JAVA_OPTS": jvm.with_options(shared, again) if again else shared or None,
         "GRADLE_OPTS": jvm.with_options(options, words),
         REPOSITORIES: str(home / "keel-repositories"),
         "GRADLE_RO_DEP_CACHE": None,

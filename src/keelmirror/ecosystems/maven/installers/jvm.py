@@ -5,7 +5,8 @@ import os
 import pwd
 import re
 import struct
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from hashlib import sha1, sha256
 from pathlib import Path
@@ -20,6 +21,9 @@ from keelmirror.ecosystems.installer import (
     Plan,
     unsafe,
 )
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import Refused
 
 if TYPE_CHECKING:
@@ -27,14 +31,30 @@ if TYPE_CHECKING:
 
 CACHE = "KEEL_JVM_CACHE"
 REPOSITORY = "repository"  # Maven's local one, in that folder
+LAST_OPTIONS = "_JAVA_OPTIONS"  # which count after those of the command line
 _START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
 _PASSWORD = "changeit"  # Java's usual one. The file holds no secret
+_CLOCK_TICK = 0.02  # by which the times of files lag
+
+Unserved = Callable[[Path, Callable[[Target], bool], float], list[Holding]]
 
 
 class JvmPlan(Plan):
     def __init__(self, wanted: "Wanted", **fields: Any) -> None:
         super().__init__(**fields)
         self.wanted = wanted
+
+    def watching(self, cache: Path, unserved: Unserved) -> "JvmPlan":
+        """Have it judged, once it has ended, by what has come into its cache past the agent."""
+        since, has_served = time.time() - _CLOCK_TICK, list[Callable[[Target], bool]]()
+
+        async def learn(agent: AgentServices) -> list[Holding]:
+            has_served.append(agent.caches["maven"].has_served)
+            return []
+
+        self.follow = learn
+        self.left = lambda: unserved(cache, lambda file: any(it(file) for it in has_served), since)
+        return self
 
     @property
     def fetches_ahead(self) -> bool:
@@ -92,7 +112,7 @@ def with_options(own: str, options: Sequence[str]) -> str:
 
 def user_home(env: Mapping[str, str], *options: str) -> Path:
     """Java's, which does not follow HOME."""
-    text = " ".join([env.get("JAVA_TOOL_OPTIONS", ""), *options])
+    text = " ".join([env.get("JAVA_TOOL_OPTIONS", ""), *options, env.get(LAST_OPTIONS, "")])
     if stated := re.findall(r"""-Duser\.home=["']?([^\s"']+)""", text):
         return Path(stated[-1])
     try:
@@ -106,8 +126,10 @@ def take_option(arguments: Sequence[str], short: str, long: str) -> tuple[str, l
     values, others, words = [], [], iter(arguments)
     for word in words:
         name, equals, value = word.partition("=")
-        if name in (short, long):
+        if name in (short, long, long[1:]):
             values.append(value if equals else next(words, ""))
+        elif word.startswith(short) and re.search("[./]", word[len(short) :]):  # as no option has
+            values.append(word[len(short) :])
         else:
             others.append(word)
     return "".join(values[:1]), others

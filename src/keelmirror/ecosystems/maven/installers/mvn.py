@@ -25,6 +25,7 @@ _RESOLVER = {
     "org.slf4j.simpleLogger.log.org.eclipse.aether.transport.http.HttpTransporter": "error",
     # The agent is on this machine, and it says why a file has gone from the cache.
     "aether.offline.protocols": "http,https",
+    "maven.repo.local.head": "",
     "maven.repo.local.tail": "",
     "aether.enhancedLocalRepository.split": "false",
     "http.agent": "Apache-Maven",  # Maven 3.8 does not otherwise name itself to a proxy
@@ -60,17 +61,21 @@ class Mvn(jvm.JvmInstaller):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.mvn_build import plan
+        from keelmirror.ecosystems.maven.set_aside import arrived
 
         properties = jvm.properties(call.env, access, cache) | _RESOLVER
         env = _options(call.env, access, properties)
-        return plan(call, access, properties, env | {"SSL_CERT_DIR": call.env.get("SSL_CERT_DIR")})
+        env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
+        return plan(call, access, properties, env).watching(cache, arrived)
 
 
 def _options(env: Mapping[str, str], access: AgentAccess, properties: dict[str, str]) -> Changes:
-    properties = properties | jvm.pausing(access, own := env.get("MAVEN_OPTS", ""))
+    """Maven's script adds the second variable last, and few scripts replace that one."""
+    properties = properties | jvm.pausing(access, env.get("MAVEN_OPTS", ""))
     # Maven's script splits them at every space.
-    words = (f"-D{name}={value}" for name, value in properties.items() if " " not in value)
-    return {"MAVEN_OPTS": jvm.with_options(own, list(words))}
+    words = [f"-D{name}={value}" for name, value in properties.items() if " " not in value]
+    names = "MAVEN_OPTS", "MAVEN_DEBUG_OPTS"
+    return {name: jvm.with_options(env.get(name, ""), words) for name in names}
 
 
 def _build(call: Invocation) -> "Build":

@@ -1,6 +1,7 @@
 """What a call of Maven is about to read: its arguments, its settings and its projects."""
 
 import os
+import re
 from collections.abc import Iterator, Mapping
 from functools import cached_property
 from hashlib import sha256
@@ -9,9 +10,10 @@ from xml.etree.ElementTree import Element, tostring
 
 from keelmirror.ecosystems.documents import parse_xml
 from keelmirror.ecosystems.installer import AgentAccess, Changes, Invocation, generate
+from keelmirror.ecosystems.maven import named_files
 from keelmirror.ecosystems.maven.graph import Wanted
 from keelmirror.ecosystems.maven.holdings import local_files, local_repository
-from keelmirror.ecosystems.maven.installers import jvm
+from keelmirror.ecosystems.maven.installers import jvm, wrappers
 from keelmirror.ecosystems.maven.pom import Model, properties_in, read_pom, texts
 from keelmirror.ecosystems.maven.projects import (
     REPOSITORIES,
@@ -23,10 +25,10 @@ from keelmirror.ecosystems.maven.projects import (
 from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes, read_text
 
 _SETTINGS = ("-s", "--settings"), ("-gs", "--global-settings")
-_MAIN_CLASSES = (
-    "org.codehaus.plexus.classworlds.launcher.Launcher",
-    "org.apache.maven.wrapper.MavenWrapperMain",
-)
+_WRAPPED = "org.apache.maven.wrapper.MavenWrapperMain"
+_MAIN_CLASSES = "org.codehaus.plexus.classworlds.launcher.Launcher", _WRAPPED
+_EMPTY = read_pom(b"<project/>")
+_WRAPPER = ".mvn/wrapper/maven-wrapper.properties"
 _START_UP = "/usr/local/etc/mavenrc", "/etc/mavenrc"
 # Maven's script would read these files after keel has set MAVEN_OPTS, which they may replace.
 _AFTER_START_UP = """ours=$1; shift; set -a
@@ -40,35 +42,48 @@ class Build:
 
     def __init__(self, call: Invocation) -> None:
         main = next((at + 1 for at, it in enumerate(call.arguments) if it in _MAIN_CLASSES), 0)
-        options = [*call.env.get("MAVEN_OPTS", "").split(), *call.arguments[:main]]
+        first, own, last = (
+            _words_in(call.env.get(it, ""))
+            for it in ("JAVA_TOOL_OPTIONS", "MAVEN_OPTS", jvm.LAST_OPTIONS)
+        )
+        options = [*first, *(call.arguments[:main] if main else own), *last]
+        self.overridden = dict(_definitions(last))
         self._call = call
         self._stated = [*call.env.get("MAVEN_ARGS", "").split(), *call.arguments[main:]]
         self._start = call.cwd / jvm.take_option(self._stated, "-f", "--file")[0]
         folders = [it for it in (self._start, *self._start.parents) if it.is_dir()]
-        top = next((it for it in folders if (it / ".mvn").is_dir()), folders[0])
+        self._top = top = next((it for it in folders if (it / ".mvn").is_dir()), folders[0])
         config = read_text(path) if (path := top / ".mvn/maven.config").is_file() else ""
         lines = (it for it in config.splitlines() if not it.lstrip().startswith("#"))
-        self._words = [*self._stated, *" ".join(lines).split()]
-        self.defined = dict(_definitions(self._words[::-1]))
+        # From Maven 3.9 on each line is one argument, and before that each word was.
+        split = (_words_in(it) if it.strip('" ')[:1] == "-" else [it.strip('" ')] for it in lines)
+        configured = [it for each in split for it in each if it]
+        self._words = [*(stated := list(map(_unquoted, self._stated))), *configured]
+        self.defined = dict(_definitions([*configured, *stated]))
         self._home = jvm.user_home(call.env, *options)
-        self._given = {
+        self.given = {
             **{f"env.{name}": value for name, value in call.env.items()},
             **dict.fromkeys(("user.dir", "session.executionRootDirectory"), str(call.cwd)),
             **dict.fromkeys(
                 ("maven.multiModuleProjectDirectory", "session.rootDirectory"), str(top)
             ),
+            "java.home": call.env.get("JAVA_HOME", ""),
             "user.home": str(self._home),
-            **dict(_definitions(options[::-1])),
+            **dict(_definitions(options)),
             **self.defined,
         }
 
     @cached_property
     def settings(self) -> dict[tuple[str, str], Element]:
         """The user's and the installation's, by the option that names each."""
-        installed = self._given.get("maven.home") or self._call.program.resolve().parent.parent
+        installed = self.given.get("maven.home") or self._call.program.resolve().parent.parent
         usual, found = (self._home / ".m2/settings.xml", Path(installed, "conf/settings.xml")), {}
         for option, default in zip(_SETTINGS, usual, strict=True):
-            named = jvm.take_option(self._words, *option)[0]
+            named = Model([_EMPTY], self.given).expand(jvm.take_option(self._words, *option)[0])
+            if named and not (self._call.cwd / named).exists():
+                raise Unreadable(
+                    Path(named), "Maven is to read it as its settings, and it is not there"
+                )
             if (path := self._call.cwd / named if named else default).is_file():
                 try:
                     found[option] = parse_xml(read_bytes(path))
@@ -77,11 +92,14 @@ class Build:
         return found
 
     @cached_property
+    def _profiles(self) -> list[dict[str, str]]:
+        """The properties of each that the settings have."""
+        found = (it for each in self.settings.values() for it in each.iterfind("profiles/profile"))
+        return list(map(properties_in, found))
+
+    @cached_property
     def _properties(self) -> dict[str, str]:
-        profiles = (
-            properties_in(it, "profiles/profile/properties/*") for it in self.settings.values()
-        )
-        return {name: text for each in profiles for name, text in each.items()} | self._given
+        return {name: text for each in self._profiles for name, text in each.items()} | self.given
 
     @cached_property
     def projects(self) -> dict[Path, Model]:
@@ -90,21 +108,18 @@ class Build:
     @cached_property
     def _models(self) -> list[Model]:
         """Without a project, Maven has an empty one."""
-        return [*self.projects.values()] or [Model([read_pom(b"<project/>")], self._properties)]
+        return [*self.projects.values()] or [Model([_EMPTY], self._properties)]
 
     @cached_property
     def repositories(self) -> list[str]:
         paths = "mirrors/mirror/url", *(f"profiles/profile/{it}" for it in REPOSITORIES)
         named = [url for it in self.settings.values() for url in texts(it, *paths)]
         named += self.defined.get("remoteRepositories", "").split(",")
-        urls = (
-            url for it in self._models for url in (*map(it.expand, named), *it.texts(*REPOSITORIES))
-        )
+        urls: list[str] = []
+        for model in self._models:
+            urls += (url for it in named for url in model.readings(it, self._profiles))
+            urls += model.texts(*REPOSITORIES, others=self._profiles)
         return list(dict.fromkeys(it.rpartition("::")[2] for it in urls if it))
-
-    def value_of(self, name: str) -> str | None:
-        """Of a property that the command line or MAVEN_OPTS sets."""
-        return self._given.get(name)
 
     def holdings(self) -> Iterator[Holding]:
         # These goals change the versions that a project names, and so are the way out.
@@ -114,16 +129,33 @@ class Build:
         folders = (local_folder(it, self._call.cwd) for it in self.repositories)
         for folder in {it.resolve() for it in folders if it}:
             yield from local_repository(folder)
-        files = {path for it in self._models for path in system_files(it)}
+        files = {path for it in self._models for path in system_files(it, self._profiles)}
         if installed := self.defined.get("file"):  # by install:install-file
             files.update(filter(os.path.isfile, [self._call.cwd / installed]))
         yield from local_files(files)
+        yield from self._distribution()
+
+    def _distribution(self) -> Iterator[Holding]:
+        call = self._call
+        if call.name == "mvnw":
+            yield from wrappers.distribution(call.program.parent / _WRAPPER)
+        elif "/wrapper/dists/" in self.given.get("maven.home", "") or _WRAPPED in call.arguments:
+            yield from wrappers.distribution(self._top / _WRAPPER)
 
 
-def _definitions(backwards: list[str]) -> Iterator[tuple[str, str]]:
-    for word, before in zip(backwards, [*backwards[1:], ""], strict=False):
-        if word.startswith(("-D", "--define=")) or before in ("-D", "--define"):
-            name, _, value = word.removeprefix("-D").removeprefix("--define=").partition("=")
+def _words_in(text: str) -> list[str]:
+    return [_unquoted(it) for it in re.findall(r"""(?:"[^"]*"|'[^']*'|\S)+""", text)]
+
+
+def _unquoted(word: str) -> str:
+    return re.sub(r""""([^"]*)"|'([^']*)'""", r"\1\2", word)
+
+
+def _definitions(words: list[str]) -> Iterator[tuple[str, str]]:
+    for before, word in zip(["", *words], words, strict=False):
+        word = word.replace("-define=", "-D", 1).replace("--D", "-D", 1)
+        if word.startswith("-D") or before in ("-D", "-define", "--define"):
+            name, _, value = word.removeprefix("-D").partition("=")
             yield name, value
 
 
@@ -140,15 +172,17 @@ def plan(
             rest = jvm.take_option(more.split(), *option)[1]
             env["MAVEN_ARGS"] = " ".join(rest)
     for name, value in properties.items() if call.paused else ():
-        stated = build.value_of(name) or ""
+        stated = build.given.get(name, "")
         if value != stated and os.path.realpath(value) != os.path.realpath(stated):
             raise jvm.past_the_shim("Maven", name)
     # An argument counts before MAVEN_OPTS. Tests are given those too, so there are no more of them.
     arguments += (
         f"-D{name}={value}"
         for name, value in properties.items()
-        if name in build.defined or " " in value
+        if name in build.defined | build.overridden or " " in value or "repo.local" in name
     )
+    places = dict.fromkeys(("basedir", "project.basedir"), str(call.cwd))  # for a parent's paths
+    named_files.GIVEN.append(build.given | places)
     wanted = Wanted(projects=list(build.projects.values()))
     result = jvm.JvmPlan(wanted, env=env, arguments=arguments, check=list(build.holdings()))
     scripts = filter(os.path.isfile, (*_START_UP, f"{call.env.get('HOME')}/.mavenrc"))

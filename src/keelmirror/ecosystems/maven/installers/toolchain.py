@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Mapping
 
 from keelmirror.ecosystems.installer import Plan
+from keelmirror.ecosystems.maven.installers import gradle_cache
 from keelmirror.ecosystems.maven.installers.gradle import Gradle
 from keelmirror.ecosystems.maven.installers.jvm import JvmPlan
 from keelmirror.ecosystems.maven.installers.mvn import Mvn
@@ -14,6 +15,7 @@ class MavenToolchain(Toolchain):
     installers = (Mvn(), Gradle())
     questions = ("gradle",)
     plain_not_found = "Apache-Maven"
+    unreported_sources = "Gradle/"  # an init script hears of no script's own repositories
     interim_answer = r"Apache-Maven/|Gradle/", b"102 Processing"
 
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
@@ -32,9 +34,11 @@ class MavenToolchain(Toolchain):
         await agent.require_clear(holdings)
         if wanted:
             await self.before_install(agent)
+            return {"evicted": gradle_cache.last_eviction(agent.caches["maven"].folder)}
         return leave_out(optional, await agent.stopped([it for _, it in optional]))
 
     async def before_install(self, agent: AgentServices) -> None:
         from keelmirror.ecosystems.maven.set_aside import review
 
         await review(agent)
+        await gradle_cache.review(agent)

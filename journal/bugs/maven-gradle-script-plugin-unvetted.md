@@ -1,0 +1,10 @@
+# maven-gradle-script-plugin-unvetted
+
+- **Found by:** an independent review of 0.3.0 against its promises.
+- **How it showed:** An applied script's `buildscript` block loaded a revoked jar, which plain projects then got from the cache.
+- **Cause:** Its repositories were not reported, and Gradle's cache was never searched for unserved files.
+- **Fix:** The agent reads each of Gradle's requests, and reviews its cache before and after a build. See [the
+  design](../builds-that-escape.md).
+- **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `applied_script`.
+- **Cost:** The agent now ends TLS for every host that Gradle asks, so a client certificate does not reach it, and archives are
+  hashed before they are passed on. Not measured.

@@ -1,0 +1,8 @@
+# maven-gradle-subproject-file-unvetted
+
+- **Found by:** an independent review of 0.3.0 against its promises.
+- **How it showed:** An application was packaged with a revoked jar that its subproject named as a file.
+- **Cause:** Only the resolved configuration's own file dependencies were read.
+- **Fix:** The files of the whole resolved graph are judged. See [the design](../builds-that-escape.md).
+- **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `subprojects_jar`.
+- **Cost:** Not measured.

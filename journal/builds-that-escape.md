@@ -1,0 +1,63 @@
+# Builds that escaped `keel run`
+
+## The problem
+
+Testers found 25 ways in which Cargo, Go, Maven or Gradle built with revoked or foreign code and exited 0. They had three causes:
+
+1. **One hook in one variable,** which scripts replace: `MAVEN_OPTS`, `GRADLE_OPTS`, `CARGO_HOME`, `GOENV`.
+2. **A forecast of what the tool would read:** which hosts are Gradle's repositories, which files are its dependencies, what a
+   property expands to, which cache an option names.
+3. **Nothing looked at what came into a vetted cache past the agent.**
+
+## What was chosen
+
+**A second hook for each tool,** in a variable that scripts rarely touch.
+
+| Tool | Chosen | Rejected, and why |
+|---|---|---|
+| Maven | All settings also in `MAVEN_DEBUG_OPTS`, which its script adds last. So the build works, and is not just refused | `JAVA_TOOL_OPTIONS` makes every JVM print a line, which breaks scripts that read `java -version` |
+| Gradle | The checkpoint also in `JAVA_OPTS`. One with its own home is refused. By name it gets `--gradle-user-home`, which counts before all else | The same |
+| Cargo | A rustc wrapper. Cargo asks `rustc -vV` before it resolves, once its cache of that answer is off | `strace` showed no other file that a variable of Cargo's own makes it open. A wrapper that vets only compilations misses a warm `target` |
+| Go | `TEST_TELEMETRY_DIR`, whose file `mode` Go opens as it starts | With `GOENV=off`, `strace` showed nothing else that a variable steers. `-toolexec` needs `GOFLAGS`, which such scripts replace too |
+
+Go's variable is not documented, and exists from 1.23 on. The matrix will show if it goes.
+
+**Judge where it is used, instead of forecasting.**
+
+- The agent reads every request of Gradle's. The catalog answers what it knows, and the rest is passed on, with archives judged by
+  digest. Taking every host for a repository, as for Maven, would refuse build caches, JDKs and Node's archives.
+- Gradle asks Java's `ProxySelector` for each connection, so the init script installs one. Properties can be set again at any time.
+- Each task's input archives are judged in an `onlyIf`. A `doFirst` would change the task's key in the build cache, and would not run
+  for a task that is up to date. A listener on all resolutions also sees the files of subprojects and of scripts' own classpaths.
+- Cargo and Go are vetted at the checkpoint even after their shim. Cargo has downloaded by then, and Go's children keep the checkpoint.
+- The agent looks into Go's `file:` proxies when Go asks for a file, so it judges just the zip that Go is about to read.
+- Go keeps the address of the team's proxy, so the comparison of namesakes and the login work as for any installer. Carrying that
+  address inside the agent's would have lost `.netrc`. Go sends loopback to no proxy, unless the host ends in a dot.
+- `cargo publish` is a vetted `--dry-run` and then `--no-verify` on the user's own network. Sending the upload through the agent
+  needs each registry's real `api`, and Cargo's wait for the index would ask the catalog, which may hold new versions back.
+
+**What came past the agent is judged.** Unserved files in the caches of Cargo and Gradle are reviewed before each build, as Maven's
+and Go's were, and Maven and Gradle exit 3 if a stopped one came in while they ran.
+
+**For Maven a forecast remains,** and is made to err on the safe side: every profile's value of a property counts, the local
+repository is always stated on the command line, and settings that cannot be found refuse the build. An extension inside Maven would see the
+true files, but it needs a compiled class in the package, or a compiler at run time. It was not tried.
+
+**A stop takes less out of Gradle's home:** one version, and the daemons' register. What Gradle derived from a jar it finds only through that
+jar or a cached configuration, and the latter now depends on the time of the last eviction. Before, only the loss of its key invalidated it.
+
+## Wrong guesses
+
+- Maven's options were read with the first definition winning. That was harmless until `JAVA_TOOL_OPTIONS` was read too, and then it refused a valid build.
+- Judging every file in Gradle's cache by its folder's name refused for an `ivy.xml`, which Gradle also reads of versions that lose.
+
+## What is left
+
+- A script that replaces both hooks of a tool. Only `--isolate` closes the network then.
+- A `file:` repository that only a downloaded POM names is judged when Maven has ended, and so after use. So is a repacked jar from an Ivy
+  repository that is stopped by name alone.
+- A jar that a Gradle task unpacks with `zipTree`, or reads without declaring it, and that is no dependency.
+- A Cargo with its own home and no lockfile that copies from a `file:` address. One with its own home that a shimmed Cargo's
+  program starts by its path, since the shim gives the user's rustc wrapper back.
+
+Each new path was played alone against the code before these changes, and leaked. The costs in time were not measured.
