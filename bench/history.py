@@ -52,6 +52,7 @@ class Final(msgspec.Struct, tag=True, omit_defaults=True):
     unlisted: list[int] = []  # lines without their entry, of those that events publish
     undelivered: list[int] = []  # allowed lines whose bytes could not be had
     detail: str = ""
+    gave_up: float = 0  # when the wait for it ended, if it never caught up
 
 
 Sighting = Served | Final

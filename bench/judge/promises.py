@@ -185,9 +185,11 @@ class Judge:
     def _final(self, final: Final) -> Iterator[Violation]:
         node, writes = f"{final.role} {final.index}", self.writes
         if final.version is None:
-            spans = [*self.outages.general, *self.outages.spans[final.role]]
-            mine = [s for s in spans if s in self.outages.general or s.node == final.index]
-            if not any(span.end > final.at + 1 for span in mine):
+            own = (it for it in self.outages.spans[final.role] if it.node == final.index)
+            is_down = any(span.end > final.at + 1 for span in own)
+            # An outage that ended during the wait is no excuse: signing may have stopped for good.
+            waited = max(final.at + 1, final.gave_up)
+            if not (is_down or any(span.end > waited for span in self.outages.general)):
                 yield Violation("P2", None, f"{node} never caught up: {final.detail}")
             return
         if final.version < (saved := writes.saved_floor.before(final.at)):

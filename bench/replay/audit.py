@@ -119,7 +119,7 @@ class Auditor:
                 version = await _persist(lambda: self._contents(final, version), seconds)
             final.version = version
         except KeelError as error:
-            final.detail = str(error)
+            final.detail, final.gave_up = str(error), self.machine.clock.now()
         return final
 
     @cached_property
