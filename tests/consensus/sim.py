@@ -186,9 +186,38 @@ class StormWithMarkers(Storm):
             super().vouch(node)
 
 
+class StormWithSlowDisks(StormWithMarkers):
+    """Disks also stall for a while. At the end some stall for good, and the rest may be slow."""
+
+    def __init__(self, seed, trace=False):
+        super().__init__(seed, trace)
+        self.mix[0].append(self.stall)
+        self.mix[1].append(self.random.choice([1, 3]))
+
+    def stall(self, node):
+        self.tally["stalled disks"] += 1
+        node.stalled_until = self.world.time + self.random.randrange(20_000)
+
+    def calm(self):
+        super().calm()
+        world, random = self.world, self.random
+        world.note("a minority of disks stalls")
+        for node in world.nodes:
+            node.skew, node.sync_ms = 0, random.choice([1, 30, 1000, 3000])
+            node.apply_ms = 2 * node.sync_ms
+        leader_first = sorted(world.nodes, key=lambda node: not node.leading)
+        for node in leader_first[: random.randint(0, len(world.nodes) // 2)]:
+            node.stalled_until = 10**9
+        for _ in range(3):
+            world.signed_write(120_000)
+
+
+STORMS = Storm, StormWithMarkers, StormWithSlowDisks
+
+
 def attempt(seed):
     try:
-        return Storm(seed).run() + StormWithMarkers(seed).run()
+        return sum((storm(seed).run() for storm in STORMS), Counter())
     except Exception as error:
         print(f"seed {seed}: {error!r}", flush=True)
         return Counter(failures=1)
@@ -201,7 +230,7 @@ def main():
     parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
     if options.seed is not None:
-        for storm in (Storm, StormWithMarkers):
+        for storm in STORMS:
             print(dict(storm(options.seed, trace=True).run()))
         return 0
     started = time.monotonic()

@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.consensus.sim import Storm, StormWithMarkers
+from tests.consensus.sim import STORMS, Storm
 
 
 @pytest.mark.parametrize("first", range(0, 400, 20))
-@pytest.mark.parametrize("storm", [Storm, StormWithMarkers])
+@pytest.mark.parametrize("storm", STORMS)
 def test_no_mix_of_faults_loses_a_write_or_misdates_a_beat(storm, first):
     for seed in range(first, first + 20):
         print("seed", seed)

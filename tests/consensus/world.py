@@ -11,7 +11,7 @@ from keelmirror.consensus.messages import START
 from keelmirror.consensus.replica import Replica, Role
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.consensus.state import ReplicaState
-from tests.consensus.promises import Promises, Violation
+from tests.consensus.promises import Promises, Violation, require
 
 EMPTY = (Header(), (), START)
 
@@ -24,7 +24,7 @@ class Node:
         self.header, self.entries, self.catalog = EMPTY
         self.replica = self.saving = None
         self.bad_disk, self.marker = False, Marker()
-        self.skew = self.paused_until = 0
+        self.skew = self.paused_until = self.stalled_until = 0  # the last is of its disk
         self.sync_ms, self.apply_ms, self.snapshot_ms = 5, 1, 500
 
     @property
@@ -83,7 +83,7 @@ class Node:
             self.bad_disk = False
         if save := replica.state.take_save():
             self.saving, self.marker = save, self.marker.before(save)
-            self._later(self.sync_ms, self._saved)
+            self._later(self._disk_ms(self.sync_ms), self._saved)
         if not self.applying:
             self._start_applying()
         return result
@@ -103,6 +103,9 @@ class Node:
         elif self.replica:
             self.world.note(self.me, "gets", message)
             self.step(self.replica.receive, message, self.now())
+
+    def _disk_ms(self, usual):
+        return max(usual, self.stalled_until - self.world.time)
 
     def _later(self, delay, action, *arguments):
         self.world.at(self.world.time + delay, self._wake, self.replica, action, arguments)
@@ -133,7 +136,8 @@ class Node:
         if work := self.replica.next_to_apply():
             self.applying = True
             self.world.promises.applied(self, *work)
-            self._later(self.apply_ms, self._applied, work[0])
+            ms = self._disk_ms(self.apply_ms) if work[0].payload else min(self.apply_ms, 50)
+            self._later(ms, self._applied, work[0])
         elif needed := self.state.catalog_needed:
             self.applying = True
             offers = [
@@ -217,6 +221,17 @@ class World:
             self.wait(lambda n=leader: not n.leading or n.replica.ready, deadline - self.time)
             if position in self.promises.committed_in_own_term:
                 return position
+
+    def signed_write(self, ms):
+        """A write is saved, and a majority signs a beat that has it."""
+        deadline = self.time + ms
+        index = self.write(ms).index
+        while not any(entry.index >= index for entry in self.promises.signed()):
+            require(self.time < deadline, "no beat gets signed")
+            self.run(1000)
+            if leader := self.ready_leader():
+                leader.propose(b"")
+        self.promises.check_dates()
 
     def converge(self, ms=20_000):
         """A write is saved and signed, and reaches every running replica's catalog."""

@@ -1,4 +1,4 @@
-"""Faults from outside a process: a wrong clock, a full disk, flipped bits and a held-up link."""
+"""Faults from outside a process: a wrong clock, a slow or full disk, flipped bits, a held-up link."""
 
 import asyncio
 import errno
@@ -30,6 +30,21 @@ class WrongClock:
 
     def set(self, seconds, *, timer=0):
         (new := self._link.with_suffix(".new")).symlink_to(f"{seconds} {timer}")
+        new.replace(self._link)
+
+
+class SlowDisk:
+    """The syncs of a node, from its next start on. Each waits for as long as `set` last said."""
+
+    def __init__(self, cluster, name):
+        self._link, library = cluster.base / f"{name}.sync", cluster.base / "slow_syncs.so"
+        if not library.exists():
+            source = Path(__file__).with_name("slow_syncs.c")
+            subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
+        cluster.prefixes[name] = "env", f"LD_PRELOAD={library}", f"SLOW_SYNCS={self._link}"
+
+    def set(self, seconds):
+        (new := self._link.with_suffix(".next")).symlink_to(str(round(seconds * 1000)))
         new.replace(self._link)
 
 

@@ -1,36 +1,49 @@
-"""Messages between replicas: each listens to an endless stream from every other."""
+"""Messages between replicas: each listens to an endless stream from every other.
+
+Large ones come over a second connection, so that on a slow link no heartbeat waits behind them.
+"""
 
 import asyncio
 import logging
+import math
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from aiohttp import web
 
+from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import BadAnswer
 from keelmirror.node.membership import MEMBERSHIP, Replacements
 from keelmirror.node.server import reply, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
-from keelmirror.wire.frames import frame, read_frames
+from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
 
 log = logging.getLogger(__name__)
 
 LINK = "/v1/link/"  # GET, with the listener's number; frames without end
+LARGE = "/v1/large/"  # GET, likewise; frames: ALIVE..., one LOG, END
+TAKES_LARGE = "large"  # in the query of LINK: the listener also asks for LARGE
 LOG, SIGNED, GUARD, ALIVE = b"LSGK"
-LIMITS = {LOG: 80 << 20, SIGNED: 1 << 10, GUARD: 2 << 20, ALIVE: 0}
+LIMITS = {LOG: 80 << 20, SIGNED: 1 << 10, GUARD: 2 << 20, ALIVE: 0, END: 0}
 
 QUEUED_FRAMES = 256
 QUEUED_BYTES = 16 << 20
+LARGE_BYTES = 32 << 10
+ANSWER_SECONDS = 1  # for which a large message that has arrived is not sent again
 ALIVE_SECONDS = 0.5
 PATIENCE = 3
 RETRY_SECONDS = 0.1
 LEARN_SECONDS = 1
 UNKNOWN_PEER = "it runs, but has not called with a valid token: is a node.toml out of date?"
 UNKNOWN_HERE = "it refuses this replica's token: is a node.toml out of date?"
+
+Handlers = Mapping[int, Callable[[bytes], None]]  # by the kind of frame
 
 
 class _Outbox:
@@ -58,6 +71,48 @@ class _Outbox:
         return data
 
 
+class _LargeOutbox:
+    """Keeps the newest message of each kind, and drops repeats of one that is on its way.
+
+    The peer asks for one at a time, so its next request shows that the last has arrived or is lost.
+    """
+
+    def __init__(self) -> None:
+        self.in_use = False
+        self.filled = asyncio.Event()
+        self.listener: object = None
+        self._waiting: dict[object, tuple[object, bytes]] = {}
+        self._taken: object = None
+        self._repeat_at = 0.0
+
+    def add(self, kind: object, about: object, data: bytes) -> None:
+        if (kind, about) != self._taken or time.monotonic() >= self._repeat_at:
+            self._waiting[kind] = about, data
+            self.filled.set()
+
+    def asked_by(self, listener: object) -> None:
+        self.listener = listener
+        self._repeat_at = min(self._repeat_at, time.monotonic() + ANSWER_SECONDS)
+
+    def take(self) -> bytes | None:
+        if not self._waiting:
+            self.filled.clear()
+            return None
+        about, data = self._waiting.pop(kind := next(iter(self._waiting)))
+        self._taken, self._repeat_at = (kind, about), math.inf
+        return data
+
+
+def _ignore(content: bytes) -> None:
+    pass
+
+
+async def _wait_briefly(filled: asyncio.Event) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(ALIVE_SECONDS):
+            await filled.wait()
+
+
 class Links:
     def __init__(
         self, signed_catalog: SignedCatalog, settings: ReplicaSettings, caller: Caller
@@ -65,10 +120,18 @@ class Links:
         self._config, self._me, self._caller = signed_catalog.config, settings.me, caller
         self._view, self._membership = signed_catalog.view, signed_catalog.membership
         self._outboxes = {peer: _Outbox() for peer in settings.peers}
+        self._large = {peer: _LargeOutbox() for peer in settings.peers}
         self._troubles: dict[int, str] = {}
 
     def send(self, peer: int, kind: int, content: bytes) -> None:
         self._outboxes[peer].add(frame(kind, content))
+
+    def send_log(self, peer: int, message: bytes) -> None:
+        if len(message) > LARGE_BYTES and self._large[peer].in_use:
+            kind, about = subject(decode(message, len(self._config.authorities)))
+            self._large[peer].add(kind, about, message)
+        else:
+            self.send(peer, LOG, message)
 
     def describe(self, peer: int) -> str:
         """A peer's name, and why it is not heard."""
@@ -79,22 +142,36 @@ class Links:
         for peer in self._outboxes:
             self.send(peer, kind, content)
 
-    async def serve(self, request: web.Request) -> web.StreamResponse:
-        outbox = self._outboxes.get(int(request.match_info["replica"]))
-        if outbox is None:
+    def _asker(self, request: web.Request) -> int:
+        if (peer := int(request.match_info["replica"])) not in self._outboxes:
             raise web.HTTPNotFound(text="there is no such other replica")
+        return peer
+
+    async def serve(self, request: web.Request) -> web.StreamResponse:
+        outbox = self._outboxes[peer := self._asker(request)]
+        self._large[peer].in_use = TAKES_LARGE in request.query
         outbox.listener = request
         outbox.heard.set()
         try:
             response = await start_stream(request)
             while outbox.listener is request:
                 await response.write(outbox.take() or frame(ALIVE))
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(ALIVE_SECONDS):
-                        await outbox.filled.wait()
+                await _wait_briefly(outbox.filled)
         finally:
             if outbox.listener is request:
                 outbox.heard.clear()
+        return response
+
+    async def serve_large(self, request: web.Request) -> web.StreamResponse:
+        outbox = self._large[self._asker(request)]
+        outbox.asked_by(request)
+        response = await start_stream(request)
+        while outbox.listener is request:
+            if message := outbox.take():
+                await response.write(frame(LOG, message) + frame(END))
+                break
+            await response.write(frame(ALIVE))
+            await _wait_briefly(outbox.filled)
         return response
 
     async def serve_membership(self, _: web.Request) -> web.Response:
@@ -104,6 +181,8 @@ class Links:
         """To catch up, a replica may need peers that only the catalog which it lacks knows of."""
         while True:
             await asyncio.sleep(LEARN_SECONDS)
+            if serving():  # a higher version may be that of a restore which the log has set aside
+                self._membership.told = Replacements()
             for peer, outbox in self._outboxes.items():
                 if outbox.heard.is_set() and not serving():
                     with suppress(*NODE_FAILURES):
@@ -121,28 +200,41 @@ class Links:
         except TimeoutError:
             raise BadAnswer(UNKNOWN_PEER) from None
 
-    async def listen(self, peer: int, handlers: Mapping[int, Callable[[bytes], None]]) -> None:
-        other, up = self._config.authorities[peer], False
+    async def _receive(self, peer: int, path: str, handlers: Handlers) -> None:
+        configured = self._config.authorities[peer].url
+        url = self._membership.moved.get(configured, configured)
+        async with self._caller.open(configured, path, patience=PATIENCE) as response:
+            async for arrived in read_frames(response.content, PATIENCE, LIMITS):
+                # An address is not enough: a replica whose token is withdrawn has no say.
+                if not self._outboxes[peer].heard.is_set():
+                    await self._wait_for_call(peer)
+                if url != self._membership.moved.get(configured, configured):
+                    raise BadAnswer("it has been replaced")
+                for kind, content in arrived:
+                    handlers.get(kind, _ignore)(bytes(content))
+
+    async def listen(self, peer: int, handlers: Handlers) -> None:
+        def heard(handler: Callable[[bytes], None], content: bytes) -> None:
+            self._troubles[peer] = ""
+            handler(content)
+
+        noting = {kind: partial(heard, it) for kind, it in {**handlers, ALIVE: _ignore}.items()}
         while True:
-            url = self._membership.moved.get(other.url, other.url)
             try:
-                async with self._caller.open(
-                    other.url, f"{LINK}{self._me}", patience=PATIENCE
-                ) as response:
-                    async for arrived in read_frames(response.content, PATIENCE, LIMITS):
-                        # An address is not enough: a replica whose token is withdrawn has no say.
-                        if not self._outboxes[peer].heard.is_set():
-                            await self._wait_for_call(peer)
-                        if url != self._membership.moved.get(other.url, other.url):
-                            raise BadAnswer("it has been replaced")
-                        up, self._troubles[peer] = True, ""
-                        for kind, content in arrived:
-                            if kind != ALIVE:
-                                handlers[kind](bytes(content))
+                await self._receive(peer, f"{LINK}{self._me}?{TAKES_LARGE}", noting)
             except NODE_FAILURES as error:
-                if up:
-                    log.warning("lost the link from %s: %s", other.name, describe(error))
-                up, self._troubles[peer] = False, describe(error)
+                if self._troubles.get(peer) == "":
+                    name = self._config.authorities[peer].name
+                    log.warning("lost the link from %s: %s", name, describe(error))
+                self._troubles[peer] = describe(error)
                 if isinstance(error, HttpError) and error.status == 401:
                     self._troubles[peer] = UNKNOWN_HERE
             await asyncio.sleep(RETRY_SECONDS)
+
+    async def listen_for_large(self, peer: int, handler: Callable[[bytes], None]) -> None:
+        while True:
+            try:
+                await self._receive(peer, f"{LARGE}{self._me}", {LOG: handler})
+            except NODE_FAILURES as error:  # `listen` reports them. Up to 0.3.0 the answer is 404
+                log.debug("no large messages from replica %d: %s", peer, describe(error))
+                await asyncio.sleep(ALIVE_SECONDS)

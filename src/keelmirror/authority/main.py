@@ -94,8 +94,9 @@ class Authority:
     def _add_routes(self) -> None:
         route, catalog_writer = self.server.route, self.catalog_writer
         self.server.app.middlewares.append(self._noticing_damage)
-        link = links.LINK + "{replica:[0-9]{1,3}}"
-        route("GET", link, "replica", self.server.while_allowed(self.links.serve), always=True)
+        for path, serve in ((links.LINK, self.links.serve), (links.LARGE, self.links.serve_large)):
+            link = path + "{replica:[0-9]{1,3}}"
+            route("GET", link, "replica", self.server.while_allowed(serve), always=True)
         route("GET", MEMBERSHIP, "replica", self.links.serve_membership, always=True)
         route("POST", receipts.RECEIPT, "replica", self.copier.serve_receipt, always=True)
         route(
@@ -145,6 +146,10 @@ class Authority:
             self.notifier.run,
             collect_by_the_clock,
             *(partial(self.links.listen, peer, handlers) for peer in member.settings.peers),
+            *(
+                partial(self.links.listen_for_large, peer, member.receive)
+                for peer in member.settings.peers
+            ),
         ]
         async with self.stores.opened(), self.server.listening(), asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())

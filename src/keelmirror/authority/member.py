@@ -11,7 +11,7 @@ from pathlib import Path
 import lmdb
 
 from keelmirror.authority.alarm import Alarm, AlarmCause
-from keelmirror.authority.links import LOG, SIGNED, Links
+from keelmirror.authority.links import SIGNED, Links
 from keelmirror.authority.machine import CatalogTrouble, Machine, catalog_trouble
 from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.signer import Signer
@@ -125,7 +125,7 @@ class Member:
     def _new_log(self) -> ReplicatedLog:
         def send(peer: int, data: bytes) -> None:
             if not self._leaving:
-                self._links.send(peer, LOG, data)
+                self._links.send_log(peer, data)
 
         config = self.catalog_writer.config
         return ReplicatedLog(

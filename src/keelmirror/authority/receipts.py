@@ -12,7 +12,7 @@ from keelmirror.authority.stores.regional import RegionalCopy
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.consensus.replica import Role
 from keelmirror.consensus.settings import ReplicaSettings
-from keelmirror.errors import KeelError
+from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.node.server import read_message, reply
 from keelmirror.verify.leaves import Blob, Packed
 from keelmirror.wire import frames, uploads, writes
@@ -50,15 +50,15 @@ class Backing:
         self.apart: Callable[[Collection[int]], bool] = lambda replicas: True
 
     def holds(self, index: int) -> bool:
+        given = self.receipts.items()
+        return self.suffices([peer for peer, its in given if self.are_valid(peer, its, index)])
+
+    def are_valid(self, replica: int, receipts: list[Receipt], index: int) -> bool:
         """A replica that has restarted since its receipt may have done so with another disk."""
         vector = self._status().vector
-        holders = [
-            replica
-            for replica, receipts in self.receipts.items()
-            if vector
-            and all(it.incarnation >= vector[replica] and it.until >= index for it in receipts)
-        ]
-        return self.suffices(holders)
+        return bool(vector) and all(
+            it.incarnation >= vector[replica] and it.until >= index for it in receipts
+        )
 
     def suffices(self, replicas: Collection[int]) -> bool:
         return len(replicas) >= self._majority and self.apart(replicas)
@@ -140,8 +140,13 @@ class Copier:
         watchdog = Watchdog(PATIENCE, advanced)
         while True:
             try:
+                # A replica dates receipts by its own log, which may be far behind.
+                needed = self._status().commit + KEPT_ENTRIES // 2
                 async with watchdog:
-                    backing.receipts[peer] = [await self._fill(url, p, watchdog) for p in parts]
+                    receipts = [await self._fill(url, part, watchdog) for part in parts]
+                if not backing.are_valid(peer, receipts, needed):
+                    raise BadAnswer("its receipt would run out too soon, or is of an earlier start")
+                backing.receipts[peer] = receipts
                 backing.full.pop(peer, None)
                 return True
             except NODE_FAILURES as error:

@@ -161,6 +161,7 @@ class ReplicatedLog:
     async def propose(self, payload: bytes, after: Position) -> LogEntry:
         """Append a payload planned at `after`, and return once it is committed and applied here.
 
+        It also waits for a majority to have applied nearly as much, or writes would outrun beats.
         Raises NotAppended, or UnknownFate if leadership is lost first.
         """
         replica = self._replica
@@ -172,6 +173,8 @@ class ReplicatedLog:
         self._flush()
         while self._replica is replica and state.term == position.term:
             if state.applied >= position.index:
+                while self._replica is replica and replica.too_far_ahead:
+                    await self._changed.wait()
                 return entry
             if state.commit < position.index and replica.role is not Role.LEADER:
                 break

@@ -76,6 +76,7 @@ class Ack(_Body, frozen=True):
     index: int
     sent: int
     wall_ms: int
+    applied: int | None = None  # releases up to 0.3.0 do not say
 
 
 class RecoveryRequest(_Body, frozen=True, tag="Ask"):
@@ -124,6 +125,13 @@ _decoder = msgspec.msgpack.Decoder(RaftMessage)
 
 def encode(message: RaftMessage) -> bytes:
     return bytes([PROTOCOL]) + msgspec.msgpack.encode(message)
+
+
+def subject(message: RaftMessage) -> tuple[type[Body], object]:
+    """A message's kind, and a value that is the same if its entries are only being sent again."""
+    body = message.body
+    start = body.stretch.after if isinstance(body, Append | Fetched) else None
+    return type(body), (message.term, message.vector, start)
 
 
 def decode(data: bytes, replicas: int) -> RaftMessage:

@@ -41,6 +41,7 @@ class Recovery:
         self._answers: dict[int, RecoveryReply] = {}
         self._target: Position | None = None  # the end of the best log, once enough have answered
         self._source = self._after = self._resend_at = self._give_up_at = 0
+        self._backoff = 1
         self._begin_round(now)
 
     @property
@@ -83,6 +84,8 @@ class Recovery:
             state.wanted = 0
             return state.synced and not state.catalog_needed
         if self._target is not None and now.steady >= self._give_up_at:
+            # The source may be well, behind a slow link or on a slow disk.
+            self._backoff = min(2 * self._backoff, self._settings.max_backoff)
             self._begin_round(now)
         if now.steady >= self._resend_at:
             self._resend_at = now.steady + self._settings.resend_ms
@@ -138,4 +141,4 @@ class Recovery:
     def _fetch_after(self, index: int, now: Now) -> None:
         self._after = index
         self._resend_at = now.steady
-        self._give_up_at = now.steady + self._settings.quorum_ms
+        self._give_up_at = now.steady + self._settings.quorum_ms * self._backoff

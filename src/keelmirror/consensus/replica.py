@@ -41,6 +41,7 @@ class _Progress:
 
     guess: int  # the next stretch goes after this index
     stored: int = 0
+    applied: int = 0
     sent_up_to: int = 0
     resend_at: int = 0
 
@@ -66,8 +67,9 @@ class Replica:
         self.recovery: Recovery | None = None
         self._campaign: _Campaign | None = None
         self._progress: dict[int, _Progress] = {}
-        self._voted_in = 0
-        self._loyal_until = self._timer = now.steady
+        self._voted_in = self._led_in = 0  # terms; the second is the last with a known leader
+        self._loyal_until = self._timer = self._synced_at = now.steady
+        self._to_reach = 0, now.steady  # an index that a majority of the others had, and when
         self._recover(now)
 
     @property
@@ -82,6 +84,15 @@ class Replica:
     def ready(self) -> bool:
         """Whether this is the leader, with every entry of its log committed and applied."""
         return bool(self._progress) and self.state.applied == self.state.log.last.index
+
+    @property
+    def too_far_ahead(self) -> bool:
+        """Whether this leader should wait: a beat needs a majority that has applied its entry."""
+        if not self._progress:
+            return False
+        applied = [self._progress[peer].applied for peer in self._settings.peers]
+        reached = self._by_majority([self.state.applied, *applied])
+        return reached + self._settings.unapplied_entries < self.state.applied
 
     def take_messages(self, now: Now) -> list[Outgoing]:
         """Messages for peers. Our own votes and acknowledgements wait for the disk like theirs."""
@@ -121,22 +132,29 @@ class Replica:
 
     def saved(self, now: Now) -> None:
         self.state.saved()
+        self._synced_at = now.steady
         if self.recovery:
             self.tick(now)
 
     def tick(self, now: Now) -> None:
         self._check_quorum(now)
+        self._check_lag(now)
+        if self.state.synced:
+            self._synced_at = now.steady
         if self.recovery:
             if self.recovery.advance(now):
                 self.recovery, self.state.intact = None, True
                 self._voted_in = self.state.term
+                self._led_in = self.state.term
                 self._follow(None, now)
                 if not self._settings.peers:
                     self._canvass(False, now)
         elif now.steady >= self._timer:
             if self._progress:
                 self._broadcast(now)
-            elif self.state.catalog_needed:
+            elif self._campaign and not self.state.synced:
+                self._timer = now.steady + self._settings.election_ms  # for its own vote
+            elif not self._may_stand():
                 self._follow(None, now)
             else:
                 self._canvass(True, now)
@@ -212,6 +230,19 @@ class Replica:
         self.leader, self._campaign, self._progress = leader, None, {}
         self._loyal_until = now.steady + (0 if leader is None else self._settings.loyalty_ms)
         self._timer = now.steady + int(self._settings.election_ms * self._random.uniform(1, 1.4))
+        if leader is not None:
+            self._led_in = self.state.term
+
+    def _may_stand(self) -> bool:
+        """Not while its disk has work left: as the leader, it would keep the others waiting."""
+        state = self.state
+        return state.synced and state.applied >= state.commit and not state.catalog_needed
+
+    def _wait_for_votes(self, now: Now) -> None:
+        """Votes wait for disks, so each term that ends without a leader doubles the timeout."""
+        failures = min(max(self.state.term - self._led_in - 1, 0), self._settings.max_backoff)
+        backoff = min(1 << failures, self._settings.max_backoff)
+        self._timer = now.steady + (self._timer - now.steady) * backoff
 
     def _canvass(self, trial: bool, now: Now) -> None:
         state = self.state
@@ -220,6 +251,7 @@ class Replica:
         if not trial:
             state.term = self._voted_in = state.term + 1
             self._timer += self._settings.election_ms  # real votes wait for disks
+            self._wait_for_votes(now)
         state.promise(self._me, Vote(trial, True, now.steady, now.wall))
         for peer in self._settings.peers:
             state.send(peer, Canvass(trial, state.log.last, now.steady))
@@ -238,6 +270,7 @@ class Replica:
         if granted:
             self._voted_in = term
             self._follow(None, now)
+            self._wait_for_votes(now)
         state.promise(peer, Vote(False, granted, canvass.sent, now.wall))
 
     def _yields_to(self, peer: int, canvass: Canvass) -> bool:
@@ -251,12 +284,17 @@ class Replica:
         if vote.granted and (vote.trial, vote.sent) == (campaign.trial, campaign.started):
             campaign.votes.add(peer)
         won = self._me in campaign.votes and len(campaign.votes) >= self._settings.majority
+        if won and not vote.trial and not self.witnesses.support(now):
+            # A vote that has waited for a disk is too old to vouch for our clock.
+            for each in self._settings.peers:
+                self.state.send(each, Canvass(True, self.state.log.last, now.steady))
         if not won or not self.witnesses.support(now):
             return
         if campaign.trial:
             self._canvass(False, now)
         else:
             self.leader, self._campaign = self._me, None
+            self._led_in, self._to_reach = term, (0, now.steady)
             last = self.state.log.last.index
             self._progress = {each: _Progress(last) for each in range(self._settings.replicas)}
             self._append(self._opening(), now)
@@ -264,6 +302,21 @@ class Replica:
     def _check_quorum(self, now: Now) -> None:
         if self._progress and not self.witnesses.support(now):
             self._follow(None, now)
+
+    def _check_lag(self, now: Now) -> None:
+        """Resign if this disk is stalled, slow or far behind, and a majority can do without it."""
+        if not self._progress or not self._settings.peers:
+            return
+        index, since = self._to_reach
+        if min(self._progress[self._me].stored, self.state.applied) >= index:
+            others = [self._progress[peer] for peer in self._settings.peers]
+            reached = self._by_majority([0, *(min(it.stored, it.applied) for it in others)])
+            self._to_reach = reached, now.steady
+        elif now.steady - since > self._settings.lag_ms:
+            self._follow(None, now)
+
+    def _by_majority(self, indexes: list[int]) -> int:
+        return sorted(indexes, reverse=True)[self._settings.majority - 1]
 
     # Replication
 
@@ -311,7 +364,11 @@ class Replica:
             entry = state.log.entry(matched)
             if entry.term == term and entry.dated_ms > now.wall + self._settings.allowance_ms:
                 matched -= 1
-        state.promise(peer, Ack(True, matched, append.sent, now.wall))
+        saving = not state.synced and now.steady - self._synced_at < self._settings.stalled_ms
+        if saving and not stretch.entries:
+            # This promises nothing, and keeps the leader from resigning over a slow save.
+            state.send(peer, Ack(True, 0, append.sent, now.wall, state.applied))
+        state.promise(peer, Ack(True, matched, append.sent, now.wall, state.applied))
 
     def _on_ack(self, peer: int, ack: Ack, now: Now) -> None:
         state, progress = self.state, self._progress[peer]
@@ -319,10 +376,11 @@ class Replica:
         if ack.stored:
             progress.stored = max(progress.stored, ack.index)
             progress.guess = max(progress.guess, ack.index)
+            applied = ack.index if ack.applied is None else ack.applied
+            progress.applied = max(progress.applied, applied)
         elif ack.index != progress.guess:
             progress.guess, progress.sent_up_to = max(progress.stored, ack.index), 0
-        stored = sorted((each.stored for each in self._progress.values()), reverse=True)
-        agreed = stored[self._settings.majority - 1]
+        agreed = self._by_majority([each.stored for each in self._progress.values()])
         if agreed > state.commit and state.log.position(agreed).term == state.term:
             state.commit = agreed
             self._broadcast(now)  # followers sign as soon as they know

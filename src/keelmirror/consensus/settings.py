@@ -18,6 +18,13 @@ class ReplicaSettings:
     resend_ms: int = 700
     # Above two slow syncs, a stalled event loop and a long round trip together.
     quorum_ms: int = 2500
+    lag_ms: int = 4000  # a leader resigns once it is this far behind a majority of the others
+    stalled_ms: int = 15_000  # a follower whose save takes longer no longer keeps a leader in place
+    max_backoff: int = (
+        8  # the most by which failures multiply an election's or a recovery's timeout
+    )
+
+    unapplied_entries: int = 6  # how far a leader runs ahead of what a majority has applied
 
     stretch_bytes: int = 2 << 20  # a message holds this much, plus at most one entry
     keep_entries: int = 10_000  # applied entries kept for replicas that lag

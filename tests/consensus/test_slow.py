@@ -1,0 +1,99 @@
+"""Directed schedules for slow and stalled disks, and for slow answers, in simulated time."""
+
+import pytest
+
+from keelmirror.consensus.messages import Fetched
+from tests.consensus.director import Director
+
+FOR_GOOD = 10**9
+
+
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("stalled", ["sync_ms", "apply_ms"])
+def test_a_leader_whose_disk_stalls_is_replaced(size, stalled):
+    world = Director(size)
+    a, world.runners = world.nodes[0], world.nodes
+    setattr(a, stalled, FOR_GOOD)
+    a.propose(b"write")
+    world.wait(lambda: world.ready_leader() not in (None, a), 8000)
+    term = world.ready_leader().state.term
+    world.run(60_000)
+    world.signed_write(2000)
+    assert world.ready_leader().state.term == term
+
+
+def test_a_slow_leader_stays_if_no_majority_can_do_without_it():
+    world = Director(3)
+    a, _, c = world.nodes
+    c.crash()
+    a.sync_ms, a.apply_ms = 3000, 6000
+    for _ in range(3):
+        world.signed_write(20_000)
+    assert len(world.promises.leaders) == 1
+
+
+def test_a_replica_does_not_stand_before_it_has_applied_its_backlog():
+    world = Director(5)
+    a, *_, late = world.nodes
+    late.apply_ms = 1000
+    for _ in range(100):
+        world.write()
+    a.crash()
+    world.runners = [late]
+    assert not world.run(20_000, lambda: late.leading)
+    world.runners = world.nodes
+    world.signed_write(5000)
+
+
+def test_a_leader_is_paced_by_what_a_majority_has_applied():
+    world = Director(5)
+    a, b, c, d, e = world.nodes
+    b.apply_ms, c.apply_ms, d.apply_ms, e.apply_ms = 1, 60, 60, FOR_GOOD
+    for _ in range(200):
+        index = world.write().index
+        world.wait(lambda: not a.replica.too_far_ahead, 1000)
+        assert index - c.state.applied <= world.settings.unapplied_entries
+
+
+def test_slow_syncs_on_the_followers_do_not_depose_the_leader():
+    world = Director(3)
+    world.runners = world.nodes
+    for node in world.nodes[1:]:
+        node.sync_ms = 3000
+    for _ in range(5):
+        world.signed_write(10_000)
+    assert len(world.promises.leaders) == 1
+
+
+def test_followers_whose_disks_have_stalled_keep_no_leader_in_place():
+    world = Director(5)
+    a, _, c, d, e = world.nodes
+    world.runners, c.sync_ms = world.nodes, FOR_GOOD
+    world.hold([a], [d, e])
+    a.propose(b"write")
+    world.signed_write(40_000)
+
+
+@pytest.mark.parametrize("syncs", [(3000, 3000), (1, 3000), (1, 1, 6000), (1, 1500, 3000)])
+def test_a_leader_is_elected_however_the_survivors_syncs_differ(syncs):
+    world = Director(2 * len(syncs) - 1)
+    world.runners = world.nodes
+    for node in world.nodes[: -len(syncs)]:
+        node.crash()
+    for node, ms in zip(world.nodes[-len(syncs) :], syncs, strict=True):
+        node.sync_ms = ms
+    world.signed_write(45_000)
+
+
+def test_a_recovery_outlasts_answers_that_take_longer_than_its_first_timeout():
+    world = Director(3)
+    a, b, _ = world.nodes
+    world.split(a)
+    a.propose(b"never saved")
+    world.elect(b)
+    world.write()
+    world.heal()
+    route = world.route
+    world.route = lambda *sent: [6000] if isinstance(sent[2].body, Fetched) else route(*sent)
+    a.start()
+    world.wait(lambda: a.operational, 60_000)
