@@ -1,6 +1,9 @@
 """After a replica is replaced, nodes whose node.toml still names the old machine."""
 
-from tests.support.authority import healthy, warnings
+import time
+
+from keelmirror.authority.links import LEARN_SECONDS
+from tests.support.authority import healthy, status, warnings
 from tests.support.cluster import eventually
 from tests.support.operating import admin, write_and_install
 from tests.support.packages import wheel
@@ -48,10 +51,66 @@ def test_a_replica_that_no_peer_can_tell_names_the_outdated_file(make_cluster):
     stale, new, other = cluster.names("authority")
     text = cluster.deployment.node_file(stale).read_text()
     admin(cluster, "replace-replica", new)
-    cluster.kill(other)
+    cluster.kill(other, "mirror-0")
     cluster.wipe(stale)
     cluster.deployment.node_file(stale).write_text(text)
     cluster.start(stale, wait=False)
     eventually(lambda: "is a node.toml out of date?" in warnings(cluster, stale))
-    cluster.start(other)
+    cluster.start(other, "mirror-0")
     healthy(cluster, stale)
+
+
+def test_an_emptied_replica_finds_peers_that_have_all_been_replaced(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    first, *others = cluster.names("authority")
+    text = cluster.deployment.node_file(first).read_text()
+    for name in others:
+        eventually(lambda: not cluster.status()["warnings"])
+        admin(cluster, "replace-replica", name, "--url", cluster.spare_url())
+    cluster.wipe(first)
+    cluster.deployment.node_file(first).write_text(text)
+    cluster.start(first, wait=False)
+    healthy(cluster, first)
+
+
+def restored_onto_first(cluster, folder, lost):
+    """Leaves all the replicas stopped."""
+    first, *others = cluster.names("authority")
+    config = "--config", cluster.deployment.node_file(first)
+    cluster.publish(wheel(folder, "kept"))
+    eventually(lambda: not cluster.keel("backup", folder / "backup", *config, code=None).returncode)
+    cluster.kill(first, *others)
+    cluster.wipe(*lost)
+    cluster.keel("restore", folder / "backup", *config, *(f"--without={it}" for it in others))
+
+
+def test_a_restore_goes_on_without_a_machine_that_is_gone(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    *left, gone = names = cluster.names("authority")
+    restored_onto_first(cluster, tmp_path, names)
+    cluster.start(*left, wait=False)
+    advice = f"go on from the restore, run `keel vouch {' '.join(left)}`"
+    eventually(lambda: advice in cluster.keel("status", code=None).output)
+    cluster.keel("vouch", *left)
+    for name in left:
+        healthy(cluster, name)
+    admin(cluster, "replace-replica", gone, "--url", cluster.spare_url())
+    healthy(cluster, gone)
+    fetch = "fetch", "pkg:pypi/kept@1.0", "--to", "out"
+    eventually(lambda: not cluster.keel(*fetch, code=None).returncode)
+
+
+def test_a_restore_that_was_set_aside_hides_no_later_replacement(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    first, second, third = cluster.names("authority")
+    restored_onto_first(cluster, tmp_path, [first])
+    cluster.start(first, second, wait=False)
+    eventually(lambda: f"waiting to hear from {third}" in warnings(cluster, second))
+    eventually(lambda: status(cluster, first))
+    time.sleep(3 * LEARN_SECONDS)  # for the second to ask the first for the members
+    cluster.start(third, wait=False)
+    for name in (second, third):
+        healthy(cluster, name)
+    cluster.wipe(first)
+    admin(cluster, "replace-replica", first, "--url", cluster.spare_url())
+    healthy(cluster, first)

@@ -160,7 +160,7 @@ MUTANTS = {
     ),
     "no vouching for an empty disk": (
         "replica.py",
-        "if not self.state.log.last.index:",
+        "if not (self.state.log.last.index or self.recovery.finds_restore):",
         "if False:",
         "test_an_empty_disk_cannot_be_vouched_for",
     ),
@@ -220,8 +220,8 @@ MUTANTS = {
     ),
     "a trusted majority copies no other log": (
         "recovery.py",
-        "if len(logs) < self._settings.majority:",
-        "if True:",
+        "if too_few := len(logs) < self._settings.majority:",
+        "if (too_few := len(logs) < self._settings.majority) or True:",
         "test_a_restore_does_not_displace",
     ),
     "committed entries are never replaced": (
@@ -325,6 +325,42 @@ MUTANTS = {
         "granted &= not self._progress and now.steady >= self._loyal_until",
         "pass",
         "test_a_replica_that_is_cut_off",
+    ),
+    "a leader that lags resigns": (
+        "replica.py",
+        "now.steady - since > self._settings.lag_ms",
+        "False",
+        "test_a_leader_whose_disk_stalls",
+    ),
+    "no standing with a backlog": (
+        "replica.py",
+        " and state.applied >= state.commit",
+        "",
+        "test_a_replica_does_not_stand_before",
+    ),
+    "a slow save does not hold back heartbeats": (
+        "replica.py",
+        "if saving and not stretch.entries:",
+        "if False:",
+        "test_slow_syncs_on_the_followers",
+    ),
+    "a stalled follower falls silent": (
+        "replica.py",
+        " and now.steady - self._synced_at < self._settings.stalled_ms",
+        "",
+        "test_followers_whose_disks_have_stalled",
+    ),
+    "an election's timeout grows": (
+        "replica.py",
+        "1 << failures",
+        "1",
+        "test_a_leader_is_elected_however",
+    ),
+    "a recovery's timeout grows": (
+        "recovery.py",
+        "2 * self._backoff",
+        "1",
+        "test_a_recovery_outlasts_answers",
     ),
     "quorum check": (
         "clocks.py",

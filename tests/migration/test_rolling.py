@@ -7,6 +7,7 @@ from tests.migration import history
 from tests.migration.history import INTAKES, PEOPLES
 from tests.migration.upgrading import assert_states, events
 from tests.support.authority import healthy, leader
+from tests.support.cluster import eventually
 from tests.support.faults import valve_to
 from tests.support.operating import installing, write_and_install
 
@@ -44,7 +45,7 @@ def test_no_install_fails(make_old, replicas):
 
 
 def test_a_new_leader_among_old_replicas_loses_nothing(make_old):
-    """The order went wrong: the old replicas meet entries that they cannot read."""
+    """The order went wrong: only the new replica has the last write."""
     site = make_old(authorities=3)
     new, names = site.new, site.new.names("authority")
     history.make_peoples_history(site)
@@ -65,7 +66,9 @@ def test_a_new_leader_among_old_replicas_loses_nothing(make_old):
         valve.holds = "all"
         site.old.revoke("pkg:pypi/plain@1.0")
         new.kill(first)
-        leader(new, [early])
+        # The new one wins, and gives way: its format would stop the old one.
+        eventually(lambda: leader(new, [early, behind]) == behind, 120, "the old replica leads")
+        assert site.stage(early) is None
         new.stop(behind)
 
     new.configure(behind, authorities=peers)

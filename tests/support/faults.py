@@ -1,4 +1,4 @@
-"""Faults from outside a process: a wrong clock, a slow or full disk, flipped bits, a held-up link."""
+"""Faults from outside a process: wrong clocks, slow or full disks, flipped bits and held links."""
 
 import asyncio
 import errno

@@ -17,6 +17,7 @@ from keelmirror.authority.survey import PlainTarget
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.verify.leaves import (
+    KEY_BYTES,
     RELEASE_BYTES,
     Entry,
     Pending,
@@ -72,9 +73,9 @@ class Deferral:
             for file in target.files:
                 by_key[file.tombstone] = target
                 tombstones[file.tombstone[1]].append((file.tombstone, file.digest, target.position))
-            self._has_entries |= bool(target.files[0].key)
-            key = target.files[0].key or target.files[0].tombstone
-            self._listed[key[0]].append((key[:2], target.position))
+            if key := target.files[0].key:
+                self._has_entries = True
+                self._listed[key[0]].append((key[:2], target.position))
 
     def __contains__(self, position: int) -> bool:
         return position in self.waiting or position in self.done
@@ -108,7 +109,7 @@ class Deferral:
             if self._has_entries and not self._name:
                 self._name = str(plan.version)
                 plan.put_setting(DEFERRALS, self._name, encode(who))
-            self._save_tombstones(plan)
+            self._save_tombstones(plan, log)
         elif self.waiting:
             steps = self._as_steps(self._save_pending(plan, log))
         if not (self.waiting or steps):
@@ -121,15 +122,19 @@ class Deferral:
                 migration.set_format(plan)
         return steps
 
-    def _save_tombstones(self, plan: Overlay) -> None:
+    def _save_tombstones(self, plan: Overlay, log: AuditLog) -> None:
+        """A digest without an entry is revoked by that alone, so it gets its line here."""
         room, ops = PART_BYTES, self._ops
         for rows in filter(None, self._tombstones):
             rows.sort(reverse=True)
             while rows and room > 0:
                 key, digest, position = rows.pop()
-                if position in self.waiting:
+                if target := self.waiting.get(position):
                     plan.changes[key] = Tombstone(digest, reason := ops[position].reason)
                     room -= ROW_BYTES + len(reason)
+                    if not target.files[0].key:
+                        self._revoke(plan, log, target, reason, {})
+                        room -= KEY_BYTES
             if room <= 0:
                 break
         plan.tally.leaves += 1
@@ -150,7 +155,7 @@ class Deferral:
                         refused.append(target.position)
                     else:
                         self._revoke(plan, log, target, reason, rows)
-                        room, free = room - size, free - size * bool(target.files[0].key)
+                        room, free = room - size, free - size
                 if len(rows) > before:
                     plan.changes[bucket] = Pending(sorted(rows.items()))
                 if room <= 0:

@@ -8,18 +8,21 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import cycle
 
 from aiohttp import web
 
+from keelmirror.authority.replacements import proved_replacements
 from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import BadAnswer
 from keelmirror.node.membership import MEMBERSHIP, Replacements
 from keelmirror.node.server import reply, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
@@ -28,7 +31,8 @@ log = logging.getLogger(__name__)
 
 LINK = "/v1/link/"  # GET, with the listener's number; frames without end
 LARGE = "/v1/large/"  # GET, likewise; frames: ALIVE..., one LOG, END
-TAKES_LARGE = "large"  # in the query of LINK: the listener also asks for LARGE
+# In the query of LINK, after 0.3.0: the listener's latest format. Such a one asks for LARGE too.
+READS = "reads"
 LOG, SIGNED, GUARD, ALIVE = b"LSGK"
 LIMITS = {LOG: 80 << 20, SIGNED: 1 << 10, GUARD: 2 << 20, ALIVE: 0, END: 0}
 
@@ -55,6 +59,7 @@ class _Outbox:
         self.filled = asyncio.Event()
         self.listener: object = None
         self.heard = asyncio.Event()  # set while the peer listens, with a valid token
+        self.reads = 0  # the latest format of the catalog that the peer has said it knows
 
     def add(self, data: bytes) -> None:
         while self.frames and (self.size > QUEUED_BYTES or len(self.frames) >= QUEUED_FRAMES):
@@ -118,7 +123,7 @@ class Links:
         self, signed_catalog: SignedCatalog, settings: ReplicaSettings, caller: Caller
     ) -> None:
         self._config, self._me, self._caller = signed_catalog.config, settings.me, caller
-        self._view, self._membership = signed_catalog.view, signed_catalog.membership
+        self._signed_catalog, self._membership = signed_catalog, signed_catalog.membership
         self._outboxes = {peer: _Outbox() for peer in settings.peers}
         self._large = {peer: _LargeOutbox() for peer in settings.peers}
         self._troubles: dict[int, str] = {}
@@ -138,6 +143,10 @@ class Links:
         name, trouble = self._config.authorities[peer].name, self._troubles.get(peer)
         return f"{name} ({trouble})" if trouble else name
 
+    def count_readers(self, format: int) -> int:
+        """Of the peers that are in touch."""
+        return sum(it.heard.is_set() and it.reads >= format for it in self._outboxes.values())
+
     def broadcast(self, kind: int, content: bytes) -> None:
         for peer in self._outboxes:
             self.send(peer, kind, content)
@@ -149,7 +158,8 @@ class Links:
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         outbox = self._outboxes[peer := self._asker(request)]
-        self._large[peer].in_use = TAKES_LARGE in request.query
+        self._large[peer].in_use = READS in request.query
+        outbox.reads = int(text) if (text := request.query.get(READS, "")[:5]).isdecimal() else 0
         outbox.listener = request
         outbox.heard.set()
         try:
@@ -175,23 +185,30 @@ class Links:
         return response
 
     async def serve_membership(self, _: web.Request) -> web.Response:
-        return reply(self._membership.replacements(self._view()))
+        return reply(self._membership.replacements(self._signed_catalog.view()))
 
     async def learn_membership(self, serving: Callable[[], bool]) -> None:
         """To catch up, a replica may need peers that only the catalog which it lacks knows of."""
+        mirrors = cycle(self._config.mirrors)
         while True:
             await asyncio.sleep(LEARN_SECONDS)
             if serving():  # a higher version may be that of a restore which the log has set aside
                 self._membership.told = Replacements()
-            for peer, outbox in self._outboxes.items():
-                if outbox.heard.is_set() and not serving():
-                    with suppress(*NODE_FAILURES):
-                        url = self._config.authorities[peer].url
-                        told = await self._caller.call(
-                            url, MEMBERSHIP, None, Replacements, patience=PATIENCE
-                        )
-                        if told.version > self._membership.told.version:
-                            self._membership.told = told
+                continue
+            heard = [peer for peer, outbox in self._outboxes.items() if outbox.heard.is_set()]
+            for url in (self._config.authorities[peer].url for peer in heard):
+                await self._learn(
+                    self._caller.call(url, MEMBERSHIP, None, Replacements, patience=PATIENCE)
+                )
+            if self._outboxes and not heard and (mirror := next(mirrors, None)):
+                await self._learn(
+                    proved_replacements(self._signed_catalog, self._caller, mirror.url, PATIENCE)
+                )
+
+    async def _learn(self, answer: Awaitable[Replacements]) -> None:
+        with suppress(*NODE_FAILURES):
+            if (told := await answer).version > self._membership.told.version:
+                self._membership.told = told
 
     async def _wait_for_call(self, peer: int) -> None:
         try:
@@ -221,7 +238,7 @@ class Links:
         noting = {kind: partial(heard, it) for kind, it in {**handlers, ALIVE: _ignore}.items()}
         while True:
             try:
-                await self._receive(peer, f"{LINK}{self._me}?{TAKES_LARGE}", noting)
+                await self._receive(peer, f"{LINK}{self._me}?{READS}={FORMAT}", noting)
             except NODE_FAILURES as error:
                 if self._troubles.get(peer) == "":
                     name = self._config.authorities[peer].name

@@ -40,8 +40,9 @@ class HistoryCheck:
         self._repaired = 0
 
     async def serve(self, request: web.Request) -> web.Response:
+        """The answer is this replica's root, so that a mirror need send only later ones."""
         self._show(await read_message(request, Head))
-        return web.Response()
+        return web.Response(body=encode(self._catalog_writer.root().version))
 
     def receive(self, data: bytes) -> None:
         notice, alarm = decode(data, HistoryNotice), self._member.alarm

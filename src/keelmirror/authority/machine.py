@@ -21,7 +21,6 @@ from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode, encode
@@ -72,7 +71,8 @@ class Machine:
             return position_of(self._catalog_writer.view())
 
     def opening(self) -> bytes:
-        return encode(Payload(FORMAT, beats.lifetime_ms(self._catalog_writer.config.max_age)))
+        """In the first format, which replicas that are not upgraded yet can read too."""
+        return encode(Payload(1, beats.lifetime_ms(self._catalog_writer.config.max_age)))
 
     async def apply(self, entry: LogEntry, signable: bool) -> None:
         catalog_writer, payload = self._catalog_writer, decode(entry.payload, Payload)

@@ -36,7 +36,7 @@ from keelmirror.node.monitor import Monitor
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.replicas import serve_replicas
 from keelmirror.node.server import GRANT, Handler, Server, mirrors_of, read_message, reply
-from keelmirror.node.serving import BlobService
+from keelmirror.node.serving import BlobService, version_in
 from keelmirror.node.signed_catalog import AUDIT_FIRST_BYTES, CatalogWriter, is_sound
 from keelmirror.signin.routes import SignInRoutes
 from keelmirror.trust import signing
@@ -45,7 +45,7 @@ from keelmirror.webhooks.notifier import Notifier
 from keelmirror.wire import incidents, messages, writes
 from keelmirror.wire.http import Caller
 from keelmirror.wire.members import ROSTER
-from keelmirror.wire.messages import Status, Time, TimeAsk
+from keelmirror.wire.messages import Pull, Status, Time, TimeAsk
 from keelmirror.wire.replicas import REPLICAS
 from keelmirror.wire.wants import PERMIT
 
@@ -198,11 +198,13 @@ class Authority:
         """A recovering replica gives bytes, which their digest proves, but never says "no".
 
         A disk that is known to be an older copy gives none: it may have been told to erase them.
+        Nor does one give any to an asker whose version is later, and may have revoked them.
         """
 
         async def guarded(request: web.Request) -> web.StreamResponse:
             try:
-                if self.member.status().disk in (Disk.CURRENT, Disk.UNPROVEN):
+                behind = not self.member.serving() and await self._is_behind(request)
+                if not behind and self.member.status().disk in (Disk.CURRENT, Disk.UNPROVEN):
                     return await handler(request)
             except (web.HTTPNotFound, web.HTTPGone):
                 if self.member.serving():
@@ -210,6 +212,11 @@ class Authority:
             raise web.HTTPServiceUnavailable(text="catching up")
 
         return guarded
+
+    async def _is_behind(self, request: web.Request) -> bool:
+        is_batch = request.method == "POST"
+        asked = (await read_message(request, Pull)).version if is_batch else version_in(request)
+        return asked > self.catalog_writer.view().version
 
     async def _catalog(self, request: web.Request) -> web.StreamResponse:
         # Replicas that are all recovering may need each other's catalogs to finish.
@@ -224,7 +231,8 @@ class Authority:
         if index is None or key is None:
             raise web.HTTPServiceUnavailable(text="this replica is recovering, or has no key")
         stamp = signing.sign_stamp(ask.nonce, SYSTEM.wall(), index, key)
-        return reply(Time([], [stamp], self.catalog_writer.roots_after(ask.keys)))
+        roots = messages.first_roots(self.catalog_writer.roots_after(ask.keys))
+        return reply(Time([], [stamp], roots))
 
     def _key(self) -> signing.SigningKey | None:
         return self.member.signer.key(self.catalog_writer.root())
@@ -287,6 +295,7 @@ class Authority:
         status.keys = [key.public.hex() for key in member.signer.stored_keys()]
         status.stocked = self.inventory.stocked()
         status.disk = state.disk.value if state.disk else ""
+        status.awaits_restore = state.finds_restore
         status.whole = self.inventory.whole() if status.serving else 0
         keyless = not self._key()
         apart = ", ".join(self.config.authorities[peer].name for peer in state.clocks_apart)

@@ -26,6 +26,7 @@ from keelmirror.node.signed_catalog import CatalogWriter, is_sound
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat, Statement
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.verify.roots import Root
 from keelmirror.wire.http import Caller
 
@@ -174,6 +175,10 @@ class Member:
     async def _lead(self) -> None:
         while True:
             after = await self.log.wait_ready()
+            if not self._may_write():
+                log.warning("giving way, since a majority cannot read this release's format yet")
+                self.log.resign()
+                continue
             self.sequencer = Sequencer(self.catalog_writer, self.log, after.term)
             try:
                 with catalog_trouble():
@@ -181,6 +186,12 @@ class Member:
             finally:
                 self.sequencer = self._leaving = None
             await asyncio.sleep(0)
+
+    def _may_write(self) -> bool:
+        """An older replica stops at the first entry in a format that it does not know."""
+        with catalog_trouble():
+            upgraded = self.catalog_writer.view().format >= FORMAT
+        return upgraded or 1 + self._links.count_readers(FORMAT) >= self.settings.majority
 
     async def _heal(self, trouble: CatalogTrouble) -> None:
         """Set a damaged catalog aside, so that the log fills it from the other replicas."""

@@ -7,7 +7,7 @@ revoked attachments, and conceals the audit log.
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 
 from msgspec.structs import astuple, replace
@@ -39,6 +39,7 @@ from keelmirror.wire.writes import ENTRY_FILES
 
 PROGRESS = "catalog", "migration"  # the setting with the pass, and the key at which it goes on
 KEEPING = "catalog", "migration from 2"  # the key at which its pass goes on
+KEEPING_FILE = "catalog", "migration from 2, file"  # and the file, if that key's project has it
 OWNING, SPREADING = b"1", b"2"
 READS_PER_CHANGE = 10  # cost about the same
 SALT_BYTES = 16
@@ -105,19 +106,29 @@ def _keep_published_held(plan: Overlay) -> bool:
             plan.put_setting(*KEEPING, key)
             return True
         plan.files += 1
+        files: Iterable[tuple[bytes, Entry]]
         if type(leaf) is HeldBytes:
             files = plan.files_of(Target(digest=leaf.digest))
         elif type(leaf) is Project and not leaf.upstream and any(it.id for it in leaf.holds):
             holds = tuple(replace(hold, claimed=bool(hold.id)) for hold in leaf.holds)
             plan.put(key, replace(leaf, holds=holds))
-            files = plan.files_of(Target.of(leaf))
+            target, start = Target.of(leaf), plan.view.setting(*KEEPING_FILE) or b""
+            files = plan.files_from(target, start if start.startswith(target.prefix) else b"")
         else:
             continue
+        may_pause = type(leaf) is Project and len(plan.at(key)) == 1
         for at, entry in files:
+            if may_pause and plan.files >= full:
+                plan.put_setting(*KEEPING, key)
+                plan.put_setting(*KEEPING_FILE, at)
+                return True
+            plan.files += 1
+            if entry.state is not State.HELD:
+                continue
             plan.files += READS_PER_CHANGE
             leaves = [entry, *plan.owners(at), *filter(None, [plan.stop_of(entry.digest)])]
             ruling = Target.of(entry).with_digest(entry.digest).ruling(leaves)
-            if entry.state is State.HELD and ruling.reason != entry.reason:
+            if ruling.reason != entry.reason:
                 plan.put(at, with_hold(entry, Hold(HoldSource.PERSON, "", entry.reason)))
     return False
 

@@ -62,6 +62,7 @@ class LogStatus(NamedTuple):
     # While recovering:
     awaited: tuple[int, ...] = ()
     ahead: bool = False
+    finds_restore: bool = False
 
 
 def system_clocks() -> Now:
@@ -144,6 +145,7 @@ class ReplicatedLog:
             disk,
             recovery.awaited if recovery else (),
             bool(recovery and recovery.ahead),
+            bool(recovery and recovery.finds_restore),
         )
 
     def warning(self) -> str | None:
@@ -180,6 +182,11 @@ class ReplicatedLog:
                 break
             await self._changed.wait()
         raise UnknownFate("the leader was replaced or failed before it could confirm the write")
+
+    def resign(self) -> None:
+        if self._replica:
+            self._replica.resign(self._now())
+            self._flush()
 
     def vouch(self) -> None:
         """Take the operator's word that this disk lost nothing. It holds for this start only."""

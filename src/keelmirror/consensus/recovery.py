@@ -61,6 +61,17 @@ class Recovery:
             self._state.commit > max(last.index for last, _ in trusted)
         )
 
+    @property
+    def finds_restore(self) -> bool:
+        """Whether a peer's log is as a restore made it: empty, at an index that equals its term.
+
+        Nothing has been promised in that history, so an empty disk has lost none of it.
+        """
+        return any(
+            0 < said.last.index == said.last.term and said.committed == [said.last] * 2
+            for said in self._answers.values()
+        )
+
     def forget(self, peer: int) -> None:
         self._answers.pop(peer, None)
 

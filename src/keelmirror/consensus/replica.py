@@ -122,10 +122,15 @@ class Replica:
             return None
         return self._append(payload, now)
 
+    def resign(self, now: Now) -> None:
+        """Stop leading, and give the others time to stand first."""
+        self._follow(None, now)
+        self._timer += 3 * self._settings.election_ms
+
     def vouch(self, now: Now) -> None:
         """Take the operator's word that this replica's disk has lost nothing."""
         if self.recovery:
-            if not self.state.log.last.index:
+            if not (self.state.log.last.index or self.recovery.finds_restore):
                 raise KeelError("this replica's disk is empty, so it cannot be vouched for")
             self.recovery.vouched = True
             self.tick(now)

@@ -116,8 +116,10 @@ async def show_beat(
 ) -> None:
     """Show a replica the newest beat here, by which it can tell if it has lost history."""
     if beat := signed_catalog.beat or signed_catalog.beat_of(signed_catalog.view()):
-        head = Head(beat, signed_catalog.roots_after(1, beat.says.keys), [])
-        await caller.read(url, messages.WITNESS, head, patience=patience)
+        said = await caller.read(url, messages.WITNESS, Head(beat, [], []), patience=patience)
+        keys = decode(said, int) if said else 1  # up to 0.3.0, a replica does not name its root
+        if roots := signed_catalog.roots_after(keys, beat.says.keys):
+            await caller.read(url, messages.WITNESS, Head(beat, roots, []), patience=patience)
 
 
 async def _advance(

@@ -152,7 +152,8 @@ def assess(
     leader = leader_of(known, sum(role == "authority" for role, _ in peers))
     if leader is None and peers[0][0] == "authority":
         warnings.append("the authority has no leader, so nothing can be published or revoked")
-        warnings += _way_to_a_majority([node for node in nodes if node.role == "authority"])
+        replicas = [node for node in nodes if node.role == "authority"]
+        warnings += _way_to_a_majority(replicas, any(it.awaits_restore for it in known))
     if len({frozenset(it.stores) for it in nodes if it.role == "authority" and not it.error}) > 1:
         warnings.append("the replicas name different object stores: give each its new node.toml")
     ages = {node.name: node.beat_age for node in nodes if node.beat_age is not None}
@@ -164,25 +165,26 @@ def assess(
     return Health(leader, newest, age, expires, nodes, warnings)
 
 
-def _way_to_a_majority(replicas: Sequence[NodeHealth]) -> list[str]:
+def _way_to_a_majority(replicas: Sequence[NodeHealth], restored: bool) -> list[str]:
     """What a person can do, if the replicas that run cannot go on by themselves."""
     majority, down = len(replicas) // 2 + 1, [node.name for node in replicas if node.error]
     running = [node for node in replicas if not node.error]
     trusted = [node for node in running if node.state != "recovering" or node.disk == "current"]
     if len(trusted) >= majority or not down or not running:
         return []
-    unproven = [n.name for n in running if n not in trusted and n.disk not in ("old", "empty")]
+    unfit = ("old",) if restored else ("old", "empty")  # an empty one will copy the restore
+    unproven = [node.name for node in running if node not in trusted and node.disk not in unfit]
     lines = [
         f"{node.name}'s disk is {'an older copy' if node.disk == 'old' else 'empty'}"
         for node in running
-        if node.disk in ("old", "empty")
+        if node.disk in unfit
     ]
     advice = f"too few replicas can show that their disks are current: start {', '.join(down)}"
     if len(trusted) + len(unproven) >= majority:
-        advice += (
-            ". If that cannot be done, and no disk of these was put back from a copy, run"
-            f" `keel vouch {' '.join(unproven)}`"
-        )
+        proviso = "no disk of these was put back from a copy"
+        if restored:
+            proviso = "the cluster is to go on from the restore"
+        advice += f". If that cannot be done, and {proviso}, run `keel vouch {' '.join(unproven)}`"
     return [*lines, advice]
 
 

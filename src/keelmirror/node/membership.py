@@ -18,28 +18,34 @@ class Replacements(Packed, frozen=True):
     grants: dict[str, Grant] = {}  # of replicas' tokens, new and withdrawn, by id
 
 
-def _moves(view: View) -> Moves:
-    return msgspec.json.decode(view.setting(CLUSTER_SETTINGS, MOVES_SETTING) or b"{}", type=Moves)
+def _moves(setting: bytes | None) -> Moves:
+    return msgspec.json.decode(setting or b"{}", type=Moves)
 
 
 class Membership:
     def __init__(self, config: NodeConfig) -> None:
         self._replicas = config.authorities
         self.moved: dict[str, str] = {}  # from a configured URL to that replica's present one
-        self.told = Replacements()  # by another replica, while this one's catalog is behind
+        self.told = Replacements()  # by another node, while this one's catalog is behind
 
     def replacements(self, view: View) -> Replacements:
+        moves = view.setting(CLUSTER_SETTINGS, MOVES_SETTING)
+        return self.read(view.version, moves, view.settings(TOKEN_SETTINGS))
+
+    def read(self, version: int, moves: bytes | None, tokens: dict[str, bytes]) -> Replacements:
+        """From a version's settings."""
         holders = {f"node:{peer.name}" for peer in self._replicas}
-        tokens = view.settings(TOKEN_SETTINGS).items()
-        grants = {identity: msgspec.json.decode(text, type=Grant) for identity, text in tokens}
+        grants = {name: msgspec.json.decode(text, type=Grant) for name, text in tokens.items()}
         theirs = {identity: grant for identity, grant in grants.items() if grant.name in holders}
-        return Replacements(view.version, _moves(view), theirs)
+        return Replacements(version, _moves(moves), theirs)
 
     def grant(self, view: View, identity: str) -> Grant | None:
         return self.told.grants.get(identity) if self.told.version > view.version else None
 
     def moves(self, view: View) -> Moves:
-        return self.told.moves if self.told.version > view.version else _moves(view)
+        if self.told.version > view.version:
+            return self.told.moves
+        return _moves(view.setting(CLUSTER_SETTINGS, MOVES_SETTING))
 
     def follow(self, view: View) -> None:
         moves = self.moves(view)

@@ -59,6 +59,11 @@ class Supply(Protocol):
         """
 
 
+def version_in(request: web.Request) -> int:
+    """Of the catalog that the asker of a single blob has, or 0."""
+    return int(text) if (text := request.query.get("version", "")[:15]).isdecimal() else 0
+
+
 class BlobService:
     def __init__(self, guarded: GuardedBlobStore, supply: Supply | None = None) -> None:
         self._guarded, self._supply = guarded, supply
@@ -177,7 +182,7 @@ class BlobService:
 
     async def get(self, request: web.Request) -> web.StreamResponse:
         digest, query = bytes.fromhex(request.match_info["digest"]), request.query
-        version = int(text) if (text := query.get("version", "")[:15]).isdecimal() else 0
+        version = version_in(request)
         if version > self._version() and not self._signed_catalog.view().blob(digest):
             await self._signed_catalog.briefly(VERSION_SECONDS, version=version)
         if "recheck" in query:

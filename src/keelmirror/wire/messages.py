@@ -1,5 +1,6 @@
 """What clients, mirrors and replicas say to each other when reading. All of it is MessagePack."""
 
+from itertools import accumulate
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -19,13 +20,14 @@ FEED = "/v1/feed"  # Known; frames: (DELTA..., HEAD)... without end, or status 4
 CATALOG = "/v1/catalog"  # nothing; frames: DUMP, DELTA... with the leaves, END
 BLOB_BATCH = "/v1/blobs"  # Pull, between nodes; frames: BLOB..., END
 HOLDINGS = "/v1/holdings"  # Holdings, between mirrors; Holdings
-WITNESS = "/v1/witness"  # Head, to a replica: the newest beat that a mirror holds; nothing
+WITNESS = "/v1/witness"  # Head, to a replica: the newest beat that a mirror holds; Count
 RELAYING = "/v1/relaying"  # GET, between mirrors; 502 from a relay that reaches no replica
 STATUS = "/v1/status"  # GET; Status, as JSON
 BLOB = "/blobs/sha256/"  # GET, with the digest in hex; takes ?recheck, ?direct and ?version=N
 
 MAX_BATCH = 2000  # prefixes and digests in one request
 PUSHED_RECORD_BYTES = 16 << 10  # a longer run of records is left out of a pushed Head
+TIME_ROOT_BYTES = 512 << 10  # an asker that lacks more gets the rest when it asks again
 TAIL_RECORD_BYTES = 1 << 10  # of the newest records, sent when the run asked for is too long
 
 T = TypeVar("T")
@@ -33,7 +35,7 @@ Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 Prefix = Annotated[bytes, msgspec.Meta(min_length=PROJECT_BYTES, max_length=KEY_BYTES)]
 Batch = Annotated[list[T], msgspec.Meta(max_length=MAX_BATCH)]
-Roots = Annotated[list[tuple[int, bytes]], msgspec.Meta(max_length=256)]
+Roots = list[tuple[int, bytes]]  # limited by the size of their message, and not by number
 
 
 class Known(Packed, frozen=True):
@@ -131,11 +133,18 @@ class Status(msgspec.Struct, omit_defaults=True):
     stocked: int = 0  # the same, without waiting for the count that follows each start
     software: str = ""  # its release; those before 0.3.0 do not say
     disk: str = ""  # a replica's: current, unproven, old or empty
+    awaits_restore: bool = False  # a replica's: a peer has been restored, and has yet to go on
     stores: dict[str, bool] = {}  # a replica's: whether each object store works for it
     store_backlog: int = 0  # blobs that it has yet to copy there, erase there or give up
 
 
 encode = msgspec.msgpack.Encoder().encode
+
+
+def first_roots(roots: Roots) -> Roots:
+    """As many as fit into a Time."""
+    sizes = accumulate(len(raw) for _, raw in roots)
+    return [root for root, size in zip(roots, sizes, strict=True) if size <= TIME_ROOT_BYTES]
 
 
 def decode(data: bytes | memoryview, shape: type[T]) -> T:

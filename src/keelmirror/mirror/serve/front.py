@@ -147,7 +147,7 @@ class Front:
             raise web.HTTPBadGateway(text="no majority of the replicas is in reach")
         roots = dict(self._signed_catalog.roots_after(ask.keys))
         roots.update(root for root in found.roots if root[0] > ask.keys)
-        return reply(Time(found.path, found.stamps, sorted(roots.items())))
+        return reply(Time(found.path, found.stamps, messages.first_roots(sorted(roots.items()))))
 
     async def _noticing_damage(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
