@@ -93,7 +93,17 @@ def test_a_recovery_outlasts_answers_that_take_longer_than_its_first_timeout():
     world.elect(b)
     world.write()
     world.heal()
-    route = world.route
-    world.route = lambda *sent: [6000] if isinstance(sent[2].body, Fetched) else route(*sent)
+    route, free_at = world.route, 0
+
+    def one_at_a_time(sender, receiver, message):
+        nonlocal free_at
+        if not isinstance(message.body, Fetched):
+            return route(sender, receiver, message)
+        if world.time < free_at:
+            return []
+        free_at = world.time + 6000
+        return [6000]
+
+    world.route = one_at_a_time
     a.start()
     world.wait(lambda: a.operational, 60_000)

@@ -86,7 +86,7 @@ def test_an_entry_that_takes_seconds_to_arrive_is_saved_and_sent_once(cluster, l
     for link in every:
         link.rate = 300_000
     wait_signed(cluster, write(cluster, *digests(20_000)).version)
-    assert max(link.delivered for link in every) < 8 << 20  # the entries have about 2.5 MB
+    assert sum(link.delivered for link in every) < 12 << 20  # two copies of 2 MB are needed
 
 
 @pytest.mark.parametrize("restarted", [False, True])
@@ -100,7 +100,7 @@ def test_a_replica_behind_a_slow_link_catches_up_without_many_copies(cluster, li
     if restarted:
         cluster.start(slow, wait=False)
     healthy(cluster, slow, version)
-    assert sum(link.delivered for link in links[slow]) < 25 << 20  # the entries have about 6 MB
+    assert sum(link.delivered for link in links[slow]) < 14 << 20  # the entries have 5 MB
 
 
 async def test_the_receipts_of_a_replica_that_is_far_behind_hold_up_no_publish(cluster):
