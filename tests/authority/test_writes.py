@@ -77,7 +77,7 @@ def test_a_rejected_publish_changes_nothing_however_many_batches_it_has(replicas
 @pytest.mark.parametrize("deferred", [True, False])
 def test_a_long_write_is_checked_whole_and_then_passed_by_an_urgent_one(replicas, deferred):
     """A deferral's parts go by their bytes, and a revocation on an advisory is never deferred."""
-    cluster, reason = replicas(1), "x" * 400 if deferred else "malware"
+    cluster, reason = replicas(1), "x" * 600 if deferred else "malware"
     targets = (f"sha256:{n:064x}" for n in range(20 * ENTRY_FILES))
     long = [Stop("revoke", target, reason, advised=not deferred) for target in targets]
     with pytest.raises(Refused) as refused:

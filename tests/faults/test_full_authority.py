@@ -19,6 +19,7 @@ def test_the_only_replica_saves_revocations_on_a_disk_that_stays_full(
     cluster, name = make_cluster(mirrors=1), "authority-0"
     cluster.kill("mirror-0")
     cluster.wipe("mirror-0")
+    cluster.cut_power(name)  # its marker would show that the new disk has lost history
     disk = move_to(cluster, name, small_disk)
     cluster.start("mirror-0")
     cluster.publish(wheel(tmp_path, "bad"), wheel(tmp_path, "good"))
