@@ -45,7 +45,10 @@ token to the addresses there until it has a catalog.
 
 ## One node's word
 
-A refusal ends a write only when a majority gives it. `keel review` and `keel log` still answer without a leader, since
+A refusal ends a write only when a majority gives it. `test_a_replica_that_does_not_know_a_new_token_yet_fails_no_write`
+then failed. The first guess, two lagging replicas outvoting the third, was wrong: its token lacks the scope `read`, so
+its reading form had no scope and counted as unknown. Such a form is now known, and may ask who leads.
+A signer drops a token on a majority's refusal, and never on silence. `keel review` and `keel log` still answer without a leader, since
 they are needed in outages, and say so. A decision first learns the leader's version, and the leader checks that an
 advisory still holds each target. That check was first made for every revocation on an advisory's word, which stalled a
 test that uses the flag on bare digests. It now applies to those that say which version they were decided at, as

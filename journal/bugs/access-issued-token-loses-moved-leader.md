@@ -4,5 +4,5 @@
 - **How it showed:** While a moved replica led, an issued file could not revoke.
 - **Cause:** A writer asked only the addresses in its file.
 - **Fix:** It also asks those that the replicas name. See [Where a whole token goes](../where-a-whole-token-goes.md).
-- **Test:** `tests/cluster/test_write_tokens.py::test_an_outdated_file_still_writes_while_another_replica_is_down` (without the fix it fails only when the moved replica is elected)
+- **Test:** `tests/cluster/test_write_tokens.py::test_an_outdated_file_still_writes_while_another_replica_is_down` (not seen to fail without the fix: it does so only when the moved replica is elected)
 - **Cost:** one more request to each replica for each command; not measured

@@ -170,3 +170,11 @@ def test_a_file_that_names_no_intake_node_still_reaches_it(make_cluster, tmp_pat
         cluster.kill("intake-0")
         (missing,) = cluster.keel("review", "--json", config=holder).json["alerts_missing"]
         assert "intake-0" in missing
+
+
+def test_a_signer_drops_a_withdrawn_token(make_cluster):
+    cluster = make_cluster(mirrors=1, signers=1, max_age=10)
+    old = cluster.token
+    token(cluster, "withdraw", "client", "-y")
+    eventually(lambda: cluster.get("signer-0", "/v1/status", old)[0] == 401)
+    assert cluster.get("signer-0", "/v1/status")[0] == 200

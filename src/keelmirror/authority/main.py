@@ -114,7 +114,7 @@ class Authority:
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
-        route("POST", ROSTER, "read", partial(serve_roster, catalog_writer, self._key), always=True)
+        route("POST", ROSTER, None, partial(serve_roster, catalog_writer, self._key), always=True)
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True)

@@ -62,8 +62,9 @@ def grant_of(signed_catalog: SignedCatalog, token: str) -> Grant | None:
     grant = signed_catalog.membership.grant(view, identity) or grant
     grant = grant or signed_catalog.config.grants.get(identity)
     grant = grant or read_logins(view.setting(LOGIN_SETTINGS, login_slot(identity))).get(identity)
-    grant = grant and narrowed(grant, token)
-    return grant if grant and grant.scopes and not _has_expired(signed_catalog, grant) else None
+    if not (grant and grant.scopes) or _has_expired(signed_catalog, grant):
+        return None
+    return narrowed(grant, token)
 
 
 def _has_expired(signed_catalog: SignedCatalog, grant: Grant) -> bool:

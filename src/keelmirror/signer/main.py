@@ -34,7 +34,7 @@ from keelmirror.verify.bounds import Moment
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire import incidents, messages
-from keelmirror.wire.calls import NODE_FAILURES
+from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Status, Time, TimeAsk
 
@@ -54,6 +54,7 @@ class TimeSigner:
         self._timekeeper = Timekeeper(SYSTEM, config.max_age)
         self._key: SigningKey | None = None
         self._tokens = {identity for identity, grant in config.grants.items() if grant.scopes}
+        self._used: set[str] = set()  # the reading forms of those shown since the last check
         near = [peer for peer in config.mirrors if peer.region == config.region]
         self._mirrors = cycle(peer.url for peer in near or config.mirrors)
         self._replicas = cycle(peer.url for peer in config.authorities)
@@ -71,7 +72,7 @@ class TimeSigner:
         try:
             async with listening(self._config, app, ConnectionTable()):
                 self._certificate_expires = certificate_expiry(self._config)
-                await self._keep_time()
+                await asyncio.gather(self._keep_time(), self._drop_withdrawn())
         finally:
             await self._stamps.close()
             await self._caller.close()
@@ -112,17 +113,35 @@ class TimeSigner:
         token = bearer_token(request)
         if token_id(token) not in self._tokens and not (token and await self._is_new(token)):
             raise unauthorized()
+        self._used.add(reading_token(token))
         connection_of(request).serving()
         return await handler(request)
 
     async def _is_new(self, token: str) -> bool:
         """Whether a replica knows a token that was issued after this node's configuration."""
-        url, headers = next(self._replicas), {"Authorization": f"Bearer {reading_token(token)}"}
-        with suppress(*NODE_FAILURES, ValueError):
+        if known := await self._is_known(next(self._replicas), token):
+            self._tokens.add(token_id(token))
+        return bool(known)
+
+    async def _drop_withdrawn(self) -> None:
+        """Only on a majority's word, since the time must still be told in an outage."""
+        replicas = [peer.url for peer in self._config.authorities]
+        while True:
+            await asyncio.sleep(self._config.max_age)
+            used, self._used = self._used, set()
+            for token in used:
+                said = await asyncio.gather(*(self._is_known(url, token) for url in replicas))
+                if said.count(False) > len(replicas) // 2:
+                    self._tokens.discard(token_id(token))
+
+    async def _is_known(self, url: str, token: str) -> bool | None:
+        """None if that replica does not say."""
+        headers = {"Authorization": f"Bearer {reading_token(token)}"}
+        try:
             async with self._caller.open(url, incidents.WHOAMI, patience=PATIENCE, headers=headers):
-                self._tokens.add(token_id(token))
                 return True
-        return False
+        except (*NODE_FAILURES, ValueError) as error:
+            return False if isinstance(error, HttpError) and error.status == 401 else None
 
     async def _stamp(self, request: web.Request) -> web.Response:
         ask = await read_message(request, TimeAsk)
