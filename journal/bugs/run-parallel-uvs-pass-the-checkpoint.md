@@ -6,5 +6,5 @@
 - **Fix:** a reading counts only if it has the lease's own entry, which the kernel prints whole with its waiters. The file is read
   again after vetting, until nobody new waits. One gap has no fix with leases: a process that the kernel suspends inside `open`,
   between finding the file and meeting its lease, for as long as the agent takes to replace the file and read the list.
-- **Test:** tests/installers/test_checkpoint.py::test_each_reader_is_vetted_while_other_locks_come_and_go. Without the fix the 11th of its 400 readers passed unseen.
+- **Test:** tests/installers/test_checkpoint.py::test_each_reader_is_vetted_while_other_locks_come_and_go. Without the fix it failed in 5 of 6 runs of 5 s.
 - **Cost:** one more reading of `/proc/locks` for each pause; not measured.

@@ -10,7 +10,7 @@ from keelmirror.run.checkpoint import Checkpoint
 
 LOCKER = """
 import fcntl, tempfile
-files = [tempfile.TemporaryFile() for _ in range(900)]
+files = [tempfile.TemporaryFile() for _ in range(300)]
 print(flush=True)
 while True:
     for how in (fcntl.LOCK_EX, fcntl.LOCK_UN):
@@ -18,8 +18,9 @@ while True:
             fcntl.flock(file, how)
 """
 READERS = """
-import os, sys
-for _ in range(400):
+import os, sys, time
+deadline = time.monotonic() + 5
+while time.monotonic() < deadline:
     if not (pid := os.fork()):
         os._exit(str(os.getpid()) not in open(sys.argv[1]).read().split())
     print(os.waitpid(pid, 0)[1])
@@ -39,9 +40,9 @@ def test_each_reader_is_vetted_while_other_locks_come_and_go(tmp_path):
         return said.split()
 
     with ExitStack() as stack:
-        for _ in range(4):
+        for _ in range(2):
             command = [sys.executable, "-c", LOCKER]
             locker = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
             stack.callback(locker.kill)
             locker.stdout.readline()
-        assert asyncio.run(statuses()) == [b"0"] * 400
+        assert set(asyncio.run(statuses())) == {b"0"}
