@@ -26,9 +26,18 @@ page, that would delete every stopped or unknown version from the repository. So
 on, and metadata is taken only from such a process. A snapshot's is read before any upload, so it is passed on unless the catalog has the
 original. For npm, a read with `write=true` is passed on, and edits by revision stay refused.
 
+## What an independent test changed
+
+- Ignoring `-i` and `-f` for all but known installers [opened an unknown one's index](bugs/run-short-option-opens-index.md). Only curl is excepted now.
+- A variable such as SCHEMA_REGISTRY_URL names a source, so JSON below it was taken for npm's. A list of the variables that are no registries would never be whole.
+  So where only a variable or an option names the address, and the caller is no installer, the agent asks the host first. The catalog answers if the host lists
+  files, or the name is published here. That costs a second request.
+- [Three forms of an answer](bugs/run-source-host-passes-revoked-bytes.md) got past the hashing.
+
 ## Not done
 
 - A caller of another user, or one that has overwritten its environment with a title, is still refused.
 - A SOCKS proxy needs a client that keel lacks. The connection is reset, and a failing command is told why.
-- run-curl-taken-for-installer is only partly fixed. `-f` and `-i` count only for installers, and archives are passed on. But a variable such as SCHEMA_REGISTRY_URL still names a registry, so a request for JSON below it is taken for npm's.
+- run-curl-taken-for-installer is only partly fixed. A path with the shape of a package's is still the catalog's: `tool/1.0/tool-1.0.jar` is a 404, and
+  `nginx-1.2.4.tar.gz` is unavailable while the Python upstream is down.
 - The `api` of a Cargo registry's `config.json` is still the agent's guess.

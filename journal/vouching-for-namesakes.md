@@ -33,6 +33,17 @@ The scripts went from 9 of 12, 12 of 12, 4 of 4 and 2 of 2 wrong installs to non
 Gradle's plug-in portal was first compared like any index. A test that takes a plug-in from the catalog failed, since the portal cannot be reached
 from the tests. It is a public registry, for which the upstreams stand, and is now not asked.
 
+The tests asked a proxy only for listings, and so missed that [pip could fetch no file from one](bugs/intake-python-proxy-gives-404.md).
+
+## The machine's default index
+
+At first every absence was a 404. That broke what 0.3.0 documents, that the catalog makes up for what a default index lacks, and three older fault scripts with it.
+None of the wrong installs above came from a 404 at the machine's own default. So that one case is back, and recognised positively: an unscoped default in the user's or the
+system's files, named by no project or scope, and asked without a login. What is not recognised gets the 404, and a failing default is still refused.
+
+The price: if such an index has the team's packages and answers 404 for one, the public namesake installs, unless the name is reserved or published here.
+npm hides its arguments, so an option that repeats the machine's default counts as that default.
+
 ## Not done
 
 - Cargo's two crates of one name cannot both be in the catalog, so the public one is refused.

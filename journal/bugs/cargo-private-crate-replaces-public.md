@@ -7,3 +7,4 @@
   design](../vouching-for-namesakes.md).
 - **Test:** tests/cargo/test_other_registries.py::test_a_named_upstreams_crate_is_served_in_its_name_alone
 - **Cost:** the catalog has one project for each name, so such a build is refused, where plain Cargo builds it.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

@@ -8,3 +8,4 @@
 - **Test:** tests/intake/test_other_indexes.py::test_an_index_that_lacks_the_name_or_fails_gives_no_public_project, and
   test_a_file_that_is_named_by_its_address_alone_is_no_namesake
 - **Cost:** an address without a locked hash needs its server, the first time on each machine.
+- **Attempt to break it:** an independent tester installed through a proxy, a redirecting index and an empty default, and saw no namesake. But valid installs were refused: [through a proxy](intake-python-proxy-gives-404.md), [after a redirect](intake-redirecting-index-is-refused.md) and [at a default index](intake-default-index-must-have-the-name.md). All three are fixed.

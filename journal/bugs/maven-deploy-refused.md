@@ -6,3 +6,4 @@
   design](../passing-on-requests.md).
 - **Test:** tests/installers/test_jvm_uploads.py::test_a_deploy_arrives_and_keeps_the_versions_that_were_there
 - **Cost:** the agent must trust the repository's certificate.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

@@ -6,3 +6,4 @@
   design](../vouching-for-namesakes.md).
 - **Test:** tests/maven/test_other_repositories.py::test_a_repository_lists_only_versions_that_it_has
 - **Cost:** one more request for each listing, and the next repository is asked after a 404, as without keel. Not measured.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

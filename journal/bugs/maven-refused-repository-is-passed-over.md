@@ -6,3 +6,4 @@
   design](../vouching-for-namesakes.md).
 - **Test:** tests/maven/test_other_repositories.py::test_a_refusal_is_not_passed_over_for_the_next_repository
 - **Cost:** a build that names a dead repository first is refused, where plain Maven goes on.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

@@ -6,3 +6,4 @@
   design](../vouching-for-namesakes.md).
 - **Test:** tests/maven/test_other_repositories.py::test_a_slow_mirror_does_not_switch_the_comparison_off
 - **Cost:** a fresh machine waits for that proof.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

@@ -7,3 +7,4 @@
   design](../vouching-for-namesakes.md).
 - **Test:** tests/maven/test_other_repositories.py::test_the_end_of_a_group_is_not_taken_for_another_artifacts
 - **Cost:** An index that is no upstream must be up for a machine's first install of each project.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

@@ -5,3 +5,4 @@
 - **Fix:** below the address of a Maven upstream, every file of that shape does. See [the design](../passing-on-requests.md).
 - **Test:** tests/installers/test_jvm_uploads.py::test_a_wrapper_gets_an_upstreams_zip_while_it_is_allowed
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester only read the change to the agent, and found nothing that bears on this bug.

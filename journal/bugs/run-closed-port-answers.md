@@ -6,3 +6,4 @@
   design](../passing-on-requests.md).
 - **Test:** tests/installers/test_passing_on.py::test_a_closed_port_gives_no_answer
 - **Cost:** the client sees a reset, and no refused connection.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

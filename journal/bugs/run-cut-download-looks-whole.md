@@ -5,3 +5,4 @@
 - **Fix:** a reset is passed on as a reset. See [the design](../passing-on-requests.md).
 - **Test:** tests/installers/test_passing_on.py::test_an_answer_that_its_server_resets_is_not_taken_for_whole
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
   design](../setting-up-shells.md).
 - **Test:** tests/installers/test_setup.py::test_a_shell_without_its_agent_starts_and_installs_nothing[is paused]
 - **Cost:** an agent that takes longer than that to start leaves the shell without downloads.
+- **Attempt to break it:** an independent tester read the change, and ran `keel setup` and its undo on a new home. Nothing was found.

@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_passing_on.py::test_each_request_on_a_kept_connection_reaches_only_its_own_host, and
   test_a_request_that_is_sent_ahead_does_not_reach_the_host_before_it
 - **Cost:** a new loopback connection for each plain HTTP request; not measured.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
   design](../passing-on-requests.md).
 - **Test:** tests/installers/test_passing_on.py::test_a_registrys_host_serves_its_other_paths_and_takes_uploads
 - **Cost:** those requests are decrypted, and have no WebSockets or client certificates.
+- **Attempt to break it:** an independent tester asked such a host for about 20 shapes of path, and found [three ways past the hashing](run-source-host-passes-revoked-bytes.md) and [an index left open](run-short-option-opens-index.md), both fixed. Paths with a package's shape are still the catalog's.

@@ -6,3 +6,4 @@
   design](../setting-up-shells.md).
 - **Test:** tests/installers/test_setup.py::test_a_bash_that_is_no_login_shell_is_protected_in_a_new_home
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester opened login shells on a new home, with the cluster paused and with the port taken, and closed one by a missing configuration and mended it. Nothing was found.

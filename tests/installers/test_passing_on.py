@@ -6,6 +6,7 @@ import ssl
 import struct
 import sys
 from http.server import BaseHTTPRequestHandler
+from itertools import cycle
 
 import pytest
 
@@ -14,6 +15,7 @@ from keelmirror.trust import certificates
 from tests.support.paths import REASON
 from tests.support.pythons import Python
 from tests.support.tools import CURL
+from tests.support.upstream import Said, gzipped, running_upstream
 
 
 def echo(trial, name, tls=None):
@@ -143,3 +145,55 @@ def test_a_login_goes_only_to_a_host_that_the_users_own_certificates_vouch_for(t
     assert result.returncode and "certificate" in result.stderr and not seen
     assert trial.run(*upload, env={"SSL_CERT_FILE": str(ca)}).stdout == "the forge"
     assert seen == [("POST", "/upload", "mine", b"new")]
+
+
+@pytest.mark.parametrize("way", ["range", "encoded", "redirect"])
+def test_stopped_bytes_are_not_passed_on_in_another_form(trial, tmp_path, way):
+    content, got = Python(trial, "uv").bad_wheel().read_bytes(), trial.project / "got"
+    with running_upstream(tmp_path / "a") as forge, running_upstream(tmp_path / "b") as store:
+        store.files["/blob"] = content
+        part = Said(206, content, {"Content-Range": f"bytes 0-{len(content) - 1}/{len(content)}"})
+        answers = cycle(
+            {
+                "range": [part, Said(body=content)],
+                "encoded": [gzipped(Said(body=content))],
+                "redirect": [Said(302, headers={"Location": f"{store.url}/blob"})],
+            }[way]
+        )
+        forge.twists["/download"] = lambda _: next(answers)
+        trial.env["ANY_INDEX_URL"] = f"{forge.url}/simple"
+        options = {"range": "-r0-", "encoded": "--compressed", "redirect": "-L"}
+        command = CURL, "-sf", "-o", "got", options[way], f"{forge.url}/download"
+        trial.run(*command)
+        assert got.read_bytes() == content
+        got.unlink()
+        trial.revoke()
+        assert REASON in trial.run(*command, code=22).stderr and not got.exists()
+
+
+LIKE_PIP = """\
+import re, sys
+from urllib.parse import urljoin
+from urllib.request import urlopen
+page = sys.argv[2] + sys.argv[3] + "/"
+link = re.search('href="([^"#]+)', urlopen(page).read().decode())[1]
+print("got", len(urlopen(urljoin(page, link)).read()))
+"""
+
+
+def test_an_unknown_installers_short_option_names_a_source(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    (script := trial.project / "installer.py").write_text(LIKE_PIP)
+    command = sys.executable, script, "-i", py.index(), py.name
+    assert "got" in trial.run(*command).stdout
+    trial.revoke()
+    result = trial.run(*command, code=1)
+    assert REASON in result.stderr and not result.stdout
+
+
+@pytest.mark.parametrize("path", ["/subjects", "/subjects/a/versions/latest", "/config/"])
+def test_a_variable_may_name_another_kind_of_registry(trial, path):
+    url, _ = echo(trial, '["orders"]')
+    command = CURL, "-s", "-H", "Accept: application/json", url + path
+    assert trial.run(*command, env={"SCHEMA_REGISTRY_URL": url}).stdout == '["orders"]'

@@ -9,7 +9,7 @@ import pytest
 from tests.support import packages
 from tests.support.cluster import eventually
 from tests.support.paths import file_server
-from tests.support.tools import VENV
+from tests.support.tools import VENV, js_path
 from tests.support.upstream import Said
 
 JSON = "application/vnd.pypi.simple.v1+json"
@@ -224,3 +224,55 @@ def test_an_install_asks_no_upstream_about_what_is_already_installed(site, upstr
     command = [VENV / "bin/uv", "pip", "install", "--python", VENV, "--target", info.parent]
     site.keel("run", "--", *command, "newcomer")
     assert not asked
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+@pytest.mark.parametrize("prefix", ["", "/repository/all"])
+def test_python_installers_work_through_a_proxy_that_is_no_upstream(
+    site, upstream, team, installer, prefix
+):
+    upstream.add_python(name := f"through{installer}{len(prefix)}", "1")
+    proxy(team, upstream, name)
+    page = team.answer(f"/simple/{name}/")
+    team.twists[f"{prefix}/simple/{name}/"] = lambda _: page
+    folder = site.python(installer, "--index-url", f"{team.url}{prefix}/simple", name)
+    assert (folder / f"{name}-1.dist-info").is_dir()
+
+
+@pytest.mark.parametrize("kind", ["pypi", "npm"])
+def test_an_index_may_redirect_to_an_upstream_that_is_out_of_reach(site, upstream, team, kind):
+    if kind == "pypi":
+        file, page = upstream.add_python("deferred", "1")["filename"], "/simple/deferred/"
+        paths, release = (page, f"/files/{file}"), "pkg:pypi/deferred@1"
+    else:
+        file = upstream.add_npm("deferred", "1.0.0")["dist"]["tarball"].removeprefix(upstream.url)
+        paths, release = ("/npm/deferred", file), "pkg:npm/deferred@1.0.0"
+    accept = {"Accept": JSON if kind == "pypi" else "application/json"}
+    assert site.agent.get(upstream.url + paths[0], **accept).status == 200
+    site.fetch(release)
+    for path in paths:
+        redirect = Said(302, headers={"Location": upstream.url + path})
+        team.twists[path], upstream.twists[path] = (lambda _, it=redirect: it), lambda _: Said(503)
+    assert site.agent.get(team.url + paths[0], **accept).status == 200
+    assert site.agent.get(team.url + paths[1]).status == 200
+
+
+@pytest.mark.parametrize("way", ["default", "project", "option", "scope", "login", "down"])
+def test_only_the_machines_default_index_may_lack_a_name(site, upstream, team, way):
+    name, home, url = f"@lacked/{way}", site.folder(), f"{team.url}/npm/"
+    upstream.add_npm(name, "1.0.0")
+    more = {
+        "scope": f"@lacked:registry={url}",
+        "login": f"{url.removeprefix('http:')}:_authToken=old",
+    }
+    default = f"{upstream.url}/npm/" if way == "option" else url
+    (home / ".npmrc").write_text(f"registry={default}\nfetch-retries=0\n{more.get(way, '')}\n")
+    (project := home / "app").mkdir()
+    (project / "package.json").write_text(json.dumps({"dependencies": {name: "^1.0.0"}}))
+    (project / ".npmrc").write_text(f"registry={url}\n" * (way == "project"))
+    if way == "down":
+        team.twists[".*"] = lambda _: Said(503)
+    env = {"PATH": js_path(site.cluster.base / "js"), "HOME": str(home)}
+    command = "run", "--", "npm", "install", *[f"--registry={url}"] * (way == "option")
+    site.keel(*command, cwd=project, env=env, code=int(way != "default"))
+    assert (project / "node_modules" / name).exists() == (way == "default")

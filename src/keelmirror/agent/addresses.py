@@ -59,6 +59,7 @@ class Addresses:
         self._hosts: set[Host] = set()
         self._files: dict[Address, tuple[Witness, Target]] = {}
         self.uploads: deque[tuple[int, Address]] = deque(maxlen=1000)  # each with its process
+        self.redirects: deque[tuple[int, Host]] = deque(maxlen=1000)  # by sources, likewise
         self._locked: dict[Target, dict[str, None]] = {}
 
     def is_source(self, host: str, port: int) -> bool:

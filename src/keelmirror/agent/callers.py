@@ -6,7 +6,7 @@ proxy it would use without keel. So a connection needs no session, and survives 
 
 import os
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
 from functools import cached_property
@@ -15,12 +15,12 @@ from pathlib import Path
 from keelmirror.agent.access import Address, peer_socket
 from keelmirror.ecosystems.installer import Installer, Invocation, own_value
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, installer_named
-from keelmirror.run.sources import named_sources
+from keelmirror.run.sources import configured_sources, machine_defaults, named_sources
 
 COMMAND = "KEEL_RUN"  # the same for everything below one `keel run`
 PROXY = "KEEL_PROXY"  # the agent's address, wherever the baseline applies
 
-_SHORT = ("-f", "-i")
+_SHORT = ("-f", "-i")  # pip's options for sources, which mean other things to curl
 _recent: deque[int] = deque(maxlen=8)
 
 
@@ -128,16 +128,27 @@ class ProxyCaller:
     @cached_property
     def indexes(self) -> list[str]:
         """The sources that it names."""
+        return self._read(named_sources)
+
+    @cached_property
+    def configured(self) -> list[str]:
+        """Those of them that are in installers' own files."""
+        return self._read(configured_sources)
+
+    @cached_property
+    def defaults(self) -> list[str]:
+        """Those of them that are only this machine's default index."""
+        return self._read(machine_defaults)
+
+    def _read(self, find: Callable[[Invocation], Iterable[str]]) -> list[str]:
         with suppress(OSError):
             if self.process:
                 call = self.process.call
-                if (
-                    not self.process.installer
-                ):  # to others, such as curl, -f and -i mean other things
+                if call.name == "curl":  # but a program that keel does not know may be like pip
                     call = call._replace(
                         arguments=[it for it in call.arguments if it not in _SHORT]
                     )
-                return named_sources(call._replace(env=self.env | dict(call.env)))
+                return list(find(call._replace(env=self.env | dict(call.env))))
         return []
 
     def proxy_for(self, scheme: str, authority: str) -> str:

@@ -5,6 +5,7 @@ import hashlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
+from urllib.parse import urljoin
 
 from aiohttp import web
 
@@ -94,7 +95,13 @@ class AgentExchange:
     async def serve_listing(self, project: Target) -> web.Response:
         accept = self.request.headers.get("Accept", "")
         listings, only = self._service.listings, await self._offered(project)
-        page, etag = await listings.page(project, self.base, accept, own=self.own, only=only)
+        # A Python index has its files beside it.
+        base = (
+            urljoin(f"{self.base}{index}", "..")
+            if (index := self.parts.get("index"))
+            else self.base
+        )
+        page, etag = await listings.page(project, base, accept, own=self.own, only=only)
         headers = REVALIDATE | {"ETag": f'"{etag}"'}
         if any(it.value == etag for it in self.request.if_none_match or ()):
             return web.Response(status=304, headers=headers)

@@ -59,7 +59,7 @@ async def is_forwarded(
     for name, toolchain in TOOLCHAINS.items():
         if toolchain.unreported_sources and re.match(toolchain.unreported_sources, agent):
             caller.only_as = name
-    return not caller.only_as
+    return not (caller.only_as or (caller.process.pid, (host, port)) in service.addresses.redirects)
 
 
 async def forward(

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import re
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import Self
 
@@ -30,22 +30,37 @@ _NOT_PASSED_ON = re.compile(
     re.I,
 )
 _ABSENT = (404, 410)
+_REDIRECTS = (301, 302, 303, 307, 308)
+_MOST_REDIRECTS = 10
 
 
 class Unreachable(KeelError):
     """The index has not said what it has."""
 
 
+class Deferred(KeelError):
+    """The index redirects to the catalog's own source, which only intake need be able to reach."""
+
+
 class IndexProbe:
     """Nothing that it gets is passed on."""
 
-    def __init__(self, index: str, headers: Mapping[str, str], caller: ProxyCaller | None) -> None:
-        """`headers` are those of the installer's request."""
+    def __init__(
+        self,
+        index: str,
+        headers: Mapping[str, str],
+        caller: ProxyCaller | None,
+        is_source: Callable[[str], Awaitable[bool]] | None = None,
+    ) -> None:
+        """`headers` are those of the installer's request. A redirect to an address for which
+        `is_source` holds raises Deferred.
+        """
+        self._is_source, self._redirected = is_source, False
         self._index, self._caller, self._trusted = index, caller, True
         self._login = {
             name: it for name, it in headers.items() if not _NOT_PASSED_ON.fullmatch(name)
         }
-        self._logs_in = any(re.search("authorization|token", it, re.I) for it in self._login)
+        self.logs_in = any(re.search("authorization|token", it, re.I) for it in self._login)
         timeout = aiohttp.ClientTimeout(connect=CONNECT_SECONDS, sock_read=SILENT_SECONDS)
         self._session = aiohttp.ClientSession(timeout=timeout, headers={"User-Agent": "keelmirror"})
 
@@ -73,7 +88,7 @@ class IndexProbe:
             raise Unreachable(f"its page cannot be read: {str(error)[:200]}") from None
         if page.files or isinstance(protocol, AddressedUpstream):
             return page
-        if response.history or b"<form" in body.lower():
+        if self._redirected or b"<form" in body.lower():
             raise Unreachable("it answers with a page that has no files, such as one to log in")
         return None
 
@@ -95,7 +110,7 @@ class IndexProbe:
 
     def _has(self, response: aiohttp.ClientResponse) -> bool:
         """An index may hide from a stranger what it would show to the installer."""
-        withheld = self._logs_in and not self._trusted
+        withheld = self.logs_in and not self._trusted
         if response.status != 200 and (withheld or response.status not in _ABSENT):
             raise Unreachable(f"it answers {response.status}" + _UNTRUSTED * (not self._trusted))
         return response.status == 200
@@ -103,13 +118,8 @@ class IndexProbe:
     @asynccontextmanager
     async def _get(self, url: URL, accept: str) -> AsyncIterator[aiohttp.ClientResponse]:
         try:
-            try:
-                response = await self._send(url, accept)
-            except aiohttp.ClientConnectorCertificateError:
-                self._trusted = False  # the installer may have a CA in its own settings
-                response = await self._send(url, accept)
-            async with response:
-                if response.status == 401 and self._trusted and not self._logs_in:
+            async with await self._follow(url, accept) as response:
+                if response.status == 401 and self._trusted and not self.logs_in:
                     challenge = response.headers.get("WWW-Authenticate", "Basic")
                     # Some installers send their credentials only when they are asked for them.
                     raise Problem(401, f"{url} asks for a login", {"WWW-Authenticate": challenge})
@@ -117,13 +127,32 @@ class IndexProbe:
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise Unreachable(f"it cannot be reached: {describe(error)}") from None
 
+    async def _follow(self, url: URL, accept: str) -> aiohttp.ClientResponse:
+        for redirects in range(_MOST_REDIRECTS):
+            try:
+                response = await self._send(url, accept)
+            except aiohttp.ClientConnectorCertificateError:
+                self._trusted = False  # the installer may have a CA in its own settings
+                response = await self._send(url, accept)
+            self._redirected = bool(redirects)
+            if response.status not in _REDIRECTS or "Location" not in response.headers:
+                return response
+            response.close()
+            url = url.join(URL(response.headers["Location"], encoded=True))
+            withheld = self.logs_in and not self._trusted
+            if self._is_source and not withheld and await self._is_source(str(url)):
+                raise Deferred(f"{self._index} redirects to {url}")
+        raise Unreachable("it redirects too often")
+
     async def _send(self, url: URL, accept: str) -> aiohttp.ClientResponse:
         headers = {"Accept": accept}
         if self._trusted and url.origin() == URL(self._index).origin():
             headers |= self._login
         proxy = self._caller and self._caller.proxy_for(url.scheme, f"{url.host}:{url.port}")
         trust = self._trusted and await trusted_by(self._caller)
-        return await self._session.get(url, headers=headers, proxy=proxy or None, ssl=trust)
+        return await self._session.get(
+            url, headers=headers, proxy=proxy or None, ssl=trust, allow_redirects=False
+        )
 
 
 _UNTRUSTED = ", and gets no credentials since the agent does not trust its certificate"

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from keelmirror.agent.addresses import address_of
+from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.callers import CALLER, Process
 from keelmirror.agent.comparison import difference, known_of, listed_by
 from keelmirror.agent.listings import Listings
@@ -192,18 +192,33 @@ class Indexes:
     async def _compare(
         self, leaf: Project, leaves: list[Leaf], index: str, headers: Headers, source: str | None
     ) -> frozenset[str]:
-        from keelmirror.agent.index_probe import IndexProbe, Unreachable
+        from keelmirror.agent.index_probe import Deferred, IndexProbe, Unreachable
 
         project = Target.of(leaf)
+        every = frozenset(it.filename for it in leaves if type(it) is Entry)
+
+        async def is_source(url: str) -> bool:
+            page_url = ecosystem(leaf.ecosystem).upstream().page_url
+            return (not leaf.source and _is_public(project, url)) or any(
+                _same(url, page_url(it.url, leaf.project))
+                for it in await self._client.upstream.proved_addresses()
+                if (it.ecosystem, it.source) == (leaf.ecosystem, leaf.source)
+            )
+
         subject = f"{project} {leaf.source} {index}"
         step = _how_to_add(project, index) if source is None else _HOW_TO_MOVE
         try:
-            async with IndexProbe(index, headers, CALLER.get()) as probe:
+            async with IndexProbe(index, headers, CALLER.get(), is_source) as probe:
                 if (page := await probe.page(project)) is None:
                     self._vouched.put(subject)
+                    if not probe.logs_in and any(_same(it, index) for it in await _defaults()):
+                        return every
                     raise NotAtIndex(f"{index} does not have {project}")
                 known = await known_of(self._client, leaf, leaves)
                 why = await difference(leaf, known, page, probe)
+        except Deferred:
+            self._vouched.put(subject, every)
+            return every
         except Unreachable as error:
             if files := self._vouched.get(subject):
                 return files
@@ -233,21 +248,32 @@ class Indexes:
         with self._lasting(file.whole, address) if passed_over else nullcontext():
             if await self._may_differ(file, address, protocol) or guessed:
                 ((entry,),) = await self._client.allowed([file])
-                await self._compare_file(entry, url, headers, protocol)
+                await self._compare_file(entry, url, headers, protocol, guessed)
 
     async def _compare_file(
-        self, entry: Entry, url: str, headers: Headers, protocol: UpstreamProtocol
+        self, entry: Entry, url: str, headers: Headers, protocol: UpstreamProtocol, guessed: bool
     ) -> None:
-        from keelmirror.agent.index_probe import IndexProbe, Unreachable
+        from keelmirror.agent.index_probe import Deferred, IndexProbe, Unreachable
 
         file, address, ours = Target.of(entry), plain_address(url, ""), entry.digest.hex()
         algorithm, _, start = entry.origin.partition(":")
         beside = isinstance(protocol, AddressedUpstream) and protocol.CHECKSUM == algorithm != ""
         step = _how_to_add(file.whole, "URL")
+
+        async def is_source(to: str) -> bool:
+            to = plain_address(to, "").removesuffix(f".{algorithm}")
+            return not guessed and (
+                _is_public(file, to) or not await self._may_differ(file, to, protocol)
+            )
+
         try:
-            async with IndexProbe(address, headers, CALLER.get()) as probe:
+            async with IndexProbe(address, headers, CALLER.get(), is_source) as probe:
                 stated = beside and start in (await probe.text(f"{address}.{algorithm}")).lower()
                 theirs = ours if stated else await probe.digest(url, "sha256")
+            if theirs is None and not probe.logs_in and await _default_lacks(file.whole, address):
+                return
+        except Deferred:
+            theirs = ours
         except Unreachable as error:
             if ours in self._vouched.get(address):
                 return
@@ -301,6 +327,26 @@ _HOW_TO_MOVE = (
     "the name has come from another upstream; it moves from the default one once each version"
     " that was admitted from there is revoked"
 )
+
+
+async def _defaults() -> list[str]:
+    """The catalog makes up for what such an index lacks, unless it is asked with a login: then it
+    is a private one, which may hide a project from a login that has expired.
+    """
+    caller = CALLER.get()
+    return await asyncio.to_thread(lambda: caller.defaults) if caller else []
+
+
+async def _default_lacks(project: Target, address: str) -> bool:
+    """Whether an address is one that only the catalog's listing can have given at that index."""
+    from keelmirror.agent.index_probe import IndexProbe
+
+    page_url = ecosystem(project.ecosystem).upstream().page_url
+    for index in await _defaults():
+        if is_below(address_of(address), page_url(index, project.project)):
+            async with IndexProbe(index, {}, CALLER.get()) as probe:
+                return await probe.page(project) is None
+    return False
 
 
 def _of_another_registry(leaf: Project, index: str) -> Refused:

@@ -1,17 +1,22 @@
 """Passing on one request that the catalog does not answer, to a host that is also a source."""
 
 import asyncio
+import gzip
 import hashlib
 import socket
 import struct
 import tempfile
-from collections.abc import AsyncIterator, Mapping
-from contextlib import suppress
+import zlib
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing, suppress
+from typing import IO
+from urllib.parse import urljoin
 
 import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from keelmirror.agent.addresses import address_of
 from keelmirror.agent.callers import ProxyCaller
 from keelmirror.agent.certificates import trusted_by
 from keelmirror.agent.exchange import origin_of
@@ -24,6 +29,7 @@ from keelmirror.wire.calls import describe
 
 ARCHIVES = tuple(it for each in ECOSYSTEMS.values() for it in each.suffixes + each.zip_suffixes)
 _ARCHIVE_STARTS = (b"PK\x03\x04", b"\x1f\x8b")
+_RANGE = ("range", "if-range")
 _OF_ONE_HOP = ("connection", "keep-alive", "te", "transfer-encoding", "upgrade", "expect")
 _ADDED_BY_AIOHTTP = ("Accept", "Accept-Encoding", "Content-Type", "User-Agent")
 
@@ -45,23 +51,33 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
     url = URL(origin_of(request) + request.rel_url.raw_path_qs, encoded=True)
     is_archive = request.method == "GET" and request.path.lower().endswith(ARCHIVES)
     dropped = ["accept-encoding"]  # so that an archive is hashed as it is stored
-    dropped += ["range", "if-range"] * is_archive
+    dropped += _RANGE * is_archive
     if "Content-Encoding" in request.headers:  # aiohttp has decoded the body
         dropped += ["content-encoding", "content-length"]
+    client = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), auto_decompress=False)
+
+    async def send(*without: str, body: bool = False) -> aiohttp.ClientResponse:
+        return await client.request(
+            request.method,
+            url,
+            headers=_end_to_end(request.headers, *without),
+            skip_auto_headers=_ADDED_BY_AIOHTTP,
+            data=request.content.iter_any() if body else None,
+            allow_redirects=False,
+            proxy=caller.proxy_for(url.scheme, f"{url.host}:{url.port}") or None,
+            ssl=await trusted_by(caller),
+        )
+
     try:
-        async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), auto_decompress=False) as client,
-            client.request(
-                request.method,
-                url,
-                headers=_end_to_end(request.headers, *dropped),
-                skip_auto_headers=_ADDED_BY_AIOHTTP,
-                data=request.content.iter_any() if request.body_exists else None,
-                allow_redirects=False,
-                proxy=caller.proxy_for(url.scheme, f"{url.host}:{url.port}") or None,
-                ssl=await trusted_by(caller),
-            ) as answer,
-        ):
+        async with client, await send(*dropped, body=request.body_exists) as answer:
+            if answer.status == 206 and request.method == "GET":
+                async with await send(*dropped, *_RANGE) as whole:
+                    whole.raise_for_status()
+                    async with aclosing(_released(request, whole, is_archive)) as chunks:
+                        await anext(chunks, None)  # which comes only once it has been judged
+            if caller.process and (location := answer.headers.get("Location")):
+                host, _ = address_of(urljoin(str(url), location))  # it may have the package
+                request[SERVICE].addresses.redirects.append((caller.process.pid, host))
             response = web.StreamResponse(
                 status=answer.status, reason=answer.reason, headers=_end_to_end(answer.headers)
             )
@@ -79,7 +95,7 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
 
 async def _released(
     request: web.Request, answer: aiohttp.ClientResponse, is_archive: bool
-) -> AsyncIterator[bytes]:
+) -> AsyncGenerator[bytes, None]:
     first, service = await answer.content.readany(), request[SERVICE]
     if not (answer.status == 200 and (is_archive or first.startswith(_ARCHIVE_STARTS))):
         yield first
@@ -92,12 +108,22 @@ async def _released(
         async for chunk in answer.content.iter_chunked(CHUNK):
             digest.update(chunk)
             await asyncio.to_thread(spool.write, chunk)
-        refusals = await service.client.verdicts([Target(digest=digest.digest())])
+        digests = [digest.digest()]
+        if "gzip" in answer.headers.get("Content-Encoding", "").lower():  # a store may, unasked
+            with suppress(gzip.BadGzipFile, EOFError, zlib.error):
+                digests.append(await asyncio.to_thread(_decoded_digest, spool))
+        refusals = await service.client.verdicts([Target(digest=it) for it in digests])
         if stops := [it for it in refusals if it.cause is Cause.REVOKED]:
             raise Refused(stops)
         spool.seek(0)
         while chunk := await asyncio.to_thread(spool.read, CHUNK):
             yield chunk
+
+
+def _decoded_digest(spool: IO[bytes]) -> bytes:
+    spool.seek(0)
+    with gzip.GzipFile(fileobj=spool, mode="rb") as decoded:
+        return hashlib.file_digest(decoded, "sha256").digest()
 
 
 def _end_to_end(headers: Mapping[str, str], *but: str) -> list[tuple[str, str]]:

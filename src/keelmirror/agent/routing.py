@@ -58,7 +58,7 @@ async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
         path = re.sub("//+", "/", request.path)  # tools join a registry and a name in any way
         for route, exchange in _candidates(request, path, own):
             # Almost any path has the shape of a listing's.
-            if route.rank in (BY_ACCEPT, BY_ANY_NAME) and not await _is_at_registry(request):
+            if route.rank in (BY_ACCEPT, BY_ANY_NAME) and not await _is_at_registry(exchange):
                 continue
             try:
                 if known is None or known.ecosystem == exchange.ecosystem:
@@ -96,14 +96,31 @@ async def _if_known(request: web.Request, ecosystem: str) -> web.StreamResponse:
     raise PassOn
 
 
-async def _is_at_registry(request: web.Request) -> bool:
+async def _is_at_registry(exchange: AgentExchange) -> bool:
     if not (caller := CALLER.get()) or caller.wants_only_packages:
         return True
-    service, address = request[SERVICE], address_of(url_of(request))
-    urls = [*await asyncio.to_thread(lambda: caller.indexes)]
+    service, address = exchange.request[SERVICE], address_of(url_of(exchange.request))
+    urls, named = await asyncio.to_thread(lambda: ([*caller.configured], caller.indexes))
     urls += (url for _, url in service.config.sources)
     urls += (it.url for it in await service.client.upstream.addresses())
-    return any(is_below(address, url) for url in urls)
+    if any(is_below(address, url) for url in urls):
+        return True
+    return any(is_below(address, url) for url in named) and await _names_a_project(exchange)
+
+
+async def _names_a_project(exchange: AgentExchange) -> bool:
+    """A variable or an option may name another kind of registry, such as one of schemas."""
+    from keelmirror.agent.index_probe import IndexProbe, Unreachable
+
+    index = (exchange.base + exchange.parts.get("index", "")).rstrip("/")
+    with suppress(Problem):  # it is no name
+        project = exchange.project(exchange.parts["name"])
+        with suppress(Unreachable, Problem):
+            async with IndexProbe(index, exchange.request.headers, CALLER.get()) as probe:
+                if await probe.page(project):
+                    return True
+        return await exchange.is_published_here(project)
+    return False
 
 
 async def _must_be_in_catalog(request: web.Request) -> bool:

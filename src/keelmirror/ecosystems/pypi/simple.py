@@ -42,7 +42,16 @@ def read_listing(url: str, document: dict[str, Any]) -> UpstreamListing:
 def addresses(base_url: str, locked: Sequence[str]) -> Callable[[Offer], str]:
     known = {filename_in(url): url for url in locked}
     public = urlsplit(base_url).hostname in PyPI.public_hosts
-    return lambda it: known.get(it.entry.filename) or (_public_url(it) if public else "")
+    return lambda it: (
+        known.get(it.entry.filename)
+        or (_public_url(it) if public else f"{base_url}files/{_path(it)}")
+    )
+
+
+def _path(offer: Offer) -> str:
+    """It alone gives the file's key."""
+    entry = offer.entry
+    return f"{entry.project}/{quote(entry.version, safe='')}/{quote(entry.filename)}"
 
 
 def _public_url(offer: Offer) -> str:
@@ -96,9 +105,7 @@ def _natural_order(offer: Offer) -> tuple[list[str], str]:
 
 def described(offer: Offer, base_url: str, relative: str = "") -> dict[str, Any]:
     """A file as the JSON form has it. `relative` leads from the page to its index's files."""
-    entry, record = offer.entry, offer.record
-    # The path alone gives the file's key.
-    path = f"{entry.project}/{quote(entry.version, safe='')}/{quote(entry.filename)}"
+    entry, record, path = offer.entry, offer.record, _path(offer)
     file = {"filename": entry.filename} | (record.fields if record else _from_catalog(offer))
     file["url"] = offer.address or f"{relative or base_url}files/{path}"
     # Not under its older names too: pip 22.3 to 23.1 crashes on one of them (PEP 714).
