@@ -30,7 +30,7 @@ original. For npm, a read with `write=true` is passed on, and edits by revision 
 
 - Ignoring `-i` and `-f` for all but known installers [opened an unknown one's index](bugs/run-short-option-opens-index.md). Only curl is excepted now.
 - A variable such as SCHEMA_REGISTRY_URL names a source, so JSON below it was taken for npm's. A list of the variables that are no registries would never be whole.
-  So where only a variable or an option names the address, and the caller is no installer, the agent asks the host first. The catalog answers if the host lists
+  So where only an option, or a variable that is no installer's, names the address, and the caller is no installer, the agent asks the host first. The catalog answers if the host lists
   files, or the name is published here. That costs a second request.
 - [Three forms of an answer](bugs/run-source-host-passes-revoked-bytes.md) got past the hashing.
 

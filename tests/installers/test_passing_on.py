@@ -6,7 +6,6 @@ import ssl
 import struct
 import sys
 from http.server import BaseHTTPRequestHandler
-from itertools import cycle
 
 import pytest
 
@@ -153,19 +152,19 @@ def test_stopped_bytes_are_not_passed_on_in_another_form(trial, tmp_path, way):
     with running_upstream(tmp_path / "a") as forge, running_upstream(tmp_path / "b") as store:
         store.files["/blob"] = content
         part = Said(206, content, {"Content-Range": f"bytes 0-{len(content) - 1}/{len(content)}"})
-        answers = cycle(
-            {
-                "range": [part, Said(body=content)],
-                "encoded": [gzipped(Said(body=content))],
-                "redirect": [Said(302, headers={"Location": f"{store.url}/blob"})],
-            }[way]
-        )
+        ways = {
+            "range": [part, Said(body=content)],  # to the request, and to one without its range
+            "encoded": [gzipped(Said(body=content))],
+            "redirect": [Said(302, headers={"Location": f"{store.url}/blob"})],
+        }
+        answers = iter(ways[way])
         forge.twists["/download"] = lambda _: next(answers)
         trial.env["ANY_INDEX_URL"] = f"{forge.url}/simple"
         options = {"range": "-r0-", "encoded": "--compressed", "redirect": "-L"}
         command = CURL, "-sf", "-o", "got", options[way], f"{forge.url}/download"
         trial.run(*command)
         assert got.read_bytes() == content
+        answers = iter(ways[way])
         got.unlink()
         trial.revoke()
         assert REASON in trial.run(*command, code=22).stderr and not got.exists()

@@ -132,7 +132,7 @@ class ProxyCaller:
 
     @cached_property
     def configured(self) -> list[str]:
-        """Those of them that are in installers' own files."""
+        """Those of them that are in installers' own files and variables."""
         return self._read(configured_sources)
 
     @cached_property

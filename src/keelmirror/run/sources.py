@@ -13,7 +13,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.documents import parse_toml
 from keelmirror.ecosystems.installer import Invocation
 from keelmirror.ecosystems.pins import GIT_ARCHIVE, READ_ERRORS, file_reader
-from keelmirror.run.installers import INSTALLERS, SOURCE_KEYS
+from keelmirror.run.installers import INSTALLERS, SOURCE_KEYS, installer_named
 
 _URL = re.compile(r"""https?://[^\s"',<>]+""", re.I)
 # What leads up to an address that is a source: a key or an option, or that and further addresses.
@@ -38,8 +38,11 @@ def named_sources(call: Invocation) -> list[str]:
 
 
 def configured_sources(call: Invocation) -> set[str]:
-    """Those in installers' own files, where an address can mean nothing else."""
+    """Those in installers' own files and variables, where an address can mean nothing else."""
     found = _in_files(_files(call))
+    for name, value in call.env.items():
+        if "://" in value and installer_named(name.lower().partition("_")[0]):
+            found |= _in_text(f"{name}={value}")
     for installer in INSTALLERS:
         with suppress(*READ_ERRORS):
             found.update(installer.sources(call))
