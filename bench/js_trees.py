@@ -77,10 +77,11 @@ def compare_trees(
         keel = [*KEEL, "install", "--no-agent", *options]
         for name, command in (("keel again", keel), (again[0], [*again, *own])):
             before = _inodes(project)
+            if command is keel and "so running `" in said:
+                before = _left_alone(before, Path(env["KEEL_HOME"]))
             said = run(*command)
-            if "so running `" not in said:  # what the installer adds or changes is never kept
-                replaced = sorted(before.items() - _inodes(project).items())
-                faults += [f"{name} replaced {it}" for it in replaced]
+            replaced = sorted(before.items() - _inodes(project).items())
+            faults += [f"{name} replaced {it}" for it in replaced]
             changes = differences(found, found := snapshot(project, normalize))
             faults += [f"{name} changed {it}" for it in changes]
         if "up to date" not in said or "Packages: " in said:
@@ -99,6 +100,17 @@ def _inodes(project: Path) -> dict[str, int]:
         if "package.json" in files
         for path in [f"{folder}/package.json"]
     }
+
+
+def _left_alone(inodes: Mapping[str, int], home: Path) -> dict[str, int]:
+    """Of the packages that the installer has not added or changed since keel's last receipt."""
+    laid = max(it.stat().st_ctime_ns for it in (home / "trees").iterdir())
+
+    def is_changed(path: str) -> bool:
+        unit = re.match(r".*?/node_modules/(\.pnpm/|@[^/]+/)?[^/]+", path)
+        return bool(unit and any(it.lstat().st_ctime_ns > laid for it in Path(unit[0]).rglob("*")))
+
+    return {path: inode for path, inode in inodes.items() if not is_changed(path)}
 
 
 def environment(env: Mapping[str, str], work: Path, registry: str) -> dict[str, str]:
