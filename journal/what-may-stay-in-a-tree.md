@@ -31,6 +31,8 @@ goes to uv or pip, which cannot know that package's files either: that gap is op
 Two wheels can share a file. Laying one would spoil the other's stamp, and each run would lay one of them again. So a package that stays is
 stamped anew if a new wheel has written one of its paths. A wrong first version also let a release that was only laid again win
 a shared file from a new one. The comparison with uv's upgrade caught it.
+That order held only among the wheels of one run: a wheel that was laid again, or removed, still took the file from one that stayed. The receipt does not say
+whose copy had won, so such a run now starts afresh. Built packages are exempt, or one that overwrites a wheel's file would be built again on every run.
 
 ## Scripts
 
@@ -87,3 +89,6 @@ with scripts, which keel now verifies itself; and laying all again after a resta
 ## Still open
 
 A stop that only the installer meets, in a local tarball or in a file that goes to pip whole, comes after the other packages have changed.
+
+`--ignore-scripts` uninstalls a built package that has no receipt, as after a restart, and one from a local archive. Either may be a namesake or revoked, and
+neither can be put back without the installer. In a hand-over, `--no-install-local` makes uv uninstall the project itself. A run without the option repairs all three.

@@ -6,3 +6,4 @@
 - **Fix:** A package with scripts is never kept when scripts run ([design](../what-may-stay-in-a-tree.md#scripts)).
 - **Test:** `tests/install/test_existing_modules.py::test_a_script_that_is_allowed_later_runs`, `tests/install/test_existing_modules.py::test_a_patch_goes_with_the_script_that_made_it`
 - **Cost:** Scripts run again on every install; not measured.
+- **Attempt to break it:** An independent tester read the change and its test, and tried no other input.

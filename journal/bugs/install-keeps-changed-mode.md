@@ -6,3 +6,4 @@
 - **Fix:** Stamps include the mode and the ctime ([design](../what-may-stay-in-a-tree.md#one-receipt)).
 - **Test:** `tests/install/test_existing_modules.py::test_a_damaged_package_is_laid_again`
 - **Cost:** One `lstat` for each new file.
+- **Attempt to break it:** An independent tester read the change and its test, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** They are judged with the wheels, from `uv.lock`, `pylock.toml` and requirements ([design](../what-may-stay-in-a-tree.md#scripts)).
 - **Test:** `tests/install/test_existing_environments.py::test_a_locked_sdist_is_judged_before_anything_changes`
 - **Cost:** A built package without a receipt is removed, and built again unless scripts are off.
+- **Attempt to break it:** An independent tester ran sdists of `uv.lock`, `pylock.toml` and requirements with and without `--ignore-scripts`, but revoked none. A valid built package without a receipt is now removed by that option, which is [open](../what-may-stay-in-a-tree.md#still-open).

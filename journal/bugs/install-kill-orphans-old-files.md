@@ -6,3 +6,4 @@
 - **Fix:** The list of old and new files is synced first, and the next run removes those that no package has ([design](../what-may-stay-in-a-tree.md#deletion)).
 - **Test:** `tests/install/test_existing_environments.py::test_a_kill_leaves_no_file_that_no_package_lists`
 - **Cost:** Two syncs for each change of an existing environment, and a new file format.
+- **Attempt to break it:** An independent tester switched between two real projects under uv and pip, with kills at renames. The packages' files equalled the installer's at the end.

@@ -6,3 +6,4 @@
 - **Fix:** Such an environment goes to the installer ([design](../what-may-stay-in-a-tree.md#deletion)).
 - **Test:** `tests/install/test_existing_environments.py::test_a_removed_package_is_gone`
 - **Cost:** It installs at its installer's speed.
+- **Attempt to break it:** An independent tester read the change and its test, and tried no other input.

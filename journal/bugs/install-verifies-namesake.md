@@ -6,3 +6,4 @@
 - **Fix:** Without a receipt it is replaced, also where it is built from an sdist ([design](../what-may-stay-in-a-tree.md#one-receipt)).
 - **Test:** `tests/install/test_existing_environments.py::test_a_namesake_from_elsewhere_is_replaced`
 - **Cost:** A tree that keel did not lay, or laid before a restart, is laid again once.
+- **Attempt to break it:** An independent tester installed the namesake from a path. Under pip, [it stayed in place of an sdist](install-verifies-namesake-of-sdist.md).

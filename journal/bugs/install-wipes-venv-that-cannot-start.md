@@ -6,3 +6,4 @@
 - **Fix:** keel makes an environment only in a folder without files, and leaves any other to uv ([design](../what-may-stay-in-a-tree.md#deletion)).
 - **Test:** `tests/install/test_existing_environments.py::test_an_environment_whose_python_cannot_start_is_left_alone`
 - **Cost:** Replacing an environment needs uv.
+- **Attempt to break it:** An independent tester read the change and its test, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** Each sends the install to the installer ([design](../what-may-stay-in-a-tree.md#scripts)).
 - **Test:** `tests/install/test_existing_modules.py::test_unusual_commands_are_the_installers_own`
 - **Cost:** Such a project installs at its installer's speed.
+- **Attempt to break it:** An independent tester read the change and its test, and tried no other input.

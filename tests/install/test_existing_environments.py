@@ -159,10 +159,11 @@ def test_a_revoked_wheel_is_not_taken_for_another_of_its_release(it, installer):
 
 @pytest.mark.parametrize("installer", ["uv", "pip"])
 @pytest.mark.parametrize("name", ["leaf", "source-only"])
-def test_a_namesake_from_elsewhere_is_replaced(it, installer, name):
-    wheel(it.dist, name, files={"stranger.py": ""})
+@pytest.mark.parametrize("by", ["name", "path"])
+def test_a_namesake_from_elsewhere_is_replaced(it, installer, name, by):
+    path = wheel(it.dist, name, files={"stranger.py": ""})
     make_venv(it)
-    it.plain("uv", "pip", "install", "--no-index", "-f", it.dist, name)
+    it.plain("uv", "pip", "install", "--no-index", "-f", it.dist, name if by == "name" else path)
     pin(it, installer, f"{name}==1.0")
     it.keel("install")
     assert len(it.installed()) == 1 and not (it.site / "stranger.py").exists()
@@ -190,6 +191,29 @@ def test_wheels_that_share_a_file_both_stay(it):
     it.require("z-under==1.0", "b-under==1.0")
     it.keel("install")
     assert "checked 2 packages in place" in it.keel("install").stdout
+
+
+def test_a_wheel_that_is_laid_again_takes_no_file_from_one_that_stays(it):
+    it.require("a-over==1.0", "z-under==1.0")
+    it.keel("install")
+    (it.site / "z_under/__init__.py").touch()
+    it.keel("install")
+    assert (it.site / "shared.py").read_text() == "over = 1\n"
+    assert "checked 2 packages in place" in it.keel("install").stdout
+
+
+def test_a_wheel_that_goes_takes_no_file_from_one_that_stays(it):
+    for names in (["b-under", "z-under"], ["b-under"]):
+        it.lock(*names)
+        it.keel("install")
+    assert (it.site / "shared.py").read_text() == "under = 'b-under'\n"
+
+
+def test_a_folder_that_only_keeps_the_place_becomes_an_environment(it):
+    it.require("leaf==1.0")
+    it.write(".venv/.gitkeep", WORK)
+    it.keel("install")
+    assert it.installed() == ["leaf-1.0"] and (it.venv / ".gitkeep").read_text() == WORK
 
 
 def test_bytecode_is_written_for_packages_that_were_there(it):
@@ -227,6 +251,8 @@ def test_a_merge_conflict_installs_neither_side(it):
         (["leaf"], {}, ["leaf-1.0"]),
         (["leaf", "-e ."], {}, []),
         (["leaf", "-r more.txt"], {}, []),
+        (["app"], {"PIP_CONSTRAINT": "more.txt"}, []),
+        (["leaf"], {"PIP_CONSTRAINT": "requirements.txt"}, ["leaf-1.0"]),
         (["--no-binary=source-only", "source-only"], {}, []),
         ([], {"UV_REINSTALL_PACKAGE": "app"}, ["leaf-1.0"]),
         ([], {"UV_NO_BINARY_PACKAGE": "app"}, []),

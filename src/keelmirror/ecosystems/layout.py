@@ -65,6 +65,10 @@ class OutOfDate(KeelError):
     """The lockfile does not match its project, and the installer would refuse it too."""
 
 
+class CannotStay(Exception):
+    """A package that was to stay must be laid after all, so the install starts afresh."""
+
+
 class LockedArchive(NamedTuple):
     """One archive of the tree, however many places it has there."""
 

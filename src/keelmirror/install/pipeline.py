@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 from keelmirror.client.client import Beginning, Client
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.layout import (
+    CannotStay,
     InstallerCommand,
     InstallRequest,
     Layout,
@@ -18,7 +19,7 @@ from keelmirror.ecosystems.layout import (
 )
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
 from keelmirror.install.planning import plan
-from keelmirror.install.stager import OtherArchive, Stager, Tree
+from keelmirror.install.stager import Stager, Tree
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
 from keelmirror.install.store.spares import Spares
@@ -65,7 +66,7 @@ async def install(
     while True:
         try:
             done = await _attempt(client, request, show, begun, spares, unpackers)
-        except OtherArchive:
+        except CannotStay:
             request, unpackers = request._replace(afresh=True), None
             continue
         if not done.absent:

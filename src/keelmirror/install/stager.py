@@ -16,6 +16,7 @@ from threading import Lock
 from keelmirror.client.cache import Bytes
 from keelmirror.client.downloads import Arrival
 from keelmirror.ecosystems.layout import (
+    CannotStay,
     InstallerCommand,
     Layout,
     LockedArchive,
@@ -34,10 +35,6 @@ from keelmirror.wire.frames import INLINE_LIMIT
 AT_ONCE = 32
 REUSED_BYTES = 2 << 20
 UNPACKED_BYTES = 256 << 10
-
-
-class OtherArchive(Exception):
-    """A package that was to stay came from other bytes than the catalog's."""
 
 
 @dataclass
@@ -110,7 +107,7 @@ class Stager:
                     f"the lockfile does not say which file of {archive.target} it means"
                 )
             if archive.laid_from and archive.laid_from != entries[0].digest:
-                raise OtherArchive
+                raise CannotStay
             if archive.only_judged and all(name == "sha256" for name, _ in archive.hashes):
                 _check_hashes(archive, entries[0], {})
         for job in self._jobs:  # which may add more

@@ -92,7 +92,8 @@ def _choose_environment(request: InstallRequest) -> tuple[Path, Interpreter, boo
     first = Path(found.executable).parents[1]
     if found.is_virtual and not wanted and first != Path(sys.prefix):
         return first, found, False
-    if not is_vacant(local):  # it may be a Python of its own, such as conda's
+    is_placeholder = local.is_dir() and all(it.startswith(".") for it in os.listdir(local))
+    if not (is_placeholder or is_vacant(local)):  # it may be a Python of its own, such as conda's
         raise KeelError(
             f"{local} is no virtual environment, and is not empty"
             "\nnext: activate a virtual environment, or name one with --python"

@@ -200,9 +200,13 @@ def unavoidable_build(
 ) -> str | None:
     """What pip could build in spite of --only-binary, which holds only for what it looks up."""
     try:
-        for key in _settings(request, root).keys() & {"editable", "requirement", "group"}:
+        settings, queue = _settings(request, root), [it.resolve() for it in files]
+        for key in settings.keys() & {"editable", "requirement", "group"}:
             return f"pip's option --{key} is set"
-        queue = [it.resolve() for it in files]
+        for value in settings.get("constraint", "").split():
+            if not (place := local_path(value, request.folder)):
+                return "pip's option --constraint names a URL"
+            queue.append(place.resolve())
         for path in queue:  # which grows meanwhile
             if holds_lock(path):
                 if name := _locked_source(path, interpreter):

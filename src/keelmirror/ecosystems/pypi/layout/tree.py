@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from keelmirror.ecosystems.layout import (
+    CannotStay,
     InstallerCommand,
     InstallRequest,
     Layout,
@@ -92,6 +93,7 @@ class PythonLayout(Layout):
         self.warnings: list[str] = []
         self._style, self._site = style, environment.site
         self.receipt, self._kept = Receipt(request, environment), set[str]()
+        self._sdists: set[str] = set()  # the packages that are to come from one of the catalog's
         self._laid: dict[str, Origin] = {}
         self._built: dict[str, Origin] = {}  # once the installer has run
         self._bytecode: dict[str, Future[StoredPackage]] = {}
@@ -120,6 +122,7 @@ class PythonLayout(Layout):
         old, is_wheel = self.receipt.origin(name), filename.endswith(".whl")
         if not is_wheel:
             self.left_to_installer.add(name)
+            self._sdists.add(name)
         if (
             old
             and (old.filename, old.requested) == (filename, self.is_requested(name))
@@ -178,6 +181,7 @@ class PythonLayout(Layout):
             environment.stage(skeleton := self._skeleton.result(), tree)
             old = [it for _, it in sorted(environment.installed.items()) if self._goes(it)]
             old_files = {path for it in old for path in self._files_to_remove(it)}
+            self._check_kept_files(old_files, wheels)
             remove = paths_to_remove(self.root, self._site, old_files, self._style.installer)
             overridden = self._settle_shared_files(wheels, tree)
             for wheel in wheels:
@@ -211,13 +215,25 @@ class PythonLayout(Layout):
         """An installer keeps a release that it finds, whichever archive that has come from."""
         if old.name not in self.left_to_installer:
             return old.name in self.extraneous or old.name in self.wheels
-        if place := old.read("direct_url.json"):  # judged only if the installer runs
+        if old.name not in self._sdists and (place := old.read("direct_url.json")):
+            # Such an archive is judged only if the installer runs.
             return self.request.ignore_scripts and '"archive_info"' in place
         return old.name not in self._kept
 
     def _is_laid_again(self, name: str) -> bool:
         old, wheel = self.environment.installed.get(name), self.wheels.get(name)
         return bool(old and wheel and wheel.info == os.path.basename(old.folder))
+
+    def _check_kept_files(self, old_files: set[str], wheels: Sequence[Wheel]) -> None:
+        """A wheel that stays may lose a file only to a new release, as under the installer."""
+        lost = set(old_files)
+        for wheel in wheels if lost else ():
+            if not self._is_laid_again(wheel.name):
+                lost.difference_update(wheel.written, (to for _, to in wheel.destinations()))
+        for name in self._kept - self._sdists if lost else ():
+            files = self.environment.installed[name].files(self._site)
+            if any(not it.endswith(".pyc") for it in lost & files):
+                raise CannotStay
 
     def _files_to_remove(self, old: Distribution) -> set[str]:
         """A power cut can empty a RECORD. A wheel of the same release then replaces its files."""
