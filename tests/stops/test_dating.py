@@ -88,7 +88,7 @@ def test_a_leader_without_a_majority_dates_nothing(make_cluster):
 def test_a_hold_that_waits_for_an_upstream_undoes_no_release(make_cluster, monkeypatch, tmp_path):
     async def slow_listing(*_):
         await asyncio.to_thread(write, cluster, release(PROJECT))
-        return {}
+        return {}, set()
 
     async def holding():
         config = replace(cluster.admin_config, upstreams={"pypi": "http://127.0.0.1:1"})

@@ -17,7 +17,7 @@ from keelmirror.verify.roots import Root
 from keelmirror.wire.writes import Publish, Stop
 from tests.support.authority import upload
 
-ADMIN = Grant("admin", ("publish", "revoke", "admin", "intake"))
+ADMIN = Grant("admin", ("read", "publish", "revoke", "admin", "intake"))
 OFFLINE, REPLICA, OTHER = (SigningKey(bytes([n]) * 32) for n in range(3))
 ROOT = Root(make_root(None, [OFFLINE], [REPLICA.public])[0])
 NOW = 1_700_000_000
