@@ -27,12 +27,11 @@ from keelmirror.node.server import sole_use
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.tokens import auditing_token
+from keelmirror.verify.forks import REPAIR_MARGIN
 from keelmirror.verify.leaves import AuditEvent, setting_key
 from keelmirror.verify.records import Record
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import encode
-
-MARGIN = 1_000_000  # above every version and index that is found
 
 
 @dataclass
@@ -105,7 +104,7 @@ async def rebuild(
             seen += copy.view().version, position_of(copy.view()).index
         # Clients may have seen more than any node still has, but not a thousand beats a second.
         start = max(
-            SYSTEM.wall(), max(seen) + MARGIN, (alarm.cause.index if alarm.cause else 0) + 1
+            SYSTEM.wall(), max(seen) + REPAIR_MARGIN, (alarm.cause.index if alarm.cause else 0) + 1
         )
         result = Repaired(version=start, unused=gathering.unused())
         merged = _merge_all(config, copies, result)
