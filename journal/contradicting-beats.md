@@ -20,7 +20,11 @@ is above the earlier beat's date, and half a million above both versions. Writes
 
 Comparing indexes and versions is not enough. After a snapshot that is hours old, the index stays below the client's for
 hours, and those beats look like a mirror's replays. Their dates give them away: an earlier index with a lower version,
-dated more than a beat's lifetime later, counts as a contradiction too.
+dated more than a beat's lifetime later, is suspect.
+
+At first that counted as a contradiction by itself. An independent tester then put a lone replica's fast clock right and published once,
+and every used machine refused until a repair. No comparison of dates tells the two apart, since the client's bound comes from the same
+clock. So the client now sends the replicas a nonce, and saves the contradiction only if their signed index is below its own beat's.
 
 A saved root that the trusted root's offline keys have signed is this cluster's, with or without a chain. It is still not
 adopted. If it is later, its beat is kept and nothing is released until a mirror has supplied the roots between. If it is
@@ -29,6 +33,6 @@ earlier, the state does not count as lost.
 ## Cost, and what is left
 
 - Machines that saw a contradiction are down until `keel repair`, also for valid files.
-- If a majority's clocks are put back by over 85 s, a beat from before that, shown after a later write, is taken for a contradiction. A repair ends that too.
+- A suspect beat is not saved. A client that gets no answer from the replicas learns nothing lasting from it.
 - A client that saw none of the other history before that overtook its own cannot tell.
 - Retiring one key of a beat that has a bare majority ends the refusal, as it drops such a head.

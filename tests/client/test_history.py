@@ -13,6 +13,7 @@ from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tuf_files import make_root
 from keelmirror.verify.roots import Root
+from tests.client.test_trusted import ask_time
 from tests.support.cluster import eventually
 from tests.support.fetching import publish
 from tests.support.signing import (
@@ -85,8 +86,14 @@ async def test_a_contradiction_outlasts_later_beats_and_restarts(tmp_path, rival
     first, second = (Trusted(TRUSTING, tmp_path, clock) for _ in range(2))
     show(first, head(statement(50, 5), KEYS[1:]))
     with suppress(BadAnswer):
-        show(first if seen_by == "one process" else second, head(RIVALS[rival]))
+        show(witness := first if seen_by == "one process" else second, head(RIVALS[rival]))
     await first.sync()
+    if RIVALS[rival].index < 50:  # a date proves nothing, but the replicas' own index does
+        witness.reload()
+        show(witness, head(RIVALS[rival]))
+        assert witness.wants_time()
+        ask_time(witness, clock, dated, index=21)
+        await witness.sync()
     await second.sync()
 
     trusted = Trusted(TRUSTING, tmp_path, clock)
@@ -101,6 +108,18 @@ async def test_a_contradiction_outlasts_later_beats_and_restarts(tmp_path, rival
         show(trusted, head(statement(99, 9, dated, keys=2), KEYS[1:], roots))
     await trusted.sync()
     assert is_fresh(trusted) and is_fresh(Trusted(TRUSTING, tmp_path, clock))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_beat_from_before_a_clock_was_put_back_contradicts_nothing(tmp_path, order):
+    trusted = Trusted(TRUSTING, tmp_path, clock := HandClock())
+    for says in (statement(20, 4, dated=START + 300_000), statement(50, 5))[::order]:
+        show(trusted, head(says))
+        await trusted.sync()
+    ask_time(trusted, clock, START, index=50)
+    await trusted.sync()
+    assert is_fresh(trusted) and not trusted.wants_time()
+    assert is_fresh(Trusted(TRUSTING, tmp_path, clock))
 
 
 @pytest.mark.parametrize("keys", [KEYS, NEW_KEYS], ids=["renewed", "rotated"])

@@ -99,3 +99,18 @@ def test_a_fast_replica_nearby_does_not_outvote_a_sound_one_far_away(make_cluste
     with slow_link(cluster.url("authority-2"), round_trip=0.5) as far:
         cluster.detour("mirror-0", {"authority-2": far.url})
         fetch(cluster, cluster.url("mirror-0"), 0)
+
+
+def test_a_replicas_clock_that_is_put_back_is_no_second_history(cluster, tmp_path):
+    def installs_under_a_beat_from(hours):
+        words = "fetch", BAD, "--to", cluster.base / "out", "--timeout", 3, "--json"
+        said = cluster.keel(*words, home=HOME, code=None)
+        return not said.returncode and round((said.json["dated"] - time.time()) / HOUR) == hours
+
+    cluster.stop("authority-0")
+    clock = WrongClock(cluster, "authority-0", HOUR)
+    cluster.start("authority-0")
+    eventually(lambda: installs_under_a_beat_from(1))
+    clock.set(0)
+    publish(cluster, tmp_path, "later")
+    eventually(lambda: installs_under_a_beat_from(0))

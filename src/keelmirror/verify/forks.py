@@ -23,5 +23,13 @@ def contradict(one: Statement, other: Statement) -> bool:
     old, new = sorted((one, other), key=lambda each: each.index)
     if new.version == old.version:
         return new.record != old.record
-    # An authority that went back signs its earlier indexes again, with later dates.
-    return new.version < old.version or old.dated > new.dated + new.lifetime
+    return new.version < old.version
+
+
+def may_be_signed_again(says: Statement, head: Statement) -> bool:
+    """An authority that went back signs its earlier indexes again, with later dates.
+
+    A beat from before its clock was put back looks the same, so this proves nothing.
+    """
+    earlier = says.index < head.index and says.version < head.version
+    return earlier and says.dated > head.dated + head.lifetime

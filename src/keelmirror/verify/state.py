@@ -7,7 +7,7 @@ from keelmirror.errors import BadAnswer
 from keelmirror.verify import beats, stamps
 from keelmirror.verify.beats import Beat, Statement
 from keelmirror.verify.bounds import Bound, Clocks, Moment
-from keelmirror.verify.forks import Fork, contradict
+from keelmirror.verify.forks import Fork, contradict, may_be_signed_again
 from keelmirror.verify.leaves import Packed
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NoncePath, Stamp
@@ -46,6 +46,8 @@ class TrustedState:
         self.on_disk: Statement | None = None  # the owner sets it, once a head is durable
         self.forgot = False  # the stored state was unusable, and the versions seen are lost
         self.fork: Fork | None = None
+        # What a beat may have shown, and when (since boot). The replicas' next answer decides.
+        self._suspected: tuple[Fork, int] | None = None
         self._signers: tuple[bytes, ...] = ()
         self._awaited_root = 0  # the version of a saved root that no chain has led to yet
         self._forget_time()
@@ -81,8 +83,11 @@ class TrustedState:
             return
         if self.head and contradict(self.head, says):
             self.fork = Fork.of(self.head, says, signers)
+        elif self.head and may_be_signed_again(says, self.head):
+            fork = Fork.of(self.head, says, signers)
+            self._suspected = self._suspected or (fork, self._clocks.since_boot())
         elif not self.head or (says.index > self.head.index and says.keys >= self.head.keys):
-            self.head, self._signers, self.fork = says, signers, None
+            self.head, self._signers, self.fork, self._suspected = says, signers, None, None
             now = Moment.on(self._clocks)
             if self._bound and self._time_by(self._bound, now) is None:
                 self._bound, self.asked_time = None, -RENEW_MS
@@ -144,6 +149,11 @@ class TrustedState:
         # Each answer suffices, so an index that is too high lasts only until the next.
         if reading.index is not None and sent.since_boot >= self.asked_time:
             self.asked_time, self.current_index = sent.since_boot, reading.index
+        if self._suspected and reading.index is not None and sent.since_boot >= self._suspected[1]:
+            # One of any majority has stored the head's entry, unless the authority has lost it.
+            if self.head and reading.index < self.head.index:
+                self._take_fork(self._suspected[0])
+            self._suspected = None
 
     def _forget_time(self) -> None:
         self._bound, self._wall_is_behind = None, False
@@ -175,7 +185,7 @@ class TrustedState:
         return self._bound is not None
 
     def wants_index(self) -> bool:
-        return self.forgot and not self.current_index
+        return bool(self._suspected) or (self.forgot and not self.current_index)
 
     def wants_time(self) -> bool:
         """Whether a nonce should be sent even though nothing has been refused."""
