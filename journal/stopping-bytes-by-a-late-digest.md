@@ -25,6 +25,20 @@ no longer knows by then whether the revocation came from a review.
 Only the last was built. The stopped file is then like an npm tarball whose digest is not known, and intake downloads
 it. `inspected`, which a listed file did not use, says that intake has hashed it. So does an `origin` beside a digest, in older data.
 
+### When the file cannot be had
+
+An independent tester showed that this was a leak that 0.3.0 lacked. Registries delete malware, so the download failed in the
+usual case. The revocation exited 0, the stated digest was gone from the catalog, and a true copy installed for good.
+
+The digest is now set aside in `origin`, which needs no new field. If the bytes do not match it, intake takes their own digest, so
+that a later deletion cannot bring the false one back. If the page or the file cannot be had, also in an outage, intake hands the stated
+digest back, and it is held like a late one. It still counts as unchecked, so a later revocation erases nothing by it. Marking it as
+`inspected` would have been shorter, and would have lost that.
+
+So the second option's drawback is accepted after all, in a narrow form. An upstream that states a false hash and serves nothing
+gets a package held until a person releases it, and one that is published here only after a person's revocation. A refusal
+that can be ended is better than a leak that nobody sees.
+
 ## What is left
 
 A stated digest that no other listed file has is still revoked or held unchecked. So a false one reaches bytes that are first listed

@@ -47,3 +47,45 @@ def test_a_true_copy_is_stopped_once_intake_has_checked_the_hash(make_site, stop
     else:
         site.cluster.revoke(JUNK)
     site.becomes(SOUND, "revoked" if "preview" in stop else "held")
+
+
+def listed_beside(site, name, *, same_bytes):
+    """Lists `junk` under the hash of an admitted package. Returns the path of its file."""
+    other = site.upstream.add_python(name)
+    if same_bytes:
+        data = site.upstream.files["/files/" + other["filename"]]
+        site.upstream.add_file("junk", "junk-1.0-py3-none-any.whl", data)
+    else:
+        site.upstream.add_python("junk", listed={"hashes": other["hashes"]})
+    site.fetch(f"pkg:pypi/{name}@1.0")
+    assert site.listing("junk")
+    return "/files/junk-1.0-py3-none-any.whl"
+
+
+def stop_junk(site, stop):
+    if stop == "advisory":
+        site.upstream.advisories = [advisory("MAL-1", "PyPI", "junk", ["1.0"])]
+    else:
+        site.cluster.revoke(JUNK)
+
+
+@pytest.mark.parametrize("stop", ["advisory", "revocation"])
+def test_a_copy_is_held_if_upstream_has_deleted_the_stopped_file(make_site, stop):
+    site = make_site(feed="/feed.json")
+    del site.upstream.files[listed_beside(site, "sound", same_bytes=True)]
+    stop_junk(site, stop)
+    site.becomes(SOUND, "held")
+    if stop == "advisory":
+        site.cluster.revoke(JUNK)
+        assert site.state(SOUND) == "held", "a hash that nobody has checked erases nothing"
+
+
+@pytest.mark.parametrize("stop", ["advisory", "revocation"])
+def test_a_false_hash_gives_way_to_the_files_own(make_site, stop):
+    site = make_site(feed="/feed.json")
+    data = site.upstream.files[listed_beside(site, "sound", same_bytes=False)]
+    site.upstream.add_file("copy", "copy-1.0-py3-none-any.whl", data)
+    site.fetch("pkg:pypi/copy@1.0")
+    stop_junk(site, stop)
+    site.becomes("pkg:pypi/copy@1.0", "held")
+    assert site.state(SOUND) == "allowed"

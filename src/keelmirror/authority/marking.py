@@ -50,8 +50,9 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
         plan.amend(key, _in_state(entry, by_name))
         return
     stop = _stop_of_bytes(entry, by_name, leaves, old)
-    if _stops_more(stop, old) and is_disputed(plan, key, entry):
-        plan.amend(key, _in_state(replace(entry, digest=b""), by_name))
+    unobtainable = entry.disputed and type(stop) is HeldBytes
+    if _stops_more(stop, old) and not unobtainable and is_disputed(plan, key, entry):
+        plan.amend(key, _in_state(set_aside(entry), by_name))
         return
     spread = stop and plan.amend(tombstone_key(entry.digest), stop)
     new = isinstance(stop, Tombstone) and stop is not old
@@ -64,10 +65,16 @@ def is_disputed(plan: Overlay, key: bytes, entry: Entry) -> bool:
     """Whether a stop would reach another name by a digest that only upstream vouches for.
 
     Such a file is stopped without its digest, which intake then learns from its bytes.
+    If it cannot get those, the stated digest is held, but never revoked.
     """
     if not entry.unchecked or type(plan.stop_of(entry.digest)) is Tombstone:
         return False
     return any(it.state is not State.REVOKED for _, it in plan.others_naming(key, entry))
+
+
+def set_aside(entry: Entry) -> Entry:
+    """A file without its stated digest, which becomes `Entry.disputed`."""
+    return replace(entry, digest=b"", origin=f"sha256:{entry.digest.hex()}")
 
 
 def _stops_more(new: Tombstone | HeldBytes | None, old: Tombstone | HeldBytes | None) -> bool:

@@ -5,7 +5,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from keelmirror.authority.marking import active, free_former, is_disputed, mark, sweep
+from keelmirror.authority.marking import active, free_former, is_disputed, mark, set_aside, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Objection, StopStep
 from keelmirror.ecosystems import ecosystem
@@ -93,7 +93,7 @@ def stop(plan: Overlay, step: StopStep) -> None:
 
 def _undisputed(plan: Overlay, key: bytes, entry: Entry) -> Entry:
     if entry.role is FileRole.CODE and is_disputed(plan, key, entry):
-        plan.put(key, entry := replace(entry, digest=b""))
+        plan.put(key, entry := set_aside(entry))
     return entry
 
 

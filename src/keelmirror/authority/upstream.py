@@ -14,6 +14,7 @@ from keelmirror.authority.marking import (
     is_disputed,
     mark,
     passed_holds,
+    set_aside,
     sweep,
 )
 from keelmirror.authority.overlay import Files, Overlay, cost_of
@@ -94,12 +95,17 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     key, entry = step.key, step.entry
     old = plan.find(key, entry)
     unknown = old and old.state is State.REVOKED and not old.digest
+    if entry.disputed and not entry.dropped:  # intake cannot get the file
+        if not old or old.digest or old.disputed != entry.digest:
+            return None
+        entry = replace(old, digest=entry.digest, state=State.SEEN)
     if old and old.state is entry.state is State.SEEN and old.digest == entry.digest:
         entry = replace(entry, inspected=entry.inspected or old.inspected)
     if entry.digest and not entry.dropped and (unknown or not old or old.state is State.SEEN):
         entry = _with_late_digest(plan, key, entry, old)
     if old and unknown and not entry.dropped:
-        return mark(plan, key, replace(old, digest=entry.digest, size=entry.size, role=entry.role))
+        learnt = replace(old, digest=entry.digest, size=entry.size, role=entry.role)
+        return mark(plan, key, replace(learnt, origin=entry.origin))
     if old and old.state is not State.SEEN:
         if step.again and old.blob == entry.blob and old.state is not State.REVOKED:
             new = replace(old, manifest=entry.manifest, metadata=entry.metadata)
@@ -111,7 +117,7 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
         return None  # its holds on those bytes could never end
     holds = old.holds if old else ()
     if entry.dropped:
-        if old:
+        if old and (old.digest or not (old.disputed and is_stopped(old))):  # its copies come first
             plan.amend(key, dropped(old))
         return None
     published = entry.published or (old and old.published) or now
@@ -128,8 +134,8 @@ def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None
     revoked = old if old and old.state is State.REVOKED else file.ruling(owners)
     if revoked.state is not State.REVOKED or entry.role is not FileRole.CODE:
         return entry
-    if is_disputed(plan, key, entry):
-        return replace(entry, digest=b"")
+    if not entry.disputed and is_disputed(plan, key, entry):
+        return set_aside(entry)
     bytes_, stop = Target(digest=entry.digest), plan.stop_of(entry.digest)
     others = [row for row in plan.files_of(bytes_) if row[1].state is not State.REVOKED]
     if not others or not isinstance(stop := stop or HeldBytes(entry.digest), HeldBytes):

@@ -231,7 +231,7 @@ def plain_address(page: str, link: str) -> str:
 def is_contradicted(entry: Entry, hashes: Mapping[str, str]) -> bool:
     """Whether these name other bytes than the entry's."""
     name, _, start = entry.origin.partition(":")
-    known = {name: start, "sha256": entry.digest.hex()}
+    known = {name: start, "sha256": (entry.digest or entry.disputed).hex()}
     return any(not text.startswith(known.get(name, "")) for name, text in hashes.items())
 
 

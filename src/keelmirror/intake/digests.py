@@ -8,9 +8,12 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
 from keelmirror.errors import KeelError
+from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
@@ -18,7 +21,7 @@ from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent
 from keelmirror.node.lanes import each
-from keelmirror.verify.leaves import Blob, Entry
+from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire.writes import Take
 
@@ -40,9 +43,24 @@ def _lacks_digest(entry: Entry) -> bool:
     return not entry.digest and is_stopped(entry)
 
 
+def _as_stated(entry: Entry) -> Entry:
+    return replace(entry, digest=entry.disputed, state=State.SEEN, manifest=None)
+
+
+async def _hashed(registry: Registry, remote: Remote, disputed: bool) -> Entry:
+    try:
+        async with registry.file(remote) as (package, _):
+            return remote.hashed(package.entry)
+    except WrongBytes:
+        if not disputed:
+            raise
+    # Its own digest replaces the false one, which a later deletion would otherwise bring back.
+    return await _hashed(registry, remote._replace(hashes={}), False)
+
+
 class DigestLearner:
     """Where upstream states no SHA-256, or one that another name has, each file is downloaded,
-    hashed and thrown away.
+    hashed and thrown away. If it cannot be had, the stated one has to do.
     """
 
     def __init__(
@@ -99,24 +117,32 @@ class DigestLearner:
             return file.version in versions and self._reconciler.is_stopped(file.seen)
 
         remotes: list[Remote] = []
-        with suppress(Absent):
-            remotes = await registry.files_of(project.project, versions)
+        failure: KeelError | None = None
+        try:
+            with suppress(Absent):
+                remotes = await registry.files_of(project.project, versions)
+        except KeelError as error:
+            failure = error
         remotes = list(filter(is_lacking, remotes))
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
-        failure = None
+        disputed = {name: it for name, it in lacking.items() if it.disputed and not it.digest}
+        for remote in remotes[FILES_A_TURN:]:
+            disputed.pop(remote.filename, None)
         for remote in remotes[:FILES_A_TURN]:
             try:
-                await self._save(registry, remote)
+                entry = await _hashed(registry, remote, remote.filename in disputed)
+                disputed.pop(remote.filename, None)
+                await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})
             except KeelError as error:
                 failure = error
+        if disputed:
+            await self._save(registry, list(map(_as_stated, disputed.values())), {})
         if failure:
             raise failure
         return len(remotes) <= FILES_A_TURN
 
-    async def _save(self, registry: Registry, remote: Remote) -> None:
-        async with registry.file(remote) as (package, _):
-            entry = remote.hashed(package.entry)
-        index = await self._saver.save(
-            [Take(entry, registry.source)], {Blob.of(remote.manifest): remote.manifest}
-        )
+    async def _save(
+        self, registry: Registry, entries: list[Entry], contents: dict[Blob, bytes]
+    ) -> None:
+        index = await self._saver.save([Take(it, registry.source) for it in entries], contents)
         await self._reconciler.signed_catalog.briefly(30, index)  # or it would be fetched again

@@ -5,6 +5,7 @@ project's listing, a release and a single file are each everything under one key
 say where to look: names can share one, so readers go by the full names in the leaves.
 """
 
+import re
 from collections.abc import Callable
 from enum import IntEnum
 from functools import lru_cache
@@ -113,7 +114,9 @@ class Entry(Strict, frozen=True, tag=0):
     state: State = State.ALLOWED
     reason: str = ""
     bundles: bool = False  # it holds other packages, which its manifest names
-    origin: str = ""  # an upstream's `ALGORITHM:HEX` for it, shortened, where that is no SHA-256
+    origin: str = (
+        ""  # an upstream's `ALGORITHM:HEX` for it, shortened if no SHA-256. See `disputed`
+    )
     dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
     holds: tuple[Hold, ...] = ()
     manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file
@@ -127,10 +130,18 @@ class Entry(Strict, frozen=True, tag=0):
 
     @property
     def unchecked(self) -> bool:
-        """Whether its digest is only upstream's word. With an `origin`, upstream stated none."""
-        return (
-            self.state is State.SEEN and bool(self.digest) and not (self.inspected or self.origin)
-        )
+        """Whether its digest is only upstream's word. With another `origin`, it stated none."""
+        hashed = self.inspected or (self.origin and not self.disputed)
+        return self.state is State.SEEN and bool(self.digest) and not hashed
+
+    @property
+    def disputed(self) -> bytes:
+        """The SHA-256 that upstream stated for a stopped file, if another name had it too.
+
+        It is kept whole in `origin`, and is the `digest` again only if the file cannot be had.
+        """
+        stated = re.fullmatch("sha256:([0-9a-f]{64})", self.origin) if self.origin else None
+        return bytes.fromhex(stated[1]) if stated else b""
 
     @property
     def blob(self) -> Blob:
