@@ -6,3 +6,4 @@
 - **Fix:** It limits the field and each leaf, and ends a part by bytes too. See [What the leader checks](../what-the-leader-checks.md).
 - **Test:** `tests/authority/test_leader_checks.py::test_an_op_that_is_too_large_is_rejected`
 - **Cost:** Each changed leaf is encoded once more; not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

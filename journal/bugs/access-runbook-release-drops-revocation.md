@@ -6,3 +6,4 @@
 - **Fix:** It ends only by a release of its own target, and nothing is exempted from it. See [What the leader checks](../what-the-leader-checks.md).
 - **Test:** `tests/incident/test_second_person.py::test_a_waiting_revocation_ends_only_when_it_is_named`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** Each issuer has its own. See [What the leader checks](../what-the-leader-checks.md).
 - **Test:** `tests/signin/test_rules.py::test_those_who_wait_for_one_issuer_take_no_place_of_anothers` (not seen to fail without the fix, since it calls code that the fix added)
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

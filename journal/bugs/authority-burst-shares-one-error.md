@@ -6,3 +6,4 @@
 - **Fix:** A revocation that does not decode travels alone. See [What the leader checks](../what-the-leader-checks.md).
 - **Test:** `tests/authority/test_leader_checks.py::test_a_malformed_revocation_fails_no_other_of_its_burst`
 - **Cost:** The client decodes each revocation of a burst once; not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

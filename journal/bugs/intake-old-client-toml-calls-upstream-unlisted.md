@@ -5,3 +5,4 @@
 - **Fix:** Before it gives up on a package, a client proves what intake has announced in the catalog.
 - **Test:** tests/intake/test_earlier_configuration.py::test_the_catalog_tells_it_of_the_upstream
 - **Cost:** One more proof for each version of the catalog, when a package is missing in an ecosystem with no configured upstream.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -5,3 +5,4 @@
 - **Fix:** It is this cluster's if the same offline keys signed it. See [beats that contradict each other](../contradicting-beats.md).
 - **Test:** tests/client/test_history.py::test_a_later_configuration_knows_the_saved_root_for_its_own_clusters
 - **Cost:** A few signature checks at one start.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

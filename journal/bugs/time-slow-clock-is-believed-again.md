@@ -5,3 +5,4 @@
 - **Fix:** A signed time comes before the wall clock, which counts only with `trust-clock`. The finding is saved, and only a signed time clears it. See [what a client's clocks may say](../what-a-clock-may-say.md).
 - **Test:** tests/client/test_time_bound.py::test_a_trusted_clock_that_was_behind_counts_again_only_once_it_is_checked
 - **Cost:** Trusted state format 4.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -5,3 +5,4 @@
 - **Fix:** The bound is void once the wall clock has gained over 2 s on the timer. See [what a client's clocks may say](../what-a-clock-may-say.md).
 - **Test:** tests/faults/test_client_clocks.py::test_an_agent_that_was_suspended_does_not_go_by_its_silent_connections
 - **Cost:** A wall clock that is stepped ahead makes the machine ask the time again, and refuse if nobody answers. Trusted state format 4.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.
