@@ -3,13 +3,11 @@
 from tests.migration.upgrading import old_cluster
 from tests.support.installing import installed, keel_install, lock
 from tests.support.packages import npm_tarball
-from tests.support.released import released_keel
-
-RECEIPTS_1 = "131b0f5999f7f2894937a7cc0be7483aeaeabe7f"
+from tests.support.released import RELEASE_0_3_0, released_keel
 
 
 def test_it_is_laid_again_from_the_old_store_and_then_stays(releases, tmp_path_factory, tmp_path):
-    with old_cluster(tmp_path_factory, released_keel(releases, RECEIPTS_1)) as site:
+    with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_3_0)) as site:
         site.old.publish(tarball := npm_tarball(site.dist, "lib"))
         keel_install(site.old, project := lock(tmp_path / "project", tarball), "--no-agent")
         site.old.down()

@@ -4,9 +4,7 @@ from keelmirror.client.trusted import FORMAT, StoredFacts, Trusted
 from keelmirror.trust.clock import SYSTEM
 from tests.migration.upgrading import answer, old_cluster
 from tests.support.packages import wheel
-from tests.support.released import released_keel
-
-RELEASE_0_3_0 = "131b0f5999f7f2894937a7cc0be7483aeaeabe7f"
+from tests.support.released import RELEASE_0_3_0, released_keel
 
 
 def test_it_keeps_its_beat_and_facts_and_asks_the_time_again(tmp_path_factory, releases):

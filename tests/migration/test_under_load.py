@@ -14,7 +14,7 @@ from tests.migration.upgrading import answer, assert_states, old_cluster
 from tests.support.authority import healthy, leader
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
-from tests.support.released import FORMAT_2, RELEASED, released_keel
+from tests.support.released import FORMAT_2, RELEASE_0_3_0, RELEASED, released_keel
 from tests.support.tools import VENV
 
 UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
@@ -112,3 +112,28 @@ def test_no_install_fails_and_no_write_is_lost(tmp_path_factory, releases, commi
             site.wait_migrated()
         assert {node["software"] for node in new.status()["nodes"]} == {__version__}
         assert_states(new, load.states | {"pkg:pypi/public@1.0": "allowed"})
+
+
+def test_an_upgrade_from_0_3_0_fails_no_install_and_loses_no_write(tmp_path_factory, releases):
+    program = released_keel(releases, RELEASE_0_3_0)
+    with old_cluster(tmp_path_factory, program, intake=True, authorities=3) as site:
+        old, new = site.old, site.new
+        site.upstream.add_python("public", "1.0")
+        old.publish(wheel(site.dist, "steady"))
+        load = Load(old)
+        with load.running():
+            load.keel = new
+            load.carry_on()
+            for name in (*new.names("mirror"), *new.names("signer"), "intake-0"):
+                new.restart(name)
+            load.carry_on()
+            assert software(new, "authority") == {"0.3.0"}
+            last = leader(new)
+            for name in sorted(new.names("authority"), key=lambda name: name == last):
+                new.restart(name)
+                healthy(new, name)
+                load.carry_on()
+        assert {node["software"] for node in new.status()["nodes"]} == {__version__}
+        expected = load.states | {"pkg:pypi/public@1.0": "allowed"}
+        assert_states(new, expected)
+        assert_states(old, expected)  # a machine that was forgotten still installs
