@@ -46,6 +46,9 @@ def test_a_tarball_is_refused_with_what_it_bundles_and_only_then(cluster, page, 
     page.locator("#who .bundlers").get_by_text("bad@").click()
     expect(page.locator("#package h2")).to_have_text("pkg:npm/bad@1.0.0 refused")
     expect(page.locator("#package .reason")).to_contain_text("bundles pkg:npm/inner@1.0.0: steals")
+    for name, state in (("bad", "refused"), ("good", "allowed")):
+        page.evaluate(f"location.hash = 'target=pkg:npm/{name}'")
+        expect(page.locator("#files tr", has_text=f"{name}-").locator(".pill")).to_have_text(state)
 
 
 def test_the_result_of_a_hold_is_dated_and_green_only_while_it_stands(cluster, page, tmp_path):

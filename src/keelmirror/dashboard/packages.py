@@ -28,7 +28,10 @@ async def describe_package(view: View, store: BlobStore, target: Target) -> Fiel
     pace = TimeSlicer()
     for _, leaf in leaves:
         if type(leaf) is Entry and target.names(leaf) and not leaf.dropped:
-            files.append((Target.of(leaf), _file_fields(leaf)))
+            fields = _file_fields(leaf)
+            if leaf.bundles and (said := await as_installed(view, store, Target.of(leaf))).bundled:
+                fields |= {"state": said.text, "reason": said.reason}
+            files.append((Target.of(leaf), fields))
         if pace.due():
             await pace.rest()
     files = await in_order(files, lambda row: target_order(row[0]))

@@ -9,7 +9,7 @@ import { fullReach } from "./reach.js";
 import { choose, href, state } from "./state.js";
 import { whoCard } from "./who.js";
 
-const STATES = ["revoked", "held", "allowed", "not admitted"];
+const STATES = ["revoked", "held", "refused", "allowed", "not admitted"];
 const COLUMNS = ["release", "version", "filename", "sha256", "size", "published", "state", "reason"];
 
 export function packageView(target) {
