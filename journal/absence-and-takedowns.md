@@ -43,6 +43,8 @@ Each look at a Maven or Go project asks for four admitted files in turn, for all
 all at the first look after a start. It is done in `look` and not in `page`, so a failing HEAD stops
 neither admissions nor witnesses. Such projects no longer use their ETag. A list can outlive its storage,
 so another file must answer. A store that loses only one kind of file is taken for a removal.
+At first one failing HEAD ended the whole look, which hid the project's other removals. Now it gives the warning after the rest
+is saved, and only keeps a hold on its own version from ending.
 
 ## Returns
 

@@ -18,6 +18,12 @@ The question is asked anew whenever such a record is applied, after all other ho
 the upstream is silent the range stays as the catalog has it, so a restart during an outage changes nothing.
 Listed versions are still held, which can be undone, and a review revokes nothing of a named upstream.
 
+A tester then showed that one answer is too little to go by. A proxy that is cut off from the public registry
+answers 404 for the witness, and an upstream that was no longer configured counted as private. Both ended holds on malware at
+a restart, and a proxy's 503 kept new ones waiting. So seeming private now ends no hold, a named upstream is asked every 30 s
+until it has served the witness once, and what was spared is then held. A hold on the team's own package that is already in
+place needs a person. A proxy that has been silent ever since intake started still keeps such ranges waiting, with a warning.
+
 A record that comes before the project is not solved: clients ask intake for nothing that is held,
 and asking each named upstream about every name in a feed would be 220,000 requests. A person must overrule it.
 
@@ -27,6 +33,9 @@ Up to 100 were forgiven, so that one bad row could not stop a new cluster. But a
 fails may name what is being asked for. Such records are now sought in `all.zip`, at once and then every ten
 minutes, and one that still fails keeps a first reading from counting. Only rows that the feed itself does not find,
 or has in an older form, are forgiven. The price: one garbled record stops a new cluster's admissions, and the error names it.
+
+At first every reading waited for that download, and so did all other records. Now only the first one does. Later it runs
+beside the readings, and the next one takes its result. A time limit instead would never let a large archive arrive.
 
 ## Copies of what is held by name
 

@@ -6,3 +6,4 @@
 - **Fix:** An ETag counts only with the removals and the repair that it was compared under. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_takedowns.py::test_a_running_intake_puts_right_what_a_restore_takes_back`
 - **Cost:** Every page is downloaded once after a restore, and one page after each change of a hold.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

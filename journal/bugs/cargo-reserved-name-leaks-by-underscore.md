@@ -6,3 +6,4 @@
 - **Fix:** It does now. [Design](../others-names-and-records.md).
 - **Test:** `tests/intake/test_own_names.py::test_a_reserved_crate_is_reserved_in_both_spellings`
 - **Cost:** Public crates with the other spelling are kept out too.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

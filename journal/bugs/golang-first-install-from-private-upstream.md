@@ -6,3 +6,4 @@
 - **Fix:** The decision uses the state from the start of the round, and a late project is asked too. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_absence.py::test_a_first_project_that_comes_while_a_witness_is_sought_is_no_sign_of_trouble`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

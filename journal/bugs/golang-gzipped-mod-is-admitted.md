@@ -6,3 +6,4 @@
 - **Fix:** It is taken off unless it may be the file's own. Without a hash, what is cut short, too large or in another encoding is refused. [Design](../others-names-and-records.md).
 - **Test:** `tests/intake/test_takedowns.py::test_a_text_that_is_sent_compressed_is_admitted_whole_and_decoded`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

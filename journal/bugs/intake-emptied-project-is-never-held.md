@@ -6,3 +6,4 @@
 - **Fix:** It counts as a 404 does, with a witness. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_takedowns.py::test_a_project_that_is_emptied_or_blocked_by_law_is_held`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

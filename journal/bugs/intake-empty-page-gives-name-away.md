@@ -6,3 +6,4 @@
 - **Fix:** Both treat an empty page as a 404, under the same rule. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_absence.py::test_an_index_that_denies_everything_keeps_its_names[blank]`
 - **Cost:** A witness's request for each empty page.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -6,3 +6,4 @@
 - **Fix:** It is judged by a hash, or else by a download. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_takedowns.py::test_other_bytes_under_a_removed_name_do_not_free_the_removed_ones`
 - **Cost:** A file without a hash is downloaded when it returns, and every ten minutes while it differs.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

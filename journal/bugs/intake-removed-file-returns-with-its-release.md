@@ -6,3 +6,4 @@
 - **Fix:** The missing files get their own holds in the same write. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_takedowns.py::test_a_file_that_stays_away_is_held_when_its_release_returns`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -6,3 +6,4 @@
 - **Fix:** A look raises an alert for such files. [Design](../others-names-and-records.md).
 - **Test:** `tests/intake/test_own_names.py::test_files_that_were_admitted_before_their_name_was_reserved_raise_an_alert`
 - **Cost:** A person has to decide on them.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -6,3 +6,4 @@
 - **Fix:** Witnesses also come from the upstream's own list of names. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_absence.py::test_an_index_that_has_deleted_all_that_came_from_it_is_believed_by_its_list`
 - **Cost:** The list is downloaded when no other witness answers.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -11,3 +11,4 @@
   and keep-alive. A bystander's paused download must still arrive whole.
 - **Cost:** two system calls for each further write on a connection, and for each connection at the next beat; not measured. What a
   process had queued when it was killed is beyond its successor's reach.
+- **Attempt to break it:** An independent tester paused readers that pipelined, half closed, used HTTP/1.0 or asked for a range. Each was cut by a revocation or hold, and two bystanders got their whole file.

@@ -9,3 +9,4 @@
 - **Test:** `tests/promises/test_p4.py::test_a_mirrors_repair_breaks_off_a_revoked_file_and_begins_no_other`.
 - **Cost:** one look-up in the catalog for each chunk of a repair; not measured. A spool whose source has stalled stays until the
   source's 5 or 10 s are up, and is neither served nor added to meanwhile.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

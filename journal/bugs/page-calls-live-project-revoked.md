@@ -6,3 +6,4 @@
 - **Fix:** a project with stopped files and no stop of its own is "partly stopped".
 - **Test:** `tests/incident/test_page_claims.py::test_a_project_whose_only_version_is_revoked_can_still_be_held`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -5,3 +5,4 @@
 - **Fix:** the replica says which of the bundling versions are refused, and only those count.
 - **Test:** `tests/incident/test_page_claims.py::test_a_tarball_is_refused_with_what_it_bundles_and_only_then`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

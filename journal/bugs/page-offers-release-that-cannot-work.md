@@ -5,3 +5,4 @@
 - **Fix:** the button shows only for those. Otherwise the page points to the hold's own target.
 - **Test:** `tests/incident/test_page_claims.py::test_a_hold_on_bytes_is_ended_on_the_bytes`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

@@ -5,3 +5,4 @@
 - **Fix:** a space ends a name only if something like a version or a range follows.
 - **Test:** the commands among `SPELLINGS` in `tests/incident/test_page_search.py`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester searched for six commands and three names with a version or tag, and got no unrelated package.

@@ -6,3 +6,4 @@
 - **Fix:** whatever is green goes by the age of the last answer, and the page is drawn as soon as it is shown again.
 - **Test:** `tests/incident/test_page_claims.py::test_nothing_is_green_or_allowed_on_a_silent_replicas_word`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester paused the serving replica under an open version. After 8 s nothing was green. A hidden tab was not tried.

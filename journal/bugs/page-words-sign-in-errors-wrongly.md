@@ -8,3 +8,4 @@
 - **Test:** `tests/incident/test_page_claims.py::test_a_withdrawn_token_is_called_so`. The provider's case is in
   `tests/signin/test_people.py`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

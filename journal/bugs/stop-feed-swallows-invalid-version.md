@@ -6,3 +6,4 @@
 - **Fix:** One that is not exact raises an alert, and is still held as spelled. [Design](../others-names-and-records.md).
 - **Test:** `tests/intake/test_records.py::test_a_version_that_is_none_is_a_flaw`
 - **Cost:** Old releases with odd versions raise that alert too.
+- **Attempt to break it:** An independent tester read the change, found no fault in it, and tried no further inputs.

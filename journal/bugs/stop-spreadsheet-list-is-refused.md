@@ -7,3 +7,4 @@
   design](../reading-vendors-tables.md).
 - **Test:** `tests/stops/test_lists.py::test_a_table_gives_its_targets_however_a_spreadsheet_saves_it`.
 - **Cost:** a loose line such as `lib 1.0` above a header is now rejected as ambiguous.
+- **Attempt to break it:** An independent tester gave 28 lists to `keel revoke --dry-run`, in several encodings, with fixed versions, stray quotes and second headers. No fixed version was taken. Left open: a `#` inside a quoted cell of versions drops the rest of its line, and pins under a comment such as `# name,version` are refused.

@@ -8,3 +8,4 @@
 - **Test:** `tests/stops/test_lists.py`: `test_each_form_gives_its_versions`, `test_what_is_ambiguous_is_named` and the seeded
   `test_a_table_gives_its_targets_however_a_spreadsheet_saves_it`.
 - **Cost:** a commented-out row is rejected if the first column is free text.
+- **Attempt to break it:** An independent tester gave 28 lists to `keel revoke --dry-run`, in several encodings, with fixed versions, stray quotes and second headers. No fixed version was taken. Left open: a `#` inside a quoted cell of versions drops the rest of its line, and pins under a comment such as `# name,version` are refused.

@@ -1,6 +1,7 @@
 """Records are read by their own database's rules, and reach the packages that they are about."""
 
 import json
+import threading
 
 import pytest
 
@@ -114,3 +115,68 @@ def test_a_copy_of_a_tarball_that_is_held_by_name_alone_is_refused(make_site, tm
     eventually(lambda: site.keel("review", "pkg:npm/advised", "--json").json["holds"])
     assert "MAL-advised" in site.fetch("pkg:npm/copy@1.0.0", code=3).json["reason"]
     site.fetch("pkg:npm/copy-of-ours@1.0.0", "pkg:npm/ours@1.0.0")
+
+
+def add_proxied(site, team):
+    """`team` is a caching proxy, which has supplied the two targets."""
+    for name in ("ms", "stealer", "later"):
+        team.add_npm(name)
+    site.fetch(*(targets := ("pkg:npm/stealer@1.0.0", "pkg:npm/later@1.0.0")))
+    site.upstream.advisories = [advisory("MAL-1", "npm", "stealer", events=OPEN)]
+    site.becomes(targets[0], "held")
+    return targets
+
+
+def test_a_proxy_that_lacks_public_projects_for_a_while_frees_no_malware(site, team):
+    stealer, later = add_proxied(site, team)
+    team.twists["/npm/ms"] = lambda _: Said(404)
+    site.cluster.restart("intake-0")
+    site.upstream.advisories += [advisory("MAL-2", "npm", "later", events=OPEN)]
+    site.warns("MAL-2 names pkg:npm/later with no last version")
+    assert site.state(stealer) == "held"
+    team.twists.clear()
+    site.becomes(later, "held")
+
+
+def test_a_proxy_that_is_down_keeps_no_record_waiting(site, team):
+    _, later = add_proxied(site, team)
+    team.twists[".*"] = lambda _: Said(503)
+    site.upstream.advisories += [advisory("MAL-2", "npm", "later", events=OPEN)]
+    site.becomes(later, "held")
+
+
+def test_the_projects_of_an_upstream_that_is_no_longer_named_are_not_spared(site, team):
+    stealer, later = add_proxied(site, team)
+    site.keel("up", "--dir", site.cluster.folder, f"--upstream=npm={site.upstream.url}/npm")
+    site.upstream.advisories += [advisory("MAL-2", "npm", "later", events=OPEN)]
+    site.becomes(later, "held")
+    assert site.state(stealer) == "held"
+
+
+def test_records_hold_while_an_archive_is_on_its_way_for_another(make_site):
+    site = make_site(feed=INDEX)
+    upstream, asked, go = site.upstream, threading.Event(), threading.Event()
+
+    def export(name, *, own_address=True):
+        text = json.dumps(advisory(f"MAL-{name}", "npm", name, ["1.0.0"]))
+        if own_address:
+            upstream.files[f"/osv/MAL-{name}.json"] = text.encode()
+        else:
+            upstream.files["/osv/all.zip"] = zip_bytes({f"MAL-{name}.json": text})
+        row = f"2025-01-01T00:00:00Z,MAL-{name}\n".encode()
+        upstream.files[INDEX] = row + upstream.files.get(INDEX, b"")
+
+    upstream.twists["/osv/all.zip"] = lambda said: (asked.set(), go.wait(600), said)[-1]
+    upstream.add_npm("archived"), upstream.add_npm("later")
+    export("first")
+    for name in ("archived", "later"):
+        site.becomes(f"pkg:npm/{name}@1.0.0", "allowed")
+    try:
+        export("archived", own_address=False)
+        eventually(asked.is_set)
+        export("later")
+        site.becomes("pkg:npm/later@1.0.0", "held")
+        assert upstream.hits["/osv/all.zip"] == 1
+    finally:
+        go.set()
+    site.becomes("pkg:npm/archived@1.0.0", "held")

@@ -71,6 +71,19 @@ def test_files_that_are_deleted_under_a_list_that_names_them_are_held(modules, t
     modules.becomes(target, "allowed")
 
 
+@pytest.mark.parametrize("status", [403, 500])
+def test_a_file_that_fails_hides_no_removal_of_another_and_is_not_freed(modules, team, status):
+    first, second = (f"pkg:maven/{GROUP}/lib@{it}" for it in ("1.0", "1.1"))
+    modules.fetch(first, second)
+    team.twists[r"/m2/.*/lib-1\.0\.jar"] = lambda _: Said(status)
+    team.twists["/m2/.*/lib/1.1/.*"] = lambda _: Said(404)
+    modules.becomes(second, "held")
+    modules.warns(f"lib-1.0.jar: HTTP {status}")
+    team.twists["/m2/.*/lib/1.1/.*"] = lambda _: Said(status)
+    team.after(f"/m2/{GROUP.replace('.', '/')}/lib/maven-metadata.xml", 3)
+    assert [modules.state(it) for it in (first, second)] == ["allowed", "held"]
+
+
 def test_a_text_that_is_sent_compressed_is_admitted_whole_and_decoded(modules, team):
     path, target = f"/go/{HOST}/lib/@v/v1.0.0.mod", f"{module('lib')}?file_name=v1.0.0.mod"
     cut = gzip.compress(team.files[path])[:-10]

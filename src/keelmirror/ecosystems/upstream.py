@@ -84,6 +84,7 @@ class IndexPage(NamedTuple):
     document: bytes = b""  # all of it, as `pack_document` gives it
     open_ended: bool = False  # it lacks the mark of its end, so it may have been cut short
     etag: str = ""
+    unsure: tuple[tuple[str, str], ...] = ()  # versions with a file that failed to answer, and why
 
     @property
     def is_blank(self) -> bool:

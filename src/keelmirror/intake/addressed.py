@@ -112,20 +112,20 @@ class AddressedRegistry(Registry):
         if not (page := await super().look(project, "" if admitted else etag)):
             return None
         files = {it.filename: it for it in page.files if it.filename in admitted}
-        checked = self._checked.pop(project, {})
+        checked, unsure = self._checked.pop(project, {}), dict[str, str]()
         try:
-            gone = files.keys() - await self._still_there(checked, files)
+            gone = files.keys() - await self._still_there(checked, files, unsure)
         finally:
             if checked:
                 self._checked[project] = checked
         if versions := {files[it].version for it in gone}:
             # With its other files gone too, the release is held, and not each file of it.
             rest = {it.filename: it for it in page.files if it.version in versions}
-            gone = rest.keys() - await self._still_there({}, rest)
+            gone = rest.keys() - await self._still_there({}, rest, unsure)
         kept = [it for it in page.files if it.filename not in gone]
         if gone:
             await self._require_a_file(kept)
-        return page._replace(files=kept, named=frozenset())
+        return page._replace(files=kept, named=frozenset(), unsure=tuple(unsure.items()))
 
     async def has_unlisted(self, project: str, version: str) -> bool:
         return False  # the look has asked for it
@@ -158,11 +158,28 @@ class AddressedRegistry(Registry):
                     raise
             return False
 
-    async def _still_there(self, seen: dict[str, Remote], files: dict[str, Remote]) -> set[str]:
-        """The keys of those that are. It asks for a few seen before, or all if one has gone."""
+    async def _still_there(
+        self,
+        seen: dict[str, Remote],
+        files: dict[str, Remote],
+        unsure: dict[str, str] | None = None,
+    ) -> set[str]:
+        """The keys of those that are. It asks for a few seen before, or all if one has gone.
+
+        Given `unsure`, one that fails counts as there, and its version is noted with the cause.
+        """
+        failed = set()
 
         async def ask(key: str) -> bool:
-            found = await self._is_there(files[key])
+            try:
+                found = await self._is_there(files[key])
+            except Trouble as error:
+                if unsure is None:
+                    raise
+                unsure[files[key].version] = str(error)
+                failed.add(key)
+                seen.pop(key, None)
+                return True
             seen.pop(key, None)
             if found:
                 seen[key] = files[key]
@@ -172,4 +189,4 @@ class AddressedRegistry(Registry):
         await asyncio.gather(*map(ask, files.keys() - seen))
         if not all(await asyncio.gather(*map(ask, before[:RECHECKED]))):
             await asyncio.gather(*map(ask, before[RECHECKED:]))
-        return files.keys() & seen
+        return files.keys() & seen | failed

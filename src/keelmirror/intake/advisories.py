@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import reduce
 
 from msgspec.structs import replace
@@ -11,13 +12,13 @@ from prometheus_client import Counter
 from keelmirror.authority.alarm import repaired_at
 from keelmirror.authority.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import Rejected
+from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import Spans
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
-from keelmirror.intake.upstreams import Registries
+from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Trouble
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
@@ -28,6 +29,7 @@ MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # more than these are no fault of single advisories
 PROBE_SECONDS = 5  # for a named upstream to show whether it is private
+WATCH_SECONDS = 30
 
 SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, changed or ended")
 
@@ -49,9 +51,11 @@ class Adviser:
         self._pending: set[str] = set()  # ids that the catalog may not agree with
         self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
-        # By upstream: the ids that depend on whether it is private, and the answer just then.
+        # By upstream: the ids that hold less unless it is public, and those yet to ask it about.
+        self._spared: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
         self._undecided: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
-        self._private: dict[tuple[str, str], bool] = {}
+        self._private: set[tuple[str, str]] = set()  # by its answer just now
+        self._public: set[tuple[str, str]] = set()  # at any time since this node started
         self._acting = asyncio.Lock()
         self._rejected = self._saved = 0  # ops, and the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
@@ -60,12 +64,19 @@ class Adviser:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
         async with self._acting:
             self._note(feed, advisories, whole)
-            for name in self._index.on_named:  # its project may have had no upstream before
-                if any(name in it for it in self._records.values()):
-                    self._pending.add(name)
-            self._index.on_named.clear()
+            for key in self._public:
+                self._pending |= self._spared.pop(key, set())
             await self._save_pending()
             await self._decide()
+
+    async def watch(self, upstream: Followed, period: float) -> None:
+        """Until a named upstream serves a public project. A proxy serves none during an outage."""
+        registry = upstream.registry
+        while (key := (registry.ecosystem, registry.source)) not in self._public:
+            with suppress(KeelError):
+                if await upstream.page(registry.protocol.WITNESS):
+                    self._public.add(key)
+            await asyncio.sleep(min(WATCH_SECONDS, period))
 
     async def _decide(self) -> None:
         """After all other holds are saved, so that a silent upstream delays none of them."""
@@ -73,7 +84,8 @@ class Adviser:
             trouble, upstream = "", self._registries.named(*key)
             try:
                 async with asyncio.timeout(PROBE_SECONDS):
-                    self._private[key] = not upstream or await upstream.is_private()
+                    is_private = upstream and await upstream.is_private()
+                (self._private if is_private else self._public).add(key)
                 self._pending |= self._undecided.pop(key)
             except (Trouble, TimeoutError) as error:
                 trouble = (
@@ -193,16 +205,18 @@ class Adviser:
                 yield project, op, old
 
     def _for_named_upstream(self, op: Advise, leaf: Project, old: list[Hold]) -> Advise:
-        """A range without an end is how feeds name a stranger's namesake of a private project."""
-        closed = tuple(it for it in op.ranges if it.end)
-        if closed == op.ranges:
+        """A range without an end is how feeds name a stranger's namesake of a private project.
+
+        An upstream can seem private by a fault, so that ends no hold.
+        """
+        closed, key = tuple(it for it in op.ranges if it.end), (leaf.ecosystem, leaf.source)
+        held = any(it.whole or not all(span.end for span in it.ranges) for it in old)
+        if closed == op.ranges or held or key in self._public:
             return op
-        if (private := self._private.get(key := (leaf.ecosystem, leaf.source))) is None:
+        self._spared[key].add(op.id)
+        if key not in self._private:
             self._undecided[key].add(op.id)
-            held = any(it.whole or not all(span.end for span in it.ranges) for it in old)
-            return op if held else replace(op, ranges=closed)
-        if not private:
-            return op
+            return replace(op, ranges=closed)
         project = Target.of(leaf)
         text = (
             f"{op.id} names {project} with no last version. That project comes from the upstream"

@@ -1,5 +1,6 @@
 """Following one OSV feed, in whichever form it is served."""
 
+import asyncio
 import os
 import re
 import time
@@ -14,6 +15,7 @@ from msgspec import structs
 from keelmirror.blobs.spool import DiskTrouble, naming_disk_trouble
 from keelmirror.ecosystems import BY_OTHERS_NAME
 from keelmirror.ecosystems.upstream import MALFORMED
+from keelmirror.errors import KeelError
 from keelmirror.intake import osv
 from keelmirror.intake.osv import Advisory, FeedBatch
 from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
@@ -25,6 +27,7 @@ MAX_BYTES = 8 << 30
 IN_MEMORY_BYTES = 512 << 20
 ONE_BY_ONE = 1000  # more changes than these are taken from all.zip
 AT_ONCE = 8
+ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes otherwise
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
 _FRACTION = re.compile(r"\.([0-9]+)")
@@ -42,6 +45,8 @@ class _Progress:
     failing: tuple[str, ...] = ()  # those of them that the feed may have, and has not given
     not_archived: frozenset[str] = frozenset()  # and those that all.zip lacked,
     archive_due: float = 0  # which is asked for them again at this monotonic time
+    archive: asyncio.Task[FeedBatch | None] | None = None  # its download, until it is taken
+    sought: frozenset[str] = frozenset()  # the rows that this is for
     caught_up: dict[str, int] = field(default_factory=dict)  # all other rows
     given: dict[str, int] = field(default_factory=dict)  # by id: the newest record passed on
 
@@ -118,6 +123,7 @@ class Feed:
     async def _download_to(
         self, folder: Path, limit: int, url: str, etag: str
     ) -> tuple[str, FeedBatch | None]:
+        progress = self._next  # a later reading may have begun by the end
         path = folder / f"keel-feed-{os.urandom(12).hex()}"
         try:
             with naming_disk_trouble(folder):
@@ -128,7 +134,7 @@ class Feed:
             if (digest := await self._workers.run(_digest, path)) == self._done.digest:
                 return reply.etag, None
             batch = await self._workers.run(osv.read_file, path)
-            self._next.digest = digest
+            progress.digest = digest
             return reply.etag, batch
         finally:
             path.unlink(missing_ok=True)
@@ -142,6 +148,16 @@ class Feed:
         rows, self._next.bad_rows = await self._workers.run(_rows, reply.body)
         self._next.etag = reply.etag
         return {path: at for path, at in rows.items() if done.caught_up.get(path) != at}
+
+    async def _archive(self, few: bool) -> FeedBatch | None:
+        """What all.zip has that is new, or None if it may answer the next time."""
+        nothing = FeedBatch([], {}, 0)
+        try:
+            return (await self._download(urljoin(self.url, "all.zip")))[1] or nothing
+        except (Absent, *MALFORMED):
+            return nothing
+        except (KeelError, OSError) as error:
+            return nothing if isinstance(error, Blocked) and few else None
 
     async def _by_index(self) -> list[Advisory]:
         rows = await self._changed_rows()
@@ -167,29 +183,33 @@ class Feed:
                 dates[name] = date
                 found.update((it.id, it) for it in record.advisories if it.id == name)
 
-        async def fetch_archive() -> bool:
+        def take(archive: FeedBatch | None) -> bool:
             """False if it may answer the next time."""
-            try:
-                archive = (await self._download(urljoin(self.url, "all.zip")))[1]
-            except Trouble as error:
-                return isinstance(error, Blocked) and len(rows) <= ONE_BY_ONE
-            except (Absent, *MALFORMED):
-                return True
             if archive:
                 found.update((it.id, it) for it in archive.advisories if it.id not in dates)
                 dates.update(archive.modified | dates)
-            return True
+            return archive is not None
 
-        progress, archived = self._next, len(rows) <= ONE_BY_ONE or await fetch_archive()
+        progress, few = self._next, len(rows) <= ONE_BY_ONE
+        archived = few or take(await self._archive(few))
         most = len(rows) if archived else ONE_BY_ONE  # which spares most requests
         asked = sorted(filter(is_behind, rows), key=self._done.tried.__contains__)[:most]
         await each(asked, fetch, AT_ONCE)
 
         unread = frozenset(path for path in rows if _id(path) not in dates)
         due = time.monotonic() >= progress.archive_due or not unread <= progress.not_archived
-        if unread and due and len(rows) <= ONE_BY_ONE and (archived := await fetch_archive()):
-            progress.not_archived = unread
-            progress.archive_due = time.monotonic() + ARCHIVE_AGAIN_SECONDS
+        if unread and due and few and not progress.archive:
+            progress.archive, progress.sought = asyncio.create_task(self._archive(few)), unread
+            # Only a first reading waits for it. Later ones must not keep other records waiting.
+            patience = ARCHIVE_SECONDS if progress.caught_up else None
+            await asyncio.wait([progress.archive], timeout=patience)
+        if progress.archive and not progress.archive.done():
+            archived = False
+        elif task := progress.archive:
+            progress.archive = None
+            if archived := take(task.result()):
+                progress.not_archived = progress.sought
+                progress.archive_due = time.monotonic() + ARCHIVE_AGAIN_SECONDS
         progress.failing = tuple(
             path for path in unread if _id(path) not in dates and not (archived and path in denied)
         )

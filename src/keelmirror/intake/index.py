@@ -32,7 +32,6 @@ class CatalogIndex:
         self._reconciler, self._signed_catalog = reconciler, reconciler.signed_catalog
         self.followed: dict[Target, str] = {}  # upstream's projects that have files here: its name
         self.advised: dict[str, set[Target]] = {}  # by advisory: the projects that it has held
-        self.on_named: set[str] = set()  # advisories seen on named upstreams' projects, until taken
         self.undigested: dict[Target, int] = {}  # projects with such files stopped: at what version
         self.uninspected: dict[
             Target, Entry
@@ -97,8 +96,6 @@ class CatalogIndex:
         for hold in leaf.holds:
             if hold.source is HoldSource.ADVISORY:
                 self.advised.setdefault(hold.id, set()).add(project)
-                if leaf.source:
-                    self.on_named.add(hold.id)
                 if hold.status is HoldStatus.ACTIVE:
                     count = len(hold.versions) + len(hold.ranges) or 1
                     self._held[project] = self._held.get(project, 0) + count

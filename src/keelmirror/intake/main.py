@@ -192,6 +192,8 @@ class Intake:
             for upstream in self._registries:
                 registry = upstream.registry
                 group.create_task(self._refreshers[registry.name].run())
+                if registry.source and reconciler.config.feeds:
+                    group.create_task(self._adviser.watch(upstream, self._period))
                 if feed := reconciler.config.changes.get(registry.name, registry.changes):
                     group.create_task(follow_changes(upstream, feed, self._memory, self._period))
 

@@ -55,7 +55,8 @@ class Returns:
         releases = {key: it for key, it in known.releases.items() if _was_removed(it)}
         back, unsettled = set[str](), False  # file names
         returned = set[str]()  # releases
-        for remote in page.files:
+        unsure = dict(page.unsure)
+        for remote in (it for it in page.files if it.version not in unsure):
             entry, key = known.entries.get(remote.filename), release_id(remote)
             if key in releases or (entry and _was_removed(entry)):
                 same = await self._has_its_bytes(remote, entry) if entry else True
