@@ -25,3 +25,7 @@ which is how a German spreadsheet saves 1.1. A second header in a file gives the
 Encodings are not detected. Bytes that are not UTF-8 are replaced, and only a target that contains one is rejected.
 
 No reader can tell that a spreadsheet has turned version 1.10 into 1.1. The preview before a revocation shows it.
+
+An independent tester found two faults in the first version. It cut comments from each cell, so `"5.6.1 #1, 5.6.3"` lost a version in
+silence: a cell that lists more after a `#` is now rejected. And pins with several versions were refused below the comment
+`# name,version`, which had become a header.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from keelmirror.errors import KeelError
 from tests.support.authority import blob, copy_disk, publish, status, upload, warnings
 from tests.support.cluster import eventually
 from tests.support.operating import write_and_install
@@ -76,6 +77,16 @@ def test_a_lone_replica_on_an_older_disk_signs_nothing_and_says_so(make_cluster,
     cluster.start(name, wait=False)
     eventually(lambda: "it is on an older disk" in warnings(cluster, name))
     assert "ALARM" in warnings(cluster, name) and cluster.get(name, "/healthz")[0] == 503
+
+
+def test_keel_up_names_an_alarm_that_only_a_repair_can_end(make_cluster, tmp_path):
+    cluster, name = make_cluster(mirrors=1), "authority-0"
+    put_back = copy_disk(cluster, name)
+    cluster.start(name)
+    cluster.publish(wheel(tmp_path, "lost"))
+    put_back()
+    with pytest.raises(KeelError, match=r"^authority-0: ALARM: .*`keel repair`.*older disk"):
+        cluster.start(name)
 
 
 def test_a_replica_that_cannot_keep_a_marker_runs_and_says_so(replicas_of_three, tmp_path):

@@ -58,6 +58,7 @@ def read(tmp_path, text, given=None):
         ('purl,affected versions\npkg:npm/pad,"1.0.1, 1.0.2"', None, PAD),
         ('purl,affected versions\npkg:npm/pad@1.0.1,"1.0.1, 1.0.2"', None, PAD),
         ("purl,version\npkg:npm/pad@1.0.1,1.0.1\npkg:npm/pad@1.0.2,", None, PAD),
+        ("# name,version\npad@1.0.1, 1.0.2", None, PAD),
         ("purl,note\npkg:npm/pad,all of it", None, ["pkg:npm/pad"]),
     ],
 )
@@ -81,6 +82,7 @@ def test_each_form_gives_its_versions(tmp_path, text, given, expected):
         ("pad", "expected pkg:"),
         ("ticket,package,version\nINC-1,@a/b,1.0.0\n#102,@a/b,1.0.1", "a comment or a row"),
         ("purl,version\npkg:npm/pad@1.0.1,1.0.2", "disagree"),
+        ('Name,Version\n@a/b,"1.0.1 #1, 1.0.3"', "goes on after a #"),
         ("purl,version\npkg:npm/pad,", "no list of exact versions"),
         ("purl,bad versions\npkg:npm/pad,1.0.1", "no list of exact versions"),
         ("Ecosystem;Name;Version\npypi;lib;1,1", "a decimal number"),

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 from contextlib import closing
 from itertools import count
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -185,6 +186,7 @@ class LocalCluster:
                 child = self._children.get(name)
                 if child and child.poll() is not None and not self.running([name]):
                     raise self._failure(name, f"ended with code {child.returncode}")
+            self._require_no_alarm(waiting)
             if time.monotonic() > deadline:
                 running = self.running(waiting)
                 paused = [name for name, family in running.items() if family[0].state == "T"]
@@ -193,7 +195,20 @@ class LocalCluster:
                 raise _Slow(str(self._failure(waiting[0], f"is not serving after {timeout:g} s")))
             time.sleep(0.03)
 
+    def _require_no_alarm(self, waiting: list[str]) -> None:
+        """One replica's ends when it follows a repaired one. That of all never ends by itself."""
+        replicas = [node.name for node in self.deployment.topology.of("authority")]
+        alarms = []
+        for name in replicas if set(replicas) <= set(waiting) else ():
+            warnings = self._status(name).get("warnings", ())
+            alarms += [f"{name}: {it}" for it in warnings if it.startswith("ALARM")][:1]
+        if len(alarms) == len(replicas):
+            raise KeelError(alarms[0])
+
     def is_serving(self, name: str) -> bool:
+        return bool(self._status(name).get("serving"))
+
+    def _status(self, name: str) -> dict[str, Any]:
         """Asked with the node's token, so that a stranger on its port does not pass for it."""
         node, ca = self.deployment.topology.node(name), self.deployment.record.ca
         connection = http.client.HTTPConnection(node.host, node.port, timeout=2)
@@ -205,9 +220,9 @@ class LocalCluster:
                 headers = {"Authorization": f"Bearer {self.deployment.read_token}"}
                 connection.request("GET", "/v1/status", headers=headers)
                 status = json.loads(connection.getresponse().read(1 << 20))
-            return bool(status["name"] == name and status["serving"])
+            return dict(status) if status["name"] == name else {}
         except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError):
-            return False
+            return {}
 
     def down(self, names: Iterable[str] | None = None, *, gently: bool = True) -> list[str]:
         """Stop nodes and their workers, with SIGKILL unless `gently`. Returns those that ran."""

@@ -16,6 +16,7 @@ SHOWN = 100  # of the lines that cannot be read
 HEADER_LINES = 20  # that line breaks in its cells can give a header
 _DELIMITERS = ",;\t"
 _COMMENT = re.compile(r"(^|\s)#.*")
+_LISTED_AFTER_COMMENT = re.compile(r"#[^#]*?([,;|\n]\s*v?\d|\s\d+\.\d)")
 _SPELLED_OUT = re.compile(r"\s*(pkg:|sha256:|@?[^@=,;\s]+(@|\s*==))", re.IGNORECASE)
 _BULLET = re.compile(r"^([-*+]\s|\d+[.)]\s|[•◦])\s*")
 _EXTRAS = re.compile(r"^([\w.-]+)\s*\[[\w.,\s-]*\](?=\s*==)")  # which choose no other files
@@ -181,8 +182,9 @@ class _Table:
         return []
 
     def _targets(self, cells: Sequence[str]) -> list[Target]:
-        if len(cells) == 1 and _SPELLED_OUT.match(cells[0]) and not self._places["target"]:
-            return _listed(cells[0], self._given)
+        is_list = len(cells) == 1 or (self._is_by_name and len(self._titles) == 2)
+        if is_list and cells and _SPELLED_OUT.match(cells[0]) and not self._places["target"]:
+            return _listed(self._delimiter.join(cells), self._given)
         if any(map(_uncommented, cells[len(self._titles) :])):
             raise KeelError("it has more cells than the header: quote a list of versions")
         if not any(it.strip() for it in cells):
@@ -221,7 +223,10 @@ def _record(lines: list[str], at: int, delimiter: str, limit: int) -> tuple[list
 
 
 def _cell(column: str, cells: Sequence[str], places: Sequence[int]) -> str:
-    texts = {_uncommented(cells[at]) for at in places if at < len(cells)} - {""}
+    own = [cells[at] for at in places if at < len(cells)]
+    if any(map(_LISTED_AFTER_COMMENT.search, own)):
+        raise KeelError(f"its cell of {column} goes on after a #")
+    texts = set(map(_uncommented, own)) - {""}
     if len(texts) > 1:
         raise KeelError(f"two columns give its {column}")
     return texts.pop() if texts else ""
