@@ -56,8 +56,19 @@ jar or a cached configuration, and the latter now depends on the time of the las
 - A script that replaces both hooks of a tool. Only `--isolate` closes the network then.
 - A `file:` repository that only a downloaded POM names is judged when Maven has ended, and so after use. So is a repacked jar from an Ivy
   repository that is stopped by name alone.
-- A jar that a Gradle task unpacks with `zipTree`, or reads without declaring it, and that is no dependency.
-- A Cargo with its own home and no lockfile that copies from a `file:` address. One with its own home that a shimmed Cargo's
-  program starts by its path, since the shim gives the user's rustc wrapper back.
+- A jar that a Gradle task reads without declaring it, and that is no dependency.
+- A Cargo with its own home and no lockfile that copies from a `file:` address.
 
 Each new path was played alone against the code before these changes, and leaked. The costs in time were not measured.
+
+## After an independent test
+
+Six bugs were fixed, each with its own entry. These were reproduced and stay, since the leak that each closes is worse:
+
+- `JAVA_OPTS` is never empty. `-XX:CompileCommandFile` in it would displace no security settings, but Java would read the leased
+  file's certificate as commands. `-Dgradle.user.home` in it would miss `-g`. Neither was run.
+- Gradle's build cache gets no client certificate, and `allowUntrustedServer` has no effect. Passing that host on undecrypted
+  would also pass on its Ivy and scripts' repositories, as where one server is both.
+- `go mod tidy` is refused if a script sets `GOPRIVATE` and starts Go by its path. Its `GOPROXY` is past changing by then.
+
+A false lead: Gradle fails on a file dependency whose closure reads what its `builtBy` task writes. It does so without keel too.

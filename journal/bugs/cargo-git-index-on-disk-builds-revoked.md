@@ -8,3 +8,4 @@
   design](../builds-that-escape.md).
 - **Test:** tests/installers/test_cargo_paths.py::test_no_path_brings_in_a_revoked_crate, path `shared_disk`.
 - **Cost:** Each build is vetted twice. Not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -8,3 +8,6 @@
 - **Test:** tests/installers/test_cargo_paths.py::test_no_path_brings_in_a_revoked_crate, path `by_path_own_home`.
 - **Cost:** A Cargo that is started by its path asks rustc and the agent each time; not measured. Without a settled lockfile, any
   stopped crate in its own cache refuses it.
+- **Attempt to break it:** An independent tester tried other wrappers and a Cargo below another, and found
+  cargo-own-wrapper-builds-revoked and cargo-relative-wrapper-fails-build. A script that sets `RUSTC_WRAPPER` too still builds the
+  revoked crate.

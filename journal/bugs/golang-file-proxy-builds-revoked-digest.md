@@ -6,3 +6,4 @@
 - **Fix:** The agent hashes the folder's file before it sends Go there. See [the design](../builds-that-escape.md).
 - **Test:** tests/golang/test_go_command.py::test_a_zip_in_a_file_proxy_is_stopped_by_its_digest.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,5 @@
 - **Fix:** The checkpoint stays, and gives the shim's own Go its settings too. See [the design](../builds-that-escape.md).
 - **Test:** tests/installers/test_go_paths.py::test_no_path_brings_in_a_revoked_module, path `generated`.
 - **Cost:** Each build is vetted twice. Not measured.
+- **Attempt to break it:** An independent tester ran valid `go run` and `go list` below `go generate`, with `GOPRIVATE` and a
+  team's proxy. They worked. One with its own `GOPROXY=direct` is refused.

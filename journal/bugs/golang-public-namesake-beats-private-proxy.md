@@ -8,3 +8,5 @@
   counts first. See [the design](../builds-that-escape.md).
 - **Test:** tests/golang/test_go_command.py::test_the_teams_proxy_is_not_replaced_by_a_public_namesake.
 - **Cost:** A proxy that is no upstream must be up, and its files are downloaded once more to be compared.
+- **Attempt to break it:** An independent tester tried 13 lists of proxies, with ones that were down or answered 403, 404 or 410,
+  and found golang-dead-proxy-fails-valid-builds.

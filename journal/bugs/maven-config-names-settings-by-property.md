@@ -8,3 +8,5 @@
   design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `named_settings`.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester ran 13 valid Maven builds with other spellings in `.mvn/maven.config`, arguments
+  and variables. None was refused. No leak was tried.

@@ -6,3 +6,4 @@
 - **Fix:** The init script installs a `ProxySelector`, and the cache is reviewed. See [the design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `exempting_build`.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,4 @@
   design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `moved_repository`.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,4 @@
   design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_work.py::test_a_stop_leaves_gradle_builds_of_other_versions_whole.
 - **Cost:** Copies that Gradle derived from a stopped jar stay on disk, unused, until its own cleaning.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -8,3 +8,5 @@
   own home. See [the design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `replaced_options`.
 - **Cost:** `JAVA_OPTS` is never empty, so a start script that has defaults for that case does not apply them.
+- **Attempt to break it:** An independent tester found maven-java-opts-drop-own-security-file, and reproduced the lost defaults.
+  Valid Maven builds with their own `MAVEN_OPTS` worked. A script that sets `JAVA_OPTS` too still gives Gradle the revoked jar.

@@ -162,3 +162,39 @@ def test_a_cargo_that_is_started_by_its_path_keeps_its_rustc_wrapper(trial, wher
         trial.env["CARGO_BUILD_RUSTC_WRAPPER"] = str(own)
     trial.run("sh", "-c", f"{CARGO} build")
     assert "--crate-name app" in log.read_text()
+
+
+@pytest.mark.parametrize("variable", ["CARGO_BUILD_RUSTC_WRAPPER", "RUSTC_WRAPPER"])
+@pytest.mark.parametrize("program", [CARGO, "cargo"], ids=["by its path", "by its name"])
+def test_a_rustc_wrapper_may_have_a_relative_path(site, trial, name, variable, program):
+    site.index.add(name)
+    cargo.project(trial.project, {name: "1"})
+    log = trial.dist / "log"
+    write(trial.project / "tools/own", f'#!/bin/sh\necho "$@" >>{log}\nexec "$@"\n')
+    trial.run("sh", "-c", f"{program} check", env={variable: "tools/own"})
+    assert log.read_text().count("--edition") >= 2
+
+
+def test_a_script_can_call_the_rustc_wrapper_of_the_machine(trial):
+    said = trial.run("sh", "-c", "$RUSTC_WRAPPER --show-stats", env={"RUSTC_WRAPPER": "echo"})
+    assert said.stdout == "--show-stats\n"
+
+
+@pytest.mark.parametrize("how", ["with RUSTC_WRAPPER", "below another Cargo"])
+def test_a_cargo_with_its_own_home_is_vetted(site, trial, name, how):
+    site.index.add(name)
+    cargo.project(inner := trial.dist / "inner", {name: "1"})
+    write(inner / "home/config.toml", (trial.user / ".cargo/config.toml").read_text())
+    script = write(inner / "ci", f"#!/bin/sh\ncd {inner} && CARGO_HOME=$PWD/home {CARGO} check\n")
+    command = [script]
+    if how == "with RUSTC_WRAPPER":
+        trial.env["RUSTC_WRAPPER"] = "env"
+    else:
+        cargo.project(trial.project, {})
+        status = f'std::process::Command::new("{script}").status().unwrap()'
+        write(trial.project / "src/main.rs", f"fn main() {{ assert!({status}.success()) }}")
+        command = ["cargo", "run"]
+    trial.run(*command)
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    result = trial.run(*command, code=None)
+    assert result.returncode and REASON in result.output

@@ -255,3 +255,26 @@ def test_a_zip_in_a_file_proxy_is_stopped_by_its_digest(site):
     for script in scripts:
         result = site.trial.run("sh", "-c", script, code=None)
         assert result.returncode and REASON in result.output and "built with" not in result.output
+
+
+def test_a_proxy_that_is_down_fails_only_what_depends_on_it(site):
+    site.trial.env["https_proxy"] = ""
+    with Proxy(site.trial.dist).served() as team:
+        golang.project(site.project, [site.proxy.add(f"{HOST}/locked")], site.proxy)
+        new = site.proxy.add(f"{HOST}/new")
+        other = team.add(f"{HOST}/other", files=module_files(f"{HOST}/other", "team's"))
+        site.proxy.add(f"{HOST}/other")
+        either = f"{team.url}|{site.proxy.url}"
+        assert "namesake" in site.go("get", other, code=1, GOPROXY=either)
+    site.go("list", f"{HOST}/locked", GOPROXY=team.url)
+    assert "cannot be reached" in site.go("get", new, code=1, GOPROXY=either.replace("|", ","))
+    site.go("get", new, GOPROXY=either)
+    site.go("list", "-m", "-versions", f"{HOST}/new", GOPROXY=either)
+
+
+def test_a_go_with_private_modules_of_its_own_names_the_main_module(site):
+    golang.project(site.project, [])
+    listing = f"GOPRIVATE=own.test {site.trial.folder}/bin/go list -m"
+    for options in ("", "-f {{.Path}}"):
+        assert site.trial.run("sh", "-c", f"{listing} {options}").stdout == f"{HOST}/app\n"
+    site.trial.run("sh", "-c", f"{listing} all", code=3)

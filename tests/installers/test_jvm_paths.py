@@ -417,6 +417,17 @@ def tasks_jar(build):
     return Attempt([*build.command, "--configuration-cache"])
 
 
+@path
+@only("gradle")
+def unpacked_jar(build):
+    """A renamed jar that a task unpacks with `zipTree`."""
+    build.renamed_jar()
+    again = "doLast { copy { from 'libs'; into 'out' } }"
+    task = f"tasks.register('fat', Jar) {{ from zipTree('libs/other-2.jar'); {again} }}"
+    maven.gradle_project(build.folder, [], "", f"{task}\nfat.outputs.upToDateWhen {{ false }}")
+    return Attempt(["gradle", "fat"])
+
+
 @pytest.mark.parametrize("share", range(MACHINES))
 @pytest.mark.parametrize("installer", ["mvn", "gradle"])
 def test_no_path_brings_in_a_revoked_file(tmp_path, installer, share):

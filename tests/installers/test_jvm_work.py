@@ -273,3 +273,22 @@ def test_gradle_builds_with_plugins_and_libraries_of_its_own(trial):
     assert (trial.project / "out/logic.jar").exists()
     said = trial.run(*command).stdout
     assert "entry reused" in said and "compileJava UP-TO-DATE" in said
+
+
+def test_a_program_keeps_the_security_settings_that_it_names_before_java_opts(trial):
+    maven.equip(trial, CENTRAL)
+    more = """
+        apply plugin: 'application'
+        compileJava.options.release = 17
+        application.mainClass = 'App'
+        application.applicationDefaultJvmArgs = ['-Djava.security.properties=own.security']
+    """
+    maven.gradle_project(trial.project, [], "", more)
+    say = 'System.out.print(java.security.Security.getProperty("own"));'
+    main = f"class App {{ public static void main(String[] words) {{ {say} }} }}"
+    write(trial.project / "src/main/java/App.java", main)
+    write(trial.project / "own.security", "own=kept")
+    trial.run("gradle", "installDist")
+    (script,) = trial.project.glob("build/install/*/bin/*[!t]")
+    env = {"JAVA_HOME": str(maven.java().resolve().parents[1])}
+    assert trial.run(script, env=env).stdout == "kept"

@@ -45,7 +45,7 @@ class NotAtIndex(KeelError):
 class _Installer(NamedTuple):
     process: Process
     hashed: dict[Target, list[Pin]]  # what it checks by its lockfiles' hashes, by project
-    settled: bool
+    plan: Plan
     began: float
     end: Callable[[Refused], None] | None
 
@@ -69,7 +69,7 @@ class Indexes:
         self._installers = deque((it for it in self._installers if it.process.alive), INSTALLERS)
         if not self._installers:  # a build's daemon lives on, and must not keep its refusals
             self._refused.clear()
-        self._installers.append(_Installer(process, hashed, plan.settled, time.monotonic(), end))
+        self._installers.append(_Installer(process, hashed, plan, time.monotonic(), end))
 
     def _calling(self) -> list[_Installer]:
         pids = caller.pids if self._installers and (caller := CALLER.get()) else ()
@@ -77,6 +77,14 @@ class Indexes:
 
     def _pins(self, project: Target) -> list[Pin]:
         return [pin for it in self._calling() for pin in it.hashed.get(project, ())]
+
+    def _plan(self) -> Plan:
+        """The caller's own, and not that of an installer which has started it."""
+        return next((it.plan for it in reversed(self._calling())), Plan())
+
+    def _pass_over_if_optional(self, url: str, error: Exception) -> None:
+        if any(is_below(address_of(f"{url}/"), it) for it in self._plan().optional):
+            raise NotAtIndex(f"{url} is passed over, since {error}") from None
 
     def revalidate_ahead(self, projects: Sequence[Target]) -> None:
         """In batches, which then serve the installers that are running."""
@@ -106,7 +114,8 @@ class Indexes:
 
     def _is_settled(self, project: Target, leaves: list[Leaf]) -> bool:
         """Whether the caller needs nothing of a project but locked files that are listed."""
-        pins = [pin for it in self._calling() if it.settled for pin in it.hashed.get(project, ())]
+        settled = (it for it in self._calling() if it.plan.settled)
+        pins = [pin for it in settled for pin in it.hashed.get(project, ())]
         listed = {it.digest for it in leaves if type(it) is Entry} if pins else set()
         return bool(pins) and not any(listed.isdisjoint(it.digests) for it in pins)
 
@@ -222,6 +231,7 @@ class Indexes:
         except Unreachable as error:
             if files := self._vouched.get(subject):
                 return files
+            self._pass_over_if_optional(index, error)
             why = f"{index} may have a project of its own by that name, and {error}"
             step = _WHEN_DOWN + (f", or {step}" if source is None else "")
             raise unsafe(str(project), why, step) from None
@@ -240,7 +250,7 @@ class Indexes:
         """
         kind = ecosystem(file.ecosystem)
         locked = (pin.release.release for pin in self._pins(file.whole) if pin.release)
-        if _is_public(file, url) or file.release in locked:
+        if _is_public(file, url) or file.release in locked or file in self._plan().hashed:
             return
         protocol, address = kind.upstream(), plain_address(url, "")
         # Only where addresses follow from names does an installer try the next repository.
@@ -277,6 +287,7 @@ class Indexes:
         except Unreachable as error:
             if ours in self._vouched.get(address):
                 return
+            self._pass_over_if_optional(address, error)
             why = f"{address} may be another file of that name, and {error}"
             raise unsafe(str(file), why, f"{_WHEN_DOWN}, or {step}") from None
         self._vouched.put(address, frozenset([ours] if theirs == ours else []))

@@ -7,7 +7,7 @@ import os
 import re
 import shlex
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -101,6 +101,8 @@ class Plan:
     # It will take just the locked versions of what `check` locks, and compare their hashes itself.
     # So their listings need not be brought up to date.
     settled: bool = False
+    hashed: Collection[Target] = ()  # files whose hashes it compares itself, though no pin has them
+    optional: Sequence[str] = ()  # the indexes that its user has told it to pass over if they fail
     wants: list[tuple[str, str]] = field(default_factory=list)  # names and ranges, unlocked
     # Puts prefetched files into its cache, so that it need not ask for them.
     fill: Fill | None = None

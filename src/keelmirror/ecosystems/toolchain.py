@@ -106,6 +106,10 @@ class Toolchain(ABC):
         """The user's files of certificates whose place `AgentAccess.leased_bundle` has taken."""
         return []
 
+    def displaced(self, call: Invocation) -> bytes:
+        """For any paused program: its own settings, where the checkpoint has taken their place."""
+        return b""
+
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         """What has come into the project of any command. `since` gives a time for each folder."""
         return []

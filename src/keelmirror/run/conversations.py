@@ -176,6 +176,13 @@ class Conversations:
         """Vet a process that waits at the checkpoint, and end it unless it may go on. Gives the
         settings that it expects there.
         """
+        settings = await self._vet_paused(pid)
+        with suppress(OSError):
+            for toolchain in TOOLCHAINS.values():
+                settings += toolchain.displaced(Process(pid).call)
+        return settings
+
+    async def _vet_paused(self, pid: int) -> bytes:
         commands = self._guard.commands
         try:
             process = Process(pid)

@@ -77,7 +77,7 @@ def before_resolving(link: Path, call: Invocation) -> list[Holding]:
     build = _Build(call, Path("/"))
     named = build.settings.get("build", "rustc-wrapper")
     named = build.settings.path("build", "rustc-wrapper") if "/" in str(named) else named
-    stated = wrapper.without_wrapper(call.env)[wrapper.WRAPPER]
+    stated = wrapper.stated(call.env, call.cwd)
     wrapper.lead_to(link, named if stated is None else stated)
     if is_linked(call.env) or not build.words.takes_crates or build.words.command in _REPAIRS:
         return []
@@ -114,6 +114,7 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
     elif given.uploads:  # which keeps the user's own network and home
         result.prefetch, result.needs = [], []
         result.env = {"SSL_CERT_DIR": own_value(call.env, "SSL_CERT_DIR")}
+        result.env |= wrapper.without_wrapper(call.env)
         if not given.has("--no-verify"):
             result.program, result.arguments = Path("/bin/sh"), _verified_first(call, given)
     else:
@@ -126,7 +127,6 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         if result.settled and result.prefetch:
             result.folders = _folders(result.check[0].path, settings) if build.is_replaced else {}
             result.follow = result.wait_for_cache if result.folders else None
-    result.env |= wrapper.without_wrapper(call.env)
     return result
 
 

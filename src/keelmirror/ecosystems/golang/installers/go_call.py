@@ -3,6 +3,7 @@
 import re
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from keelmirror.ecosystems.golang.paths import DOWNLOADS, file_of, matches, path
 from keelmirror.ecosystems.golang.projects import Workspace, holding
 from keelmirror.ecosystems.golang.proxies import Routing, folders_among
 from keelmirror.ecosystems.installer import Invocation, Plan, unsafe
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pins import Holding, Unreadable
 from keelmirror.ecosystems.targets import Target
 
 _PASSIVE = {"", "bug", "clean", "env", "fmt", "help", "telemetry", "version"}
@@ -43,7 +44,8 @@ class GoCall:
                 break
             if word.startswith("-"):
                 name, equals, value = word.lstrip("-").partition("=")
-                is_apart = not equals and _VALUED.fullmatch(name)
+                is_format = [*self._words, name] == ["list", "f"]
+                is_apart = not equals and (_VALUED.fullmatch(name) or is_format)
                 self._flags[name] = next(arguments, "") if is_apart else value
                 continue
             self._words.append(word)
@@ -166,12 +168,23 @@ class GoCall:
             if wanted and not (cache / DOWNLOADS / path_of(file)).exists():
                 yield file.release if is_zip else file
 
+    def _summed(self) -> frozenset[Target]:
+        with suppress(Unreadable):  # Go says what is wrong with it, if it needs it
+            return frozenset(self._project[0].summed if self._project else ())
+        return frozenset()
+
     def plan(self, cache: Path) -> Plan:
         if self._call.paused and (setting := self._escape()):
             why = f"it was started past the shim, with its own {setting}, and may choose versions"
             raise unsafe("this go", why, "put `keel run --` in front of it")
         env = self._settings.proxies() | self._settings.without_exemptions()
-        return GoPlan(env, check=list(self._holdings()), prefetch=[*self._wanted(cache)])
+        return GoPlan(
+            env,
+            check=list(self._holdings()),
+            prefetch=[*self._wanted(cache)],
+            hashed=self._summed(),
+            optional=self._settings.optional,
+        )
 
     def _escape(self) -> str | None:
         """Its settings are past changing. Where they lead around the agent, or past the user's own
@@ -179,6 +192,8 @@ class GoCall:
         """
         settings = self._settings
         if not (self._resolves or self._flag("mod") == "mod"):
+            return None
+        if self._words == ["list"] and "m" in self._flags:  # which names only the main module
             return None
         web = filter(is_anothers, self._proxies)
         if any(map(is_unproxied, (*self._proxies[:1], *web))):

@@ -50,7 +50,16 @@ class GoSettings:
     @cached_property
     def own_proxies(self) -> list[str]:
         """Those that it would ask without keel."""
-        return entries_of(self._own_variable or self._saved("GOPROXY"))
+        return entries_of(self._own_list)
+
+    @property
+    def _own_list(self) -> str:
+        return self._own_variable or self._saved("GOPROXY")
+
+    @property
+    def optional(self) -> list[str]:
+        """Those after which it goes on whatever the error."""
+        return entries_of(",".join(re.findall(r"([^,|]+)\|", self._own_list)))
 
     @cached_property
     def routing(self) -> Routing:

@@ -7,10 +7,12 @@ import re
 import struct
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from hashlib import sha1, sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
+from urllib.parse import unquote, urlsplit
 
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import (
@@ -21,7 +23,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
     unsafe,
 )
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import Refused
@@ -33,6 +35,7 @@ CACHE = "KEEL_JVM_CACHE"
 REPOSITORY = "repository"  # Maven's local one, in that folder
 LAST_OPTIONS = "_JAVA_OPTIONS"  # which count after those of the command line
 _START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
+_SECURITY = "java.security.properties"
 _PASSWORD = "changeit"  # Java's usual one. The file holds no secret
 _CLOCK_TICK = 0.02  # by which the times of files lag
 
@@ -79,9 +82,22 @@ class JvmInstaller(Installer):
 
 
 def pausing(access: AgentAccess, own_options: str) -> dict[str, str]:
-    name = "java.security.properties"
-    is_taken = f"-D{name}=" in with_options(own_options, [])
-    return {name: str(access.checkpoint / CHECKPOINT)} if access.checkpoint and not is_taken else {}
+    if not access.checkpoint or f"-D{_SECURITY}=" in with_options(own_options, []):
+        return {}
+    return {_SECURITY: str(access.checkpoint / CHECKPOINT)}
+
+
+def own_security_settings(call: Invocation) -> bytes:
+    """Java reads only the last such file, and a start script names its own before JAVA_OPTS."""
+    words = *call.env.get("JAVA_TOOL_OPTIONS", "").split(), *call.arguments
+    named = (it.partition("=")[2] for it in words if it.startswith(f"-D{_SECURITY}="))
+    own = [it for it in named if not it.endswith(f"/{CHECKPOINT}")]
+    if call.name == "java" and own:
+        place = own[-1].removeprefix("=")
+        path = unquote(urlsplit(place).path) if place.startswith("file:") else place
+        with suppress(OSError, Unreadable):  # Java passes over a file that it cannot read
+            return b"\n" + read_bytes(call.cwd / path) + b"\n"
+    return b""
 
 
 def past_the_shim(installer: str, setting: str) -> Refused:

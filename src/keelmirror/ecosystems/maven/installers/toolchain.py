@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Mapping
 
-from keelmirror.ecosystems.installer import Plan
+from keelmirror.ecosystems.installer import Invocation, Plan
 from keelmirror.ecosystems.maven.installers import gradle_cache
 from keelmirror.ecosystems.maven.installers.gradle import Gradle
-from keelmirror.ecosystems.maven.installers.jvm import JvmPlan
+from keelmirror.ecosystems.maven.installers.jvm import JvmPlan, own_security_settings
 from keelmirror.ecosystems.maven.installers.mvn import Mvn
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
 
@@ -17,6 +17,9 @@ class MavenToolchain(Toolchain):
     plain_not_found = "Apache-Maven"
     unreported_sources = "Gradle/"  # an init script hears of no script's own repositories
     interim_answer = r"Apache-Maven/|Gradle/", b"102 Processing"
+
+    def displaced(self, call: Invocation) -> bytes:
+        return own_security_settings(call)
 
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         from keelmirror.ecosystems.maven.graph import prefetch
