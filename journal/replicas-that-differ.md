@@ -15,6 +15,14 @@ The restored replica and an empty one are a majority, but an empty disk could no
 dropped: the absent replica may have later writes. Allowing any empty disk to be vouched for would let a careless command
 lose confirmed writes. So it is allowed only while a peer answers with a log that is exactly as a restore leaves it.
 
+At first such a disk was trusted at once. That was tested with three replicas, where every majority that is left includes
+the restored one. Of five, three empty disks are a majority by themselves, and they started an empty history. Printing the
+restored replica's name first would have left it to the order of the names. So an empty disk now copies the restore before
+it is trusted, and vouching for it means the same as vouching for the restored one.
+
+One case still rests on the operator's word. If the restored replica stops in the second before the first entry, the others
+go on, and its log still looks untouched.
+
 ## Learning of replaced peers
 
 A replica's word on members counts once it has called with a valid token. After two replacements an emptied replica

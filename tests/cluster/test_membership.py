@@ -100,6 +100,22 @@ def test_a_restore_goes_on_without_a_machine_that_is_gone(make_cluster, tmp_path
     eventually(lambda: not cluster.keel(*fetch, code=None).returncode)
 
 
+def test_empty_replicas_that_are_vouched_for_go_on_from_the_restore(make_cluster, tmp_path):
+    """They are a majority even before anyone has vouched for the restored one."""
+    cluster = make_cluster(authorities=5, mirrors=1, signers=0)
+    restored, *empty, _ = names = cluster.names("authority")
+    restored_onto_first(cluster, tmp_path, names)
+    cluster.start(restored, *empty, wait=False)
+    for name in empty:
+        eventually(lambda name=name: not cluster.keel("vouch", name, code=None).returncode)
+    for name in empty:
+        healthy(cluster, name)
+        assert status(cluster, name)["version"] >= status(cluster, restored)["version"]
+    healthy(cluster, restored)
+    fetch = "fetch", "pkg:pypi/kept@1.0", "--to", "out"
+    eventually(lambda: not cluster.keel(*fetch, code=None).returncode)
+
+
 def test_a_restore_that_was_set_aside_hides_no_later_replacement(make_cluster, tmp_path):
     cluster = make_cluster(authorities=3, mirrors=1)
     first, second, third = cluster.names("authority")

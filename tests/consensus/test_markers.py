@@ -116,6 +116,25 @@ def test_a_restore_does_not_displace_a_majority_that_has_its_data():
     assert all(node.state.log.last.index < start.index for node in others)
 
 
+@pytest.mark.parametrize("emptied", [2, 3])
+def test_empty_disks_that_are_vouched_for_do_not_go_on_without_the_restore(emptied):
+    world = Director(5, markers=True)
+    restored, *left, gone = world.nodes
+    start = Position(10**6, 10**6)
+    world.promises.stepped = world.promises.applied = lambda *_: None
+    for node in world.nodes:
+        node.crash()
+    restored.start((Header(start.term, (0,) * 5, start, start), (), start))
+    for node in left:
+        node.start(EMPTY if node in left[:emptied] else None)
+    world.run(3000)
+    for node in left[:emptied]:
+        node.vouch()
+    world.run(10_000)
+    assert not gone.replica
+    assert all(node.operational and node.state.log.last > start for node in (restored, *left))
+
+
 def test_a_power_cut_looks_the_same_as_disks_that_have_lost_a_write():
     """So no rule can go on without the last replica in the one case, and wait in the other."""
 

@@ -159,10 +159,16 @@ MUTANTS = {
         "test_after_a_majority_outage",
     ),
     "no vouching for an empty disk": (
-        "replica.py",
-        "if not (self.state.log.last.index or self.recovery.finds_restore):",
-        "if False:",
+        "recovery.py",
+        "if self._state.log.last.index and not self._awaited_restore:",
+        "if True:",
         "test_an_empty_disk_cannot_be_vouched_for",
+    ),
+    "an empty disk is trusted only with the restore": (
+        "recovery.py",
+        "self._awaited_restore = restore",
+        "self.vouched = True",
+        "test_empty_disks_that_are_vouched_for",
     ),
     "a marker stands in for a person's word": (
         "recovery.py",

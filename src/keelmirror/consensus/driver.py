@@ -145,7 +145,7 @@ class ReplicatedLog:
             disk,
             recovery.awaited if recovery else (),
             bool(recovery and recovery.ahead),
-            bool(recovery and recovery.finds_restore),
+            bool(recovery and recovery.restore),
         )
 
     def warning(self) -> str | None:

@@ -12,6 +12,7 @@ from keelmirror.consensus.messages import (
     RecoveryRequest,
 )
 from keelmirror.consensus.state import ReplicaState
+from keelmirror.errors import KeelError
 
 _RANDOM_BITS = 32
 
@@ -40,6 +41,7 @@ class Recovery:
         self._random = random
         self._answers: dict[int, RecoveryReply] = {}
         self._target: Position | None = None  # the end of the best log, once enough have answered
+        self._awaited_restore: Position | None = None  # an empty disk is trusted once it has this
         self._source = self._after = self._resend_at = self._give_up_at = 0
         self._backoff = 1
         self._begin_round(now)
@@ -62,15 +64,24 @@ class Recovery:
         )
 
     @property
-    def finds_restore(self) -> bool:
-        """Whether a peer's log is as a restore made it: empty, at an index that equals its term.
-
-        Nothing has been promised in that history, so an empty disk has lost none of it.
-        """
-        return any(
-            0 < said.last.index == said.last.term and said.committed == [said.last] * 2
+    def restore(self) -> Position | None:
+        """Where a peer's log is as a restore made it: empty, at an index that equals its term."""
+        restores = (
+            said.last
             for said in self._answers.values()
+            if 0 < said.last.index == said.last.term and said.committed == [said.last] * 2
         )
+        return max(restores, default=None)
+
+    def vouch(self) -> None:
+        """An empty disk copies the restore first, or such disks would be a majority without it."""
+        if self._state.log.last.index and not self._awaited_restore:
+            self.vouched = True
+        elif restore := self.restore or self._awaited_restore:
+            if not self._heard_enough():  # or a majority may have gone on without the restore
+                self._awaited_restore = restore
+        else:
+            raise KeelError("this replica's disk is empty, so it cannot be vouched for")
 
     def forget(self, peer: int) -> None:
         self._answers.pop(peer, None)
@@ -84,6 +95,12 @@ class Recovery:
     def advance(self, now: Now) -> bool:
         """Send whatever is due. True once the replica has caught up, durably."""
         state = self._state
+        if restore := self._awaited_restore:
+            if state.log.last < restore:
+                state.wanted = restore.index
+                return False
+            # A later catalog shows that the others have gone on, and this disk may have lost more.
+            self.vouched, self._awaited_restore = state.log.last == restore, None
         if self._target is None and self._heard_enough() and not self.ahead:
             logs = self._trusted_logs()
             if too_few := len(logs) < self._settings.majority:

@@ -25,7 +25,6 @@ from keelmirror.consensus.messages import (
 )
 from keelmirror.consensus.recovery import Recovery, incarnation_above
 from keelmirror.consensus.state import Outgoing, ReplicaState
-from keelmirror.errors import KeelError
 
 
 class Role(StrEnum):
@@ -130,9 +129,7 @@ class Replica:
     def vouch(self, now: Now) -> None:
         """Take the operator's word that this replica's disk has lost nothing."""
         if self.recovery:
-            if not (self.state.log.last.index or self.recovery.finds_restore):
-                raise KeelError("this replica's disk is empty, so it cannot be vouched for")
-            self.recovery.vouched = True
+            self.recovery.vouch()
             self.tick(now)
 
     def saved(self, now: Now) -> None:
