@@ -218,6 +218,21 @@ def test_a_replica_that_does_not_know_a_new_token_yet_fails_no_write(replicas):
     write(cluster, config=replace(cluster.admin_config, token=token))
 
 
+def test_a_majority_that_is_behind_does_not_call_a_saved_token_invalid(replicas):
+    cluster, token = replicas(3), new_token()
+    wiped, absent, paused = cluster.names("authority")
+    cluster.kill(absent)
+    write(cluster, Set("tokens", token_id(token), b'{"name": "new", "scopes": ["revoke"]}'))
+    cluster.wipe(wiped)
+    cluster.pause(paused)
+    cluster.start(wiped, absent, wait=False)
+    eventually(lambda: status(cluster, wiped) and status(cluster, absent))
+    with pytest.raises(UnknownFate):
+        write(cluster, config=replace(cluster.admin_config, token=token), timeout=2)
+    cluster.resume(paused)
+    write(cluster, config=replace(cluster.admin_config, token=token))
+
+
 def test_a_project_of_any_size_is_held_whole_though_its_leader_and_writer_die(replicas):
     cluster = replicas(3)
     items = [upload("nightly", f"1.{number}", size=8) for number in range(10 * ENTRY_FILES)]

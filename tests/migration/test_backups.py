@@ -2,6 +2,7 @@
 
 import pytest
 
+from keelmirror.client import trusted
 from tests.migration import history
 from tests.migration.history import PEOPLES, file_of
 from tests.migration.upgrading import (
@@ -64,7 +65,7 @@ def test_a_backup_alone_restores_everything_and_still_serves_the_old_release(sit
     restore_alone(old, backup)  # the way back
     assert answers(old, list(PEOPLES)) == before
     upgraded_home = answer(old, "pkg:pypi/plain@1.0", home="used")
-    assert "has format 3, and this release reads 1" in upgraded_home.reason
+    assert f"has format {trusted.FORMAT}, and this release reads 1" in upgraded_home.reason
 
 
 @pytest.mark.parametrize("mirrors", ["upgraded", "released"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -51,6 +52,7 @@ from keelmirror.wire.wants import PERMIT
 
 log = logging.getLogger(__name__)
 
+APPLY_SECONDS = 1
 AUDIT_AGES = 240  # the catalog is audited once in this many `max-age`: six hours
 
 
@@ -117,7 +119,7 @@ class Authority:
         route("POST", ROSTER, None, partial(serve_roster, catalog_writer, self._key), always=True)
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
-        route("GET", writes.LEADER, None, self._leader, always=True)
+        route("GET", writes.LEADER, None, self._leader, always=True, catch_up=self._apply_stored)
         route("GET", writes.SETTINGS, "admin", self._settings, always=True)
         route("POST", writes.WRITE, None, self._write, always=True)
         route("POST", writes.UPLOAD, None, self._upload, always=True)
@@ -263,6 +265,14 @@ class Authority:
 
     async def _leader(self, request: web.Request) -> web.Response:
         return reply(self._sequencer().lead())
+
+    async def _apply_stored(self) -> None:
+        """A saved token is in the logs of a majority, but not yet in their catalogs."""
+        stored, until = self.member.last_index(), time.monotonic() + APPLY_SECONDS
+        while stored is None or self.member.status().applied < stored:
+            if stored is None or time.monotonic() > until:
+                raise web.HTTPServiceUnavailable(text="it may not know this token yet")
+            await asyncio.sleep(APPLY_SECONDS / 50)
 
     async def _settings(self, request: web.Request) -> web.Response:
         settings = self._sequencer().plan().view.settings(CLUSTER_SETTINGS)

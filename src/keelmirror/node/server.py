@@ -114,12 +114,25 @@ class Server:
         self.route("GET", incidents.WHOAMI, None, self._whoami)
 
     def route(
-        self, method: str, path: str, scope: Scope | None, handler: Handler, *, always: bool = False
+        self,
+        method: str,
+        path: str,
+        scope: Scope | None,
+        handler: Handler,
+        *,
+        always: bool = False,
+        catch_up: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        """Add a route. With no scope any valid token gets in, and the handler looks at GRANT."""
+        """Add a route. With no scope any valid token gets in, and the handler looks at GRANT.
+
+        `catch_up` runs before a token is called unknown, and raises if it may only be too new.
+        """
 
         async def guarded(request: web.Request) -> web.StreamResponse:
-            if (grant := self._grant(bearer_token(request))) is None:
+            if (grant := self._grant(token := bearer_token(request))) is None and catch_up:
+                await catch_up()
+                grant = self._grant(token)
+            if grant is None:
                 raise unauthorized()
             connection_of(request).serving()
             if scope and scope not in grant.scopes:

@@ -172,7 +172,8 @@ def _holding(path: Path, pins: Iterable[Pin]) -> Holding:
 def _readings(line: RequirementLine, env: Mapping[str, str]) -> list[str]:
     """An option's value as pip reads it, and as uv does, which takes all the rest of the line."""
     rest = _OPTION.fullmatch(expanded(line.written, env))
-    return list(dict.fromkeys([line.value, *([rest[2].strip(" \t=")] if rest else [])]))
+    whole = rest[2].strip(" \t=") if rest else ""
+    return list(dict.fromkeys([line.value, whole or line.value]))
 
 
 def parse_requirement(text: str) -> Requirement:
