@@ -6,3 +6,4 @@
 - **Fix:** Until it serves, it answers 503 to such an asker, for single blobs and for batches.
 - **Test:** `tests/authority/test_old_disk.py::test_it_gives_no_bytes_to_an_asker_that_is_ahead_of_it`
 - **Cost:** A file that only a recovering replica has waits until that has the asker's version.
+- **Attempt to break it:** An independent tester ran its script again, which passed, and read the change. A request that names no version is not held back by it.

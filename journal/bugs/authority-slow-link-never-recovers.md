@@ -6,3 +6,4 @@
 - **Fix:** The source drops repeats of an answer that is on its way, and the time to give up doubles. See [the design](../slow-replicas.md).
 - **Test:** `tests/faults/test_slow_replicas.py::test_a_replica_behind_a_slow_link_catches_up_without_many_copies[True]` and `tests/consensus/test_slow.py::test_a_recovery_outlasts_answers_that_take_longer_than_its_first_timeout`
 - **Cost:** A recovery that has given up three times needs 20 s to leave a dead source.
+- **Attempt to break it:** An independent tester read the change and ran its script again, which passed. No other input was tried.
