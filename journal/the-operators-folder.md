@@ -27,5 +27,19 @@ The options below were judged by reading. Nothing was measured.
 Settings that 0.3.0 saved have no date. Where two of those differ, `resend` keeps the catalog's and names it.
 Two copies of a folder on machines with different clocks can be ordered wrongly.
 
-**Left open:** a new `add-mirror` or `webhook add` from an old copy of the folder still writes that copy's whole list.
-Refusing it would need a command that brings a folder up to date.
+## A change to a list
+
+`add-mirror` or `webhook add` from an old copy of the folder wrote that copy's whole list. In a tester's run it undid
+3 of 3 later changes.
+
+| Option | Verdict |
+|---|---|
+| Refuse while the catalog's list is later | A folder that only survives as its backup could never change a list again. |
+| Apply what the change adds and removes to the later list | Chosen. It is done at each sending, so `resume` does it too. |
+
+The folder opens later webhooks with the replicas' keys that it holds. It refuses if they are sealed for other keys,
+or if the new name is taken.
+
+**Left open:** a leader of 0.3.0 does not show its settings, so the folder's list is written as before. Two copies that
+change a list in the same moment can still overwrite each other. An old copy cannot remove a mirror or withdraw a token that
+it never knew. One that has no webhooks does not seal later ones for a new key, and one that has missed a new key seals a first webhook for the old.

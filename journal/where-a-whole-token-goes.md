@@ -39,9 +39,19 @@ the leader of three can no longer write.
 The same poll gives `keel status`, `review` and `log` their nodes. A role's list replaces the file's only if the
 catalog has changed it, or the file has none. Intake nodes got such a list, which also lets running replicas see an added one.
 
+### What a tester then found
+
+- **One vote in three on 0.3.0.** With one replica moved and another paused, an issued file could not revoke, though 0.3.0's
+  command could. The old replicas' signed list cannot vote: it has no nonce, so a stolen machine could replay two of them.
+  So once an address answers 404, a mirror's proof of the moves stands in where no majority agrees. Its beat must not have
+  expired by this machine's clock. The price: a stolen mirror can vouch for a replaced machine for one `max-age` after the move.
+- **Nodes' own calls.** A replica without peers asked mirrors for that proof with its whole token. Intake, if it had missed
+  a move, followed the catalog at the old address with its own. Both now show the auditing form. For intake that alone would
+  have broken the order of the upgrade, so it shows the whole token to a confirmed replica that answers 403.
+
 **Left open:** a majority of a file's replicas that are stolen or behind; a mirror that withholds the new root from an
-agent and also holds a stolen key; and a node that starts on an empty disk with an old `node.toml`, which shows its own
-token to the addresses there until it has a catalog.
+agent and also holds a stolen key; and a replica that has missed a move and has an old `node.toml`, which shows its own
+token to the addresses there until it has caught up.
 
 ## One node's word
 

@@ -6,3 +6,4 @@
 - **Fix:** The first of those that are furthest posts it. See [Webhooks](../webhooks.md).
 - **Test:** `tests/incident/test_webhook_outages.py::test_an_empty_replica_is_not_left_to_raise_the_alarm`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** It takes the catalog's list each time, and shows the auditing form. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_write_tokens.py::test_a_replica_asks_the_present_mirrors_for_a_lost_file`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester read the change and the other calls that carry a replica's token, and put a recording relay before a mirror while replicas restarted. That found [access-lone-replica-shows-mirrors-its-token](access-lone-replica-shows-mirrors-its-token.md).

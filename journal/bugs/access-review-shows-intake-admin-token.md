@@ -6,3 +6,4 @@
 - **Fix:** They take the auditing form of such a token. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_write_tokens.py::test_intake_is_shown_no_whole_token_by_any_command`
 - **Cost:** intake of 0.3.0 refuses the weaker form, so its alerts and digests are missing until it is upgraded
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

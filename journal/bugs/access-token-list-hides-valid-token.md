@@ -6,3 +6,4 @@
 - **Fix:** It lists what may be in force, and names `resume`. See [The operator's folder](../the-operators-folder.md).
 - **Test:** `tests/cluster/test_folder.py::test_a_token_is_listed_until_its_withdrawal_is_saved`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

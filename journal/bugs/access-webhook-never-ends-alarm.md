@@ -6,3 +6,4 @@
 - **Fix:** The replica keeps them in a file. See [Webhooks](../webhooks.md).
 - **Test:** `tests/incident/test_webhook_outages.py::test_an_alarm_is_ended_after_a_restart`
 - **Cost:** a new file, `raised-alarms`, at format 1
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

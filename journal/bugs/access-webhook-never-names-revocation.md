@@ -6,3 +6,4 @@
 - **Fix:** A revocation displaces another event. See [Webhooks](../webhooks.md).
 - **Test:** `tests/incident/test_webhook_outages.py::test_a_failed_message_arrives_unchanged_and_a_revocation_is_named`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

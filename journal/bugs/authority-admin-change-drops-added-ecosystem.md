@@ -6,3 +6,4 @@
 - **Fix:** Only a change of intake rewrites them. See [The operator's folder](../the-operators-folder.md).
 - **Test:** `tests/cluster/test_folder.py::test_a_change_keeps_the_files_upstreams_unless_it_is_of_intake`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** The file is written first, and ending a change stops and starts the nodes. See [The operator's folder](../the-operators-folder.md).
 - **Test:** `tests/cluster/test_folder.py::test_resume_also_writes_files_and_starts_and_stops_nodes`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** Ending any change withdraws the tokens that have been replaced. See [The operator's folder](../the-operators-folder.md).
 - **Test:** `tests/cluster/test_folder.py::test_up_and_resume_finish_an_interrupted_withdrawal`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** The record is read under the lock. See [The operator's folder](../the-operators-folder.md).
 - **Test:** `tests/cluster/test_folder.py::test_a_change_that_began_earlier_keeps_a_withdrawal`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

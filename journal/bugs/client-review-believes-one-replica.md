@@ -6,3 +6,4 @@
 - **Fix:** Unless a leader with a majority is no further, they say that it may be out of date. So does the search for bundled copies. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/incident/test_stale_replica.py::test_without_a_majority_review_and_log_state_a_doubt_and_nothing_is_decided`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** It takes them from the replicas. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_write_tokens.py::test_status_goes_by_the_catalogs_mirrors`
 - **Cost:** one more request to each replica for each command; not measured
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

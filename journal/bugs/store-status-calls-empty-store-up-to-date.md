@@ -6,3 +6,4 @@
 - **Fix:** Replicas that name different stores give a warning, and no all-clear. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_store_status.py::test_the_stores_are_up_to_date_only_on_a_leaders_word` (on statuses, not on real stores)
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -12,6 +12,7 @@ from keelmirror.cluster.resending import dated, due
 from keelmirror.config import CLUSTER_SETTINGS, IntakeConfig
 from keelmirror.wire.incidents import WHOAMI
 from keelmirror.wire.writes import Set
+from tests.incident.test_webhook import receiving
 from tests.support.cluster import eventually, listens
 from tests.support.operating import admin, token, write_and_install
 
@@ -75,6 +76,50 @@ def test_resend_from_an_older_folder_keeps_later_settings(make_cluster, tmp_path
     record.write_bytes(newer)
     assert stolen.encode() not in cluster.get("authority-0", "/v1/mirrors")[1]
     assert said.returncode == 1 and "second-person, mirrors" in said.stderr
+
+
+def test_a_change_from_an_older_folder_keeps_later_mirrors(make_cluster):
+    cluster = make_cluster(mirrors=3)
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    admin(cluster, "remove-mirror", "mirror-2")
+    admin(cluster, "add-mirror", "later")
+    cluster.stop("later")
+    record.write_bytes(older)
+
+    def listed():
+        return [it["name"] for it in cluster.status()["nodes"] if it["role"] == "mirror"]
+
+    assert "named later" in admin(cluster, "add-mirror", "later", code=1).stderr
+    admin(cluster, "add-mirror", "added")
+    assert listed() == ["mirror-0", "mirror-1", "later", "added"]
+    admin(cluster, "remove-mirror", "mirror-1")
+    admin(cluster, "resend")
+    assert listed() == ["mirror-0", "later", "added"]
+
+
+def test_a_change_from_an_older_folder_keeps_later_webhooks(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    record = cluster.folder / "deployment.json"
+
+    def webhook(*words, code=0):
+        return cluster.keel("webhook", *words, "--dir", cluster.folder, code=code)
+
+    with receiving() as leaked, receiving() as later, receiving() as added:
+        webhook("add", "leaked", leaked.url)
+        older = record.read_bytes()
+        webhook("remove", "leaked")
+        webhook("add", "later", later.url)
+        record.write_bytes(older)
+        assert "named later" in webhook("add", "later", added.url, code=1).stderr
+        webhook("add", "added", added.url)
+        assert webhook("list").stdout.split()[2::2] == ["later", "added"]
+        cluster.revoke("sha256:" + "5" * 64)
+        eventually(lambda: all("5" * 64 in str(it.accepted) for it in (later, added)))
+        assert "5" * 64 not in str(leaked.accepted)
+
+        admin(cluster, "rotate-key", "authority-0")  # which the older copy would seal for
+        record.write_bytes(older)
+        assert "newest copy" in webhook("add", "other", added.url, code=1).stderr
 
 
 def test_only_a_later_date_overwrites_another_value():

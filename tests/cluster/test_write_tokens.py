@@ -178,3 +178,28 @@ def test_a_signer_drops_a_withdrawn_token(make_cluster):
     token(cluster, "withdraw", "client", "-y")
     eventually(lambda: cluster.get("signer-0", "/v1/status", old)[0] == 401)
     assert cluster.get("signer-0", "/v1/status")[0] == 200
+
+
+def test_a_replica_without_peers_shows_a_mirror_no_whole_token(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    cluster.kill(*cluster.names())
+    secret = cluster.node_config("authority-0").token
+    with stranger_at(cluster.url("mirror-0")) as shown:
+        cluster.start("authority-0", wait=False)
+        eventually(lambda: shown & {secret, auditing_token(secret)})
+        assert not whole(shown)
+
+
+def test_intake_that_missed_a_move_shows_the_old_address_no_whole_token(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1, upstream="npm=http://127.0.0.1:9")
+    stale, url = cluster.node_config("intake-0"), cluster.url("authority-0")
+    cluster.stop("intake-0")
+    admin(cluster, "replace-replica", "authority-0", "--url", cluster.spare_url())
+    cluster.configure("intake-0", authorities=stale.authorities)
+    cluster.pause(*cluster.names("authority"))  # so that it cannot learn of the move first
+    with stranger_at(url) as shown:
+        cluster.start("intake-0", wait=False)
+        eventually(lambda: shown & {stale.token, auditing_token(stale.token)})
+        cluster.resume(*cluster.names("authority"))
+        eventually(lambda: cluster.get("intake-0", "/healthz")[0] == 200)
+        assert not whole(shown)

@@ -6,16 +6,20 @@ anything, so one replica's word never decides where a token that can write is se
 
 import asyncio
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from functools import cached_property
+from itertools import cycle
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
-from keelmirror.config import ClientConfig, Peer
+from keelmirror.config import CLUSTER_SETTINGS, MOVES_SETTING, ClientConfig, Moves, Peer
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.trust.tokens import reading_token
+from keelmirror.verify.leaves import setting_key
 from keelmirror.verify.roots import Root, is_signed
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
@@ -25,6 +29,7 @@ from keelmirror.wire.members import ROSTER, Roster, RosterAsk, SignedRoster
 RETRY_SECONDS = 0.1
 REFRESH_SECONDS = 1
 BRIEF_SECONDS = 2
+MIRROR_SECONDS = 2
 ANSWER_BYTES = 16 << 20
 NO_MAJORITY = "no majority of the replicas answers"
 
@@ -37,6 +42,8 @@ class Poll:
         self._answers: dict[str, SignedRoster] = {}  # by URL
         self._failed: set[str] = set()
         self._changed = asyncio.Event()
+        self._old_release = False  # whether a replica of 0.3.0 or earlier has answered
+        self._proved: Roster | None = None  # by a mirror, in its stead
 
     @cached_property
     def _root(self) -> Root:
@@ -56,10 +63,12 @@ class Poll:
                 bool(keys) and self._root.is_majority(keys)
             )
 
-        return [
-            next((replace(it, url=url) for url in self._addresses(it) if is_agreed(it, url)), None)
-            for it in self._config.authorities
-        ]
+        def placed(replica: Peer) -> Peer | None:
+            url = next((it for it in self._addresses(replica) if is_agreed(replica, it)), None)
+            url = url or (self._proved.address_of(replica) if self._proved else None)
+            return replace(replica, url=url) if url else None
+
+        return [placed(it) for it in self._config.authorities]
 
     def is_replica(self, url: str) -> bool:
         return any(peer and peer.url == url for peer in self.present())
@@ -97,7 +106,8 @@ class Poll:
 
     def is_over(self) -> bool:
         """Whether waiting would only be for replicas that have failed."""
-        return all(self.present()) or self._urls() <= self._answers.keys() | self._failed
+        heard = self._urls() <= self._answers.keys() | self._failed
+        return all(self.present()) or (heard and not self._old_release)
 
     @asynccontextmanager
     async def running(
@@ -123,20 +133,36 @@ class Poll:
                 except (*NODE_FAILURES, KeelError):
                     self._failed.add(url)
                     pause = RETRY_SECONDS
-                self._changed.set()
-                self._changed = asyncio.Event()
+                self._wake()
                 await asyncio.sleep(pause)
+
+        async def ask_mirrors() -> None:
+            """Replicas of 0.3.0 tell of no move, so one that has moved has no vote."""
+            await self.until(lambda: self._old_release)
+            for mirror in cycle(self._config.mirrors):
+                await asyncio.sleep(RETRY_SECONDS)
+                await self.until(lambda: not all(self.present()))
+                with suppress(*NODE_FAILURES, KeelError, msgspec.DecodeError):
+                    self._proved = await self._ask_mirror(mirror.url)
+                    ask_new()
+                    self._wake()
 
         try:
             ask_new()
+            tasks.append(asyncio.create_task(ask_mirrors()))
             yield
         finally:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _wake(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
     def _addresses(self, replica: Peer) -> list[str]:
-        said = (it.roster.address_of(replica) for it in self._answers.values())
+        rosters = *(it.roster for it in self._answers.values()), self._proved
+        said = (it.address_of(replica) for it in rosters if it)
         return list(dict.fromkeys([*said, replica.url]))
 
     def _urls(self) -> set[str]:
@@ -150,12 +176,26 @@ class Poll:
             )
         except HttpError as error:
             if error.status == 404:  # a replica of 0.3.0 or earlier, which knows no better
+                self._old_release = True
                 return SignedRoster(Roster(), [])
             raise
         with suppress(BadAnswer):  # as after a restore that lacks a root
             self._root = self._root.follow(said.roots)
         signed = is_signed(said.key, said.roster.subject(ask.nonce), said.signature)
         return said if signed else replace(said, key=b"")
+
+    async def _ask_mirror(self, url: str) -> Roster:
+        from keelmirror.node.proved_settings import proved_settings  # seldom needed
+
+        key = setting_key(CLUSTER_SETTINGS, MOVES_SETTING)
+        async with asyncio.timeout(MIRROR_SECONDS):
+            says, found = await proved_settings(
+                self._root, self._caller, url, [key], MIRROR_SECONDS
+            )
+        if says.dated + says.lifetime < time.time() * 1000:
+            raise BadAnswer("its beat is out of date")
+        moves = msgspec.json.decode(found[0].value if found else b"{}", type=Moves)
+        return Roster(says.version, moves)
 
 
 class Current(NamedTuple):

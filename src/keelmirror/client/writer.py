@@ -196,13 +196,20 @@ class Writer:
         except NODE_FAILURES as error:
             raise KeelError(f"cannot vouch for {name}: {describe(error)}") from None
 
-    async def ask_leader(self, path: str, shape: type[T]) -> T:
-        """A GET that takes the whole token."""
-        return await self._on_leader(
-            lambda url, _: self._caller.call(
-                url, path, None, shape, patience=self.timeout, limit=ANSWER_BYTES
-            )
-        )
+    async def ask_leader(self, path: str, shape: type[T], if_unknown: T | None = None) -> T:
+        """A GET that takes the whole token. `if_unknown` is for a release that lacks the path."""
+
+        async def ask(url: str, _: _Attempts) -> T:
+            try:
+                return await self._caller.call(
+                    url, path, None, shape, patience=self.timeout, limit=ANSWER_BYTES
+                )
+            except HttpError as error:
+                if error.status == 404 and if_unknown is not None:
+                    return if_unknown
+                raise
+
+        return await self._on_leader(ask)
 
     @property
     def config(self) -> ClientConfig:

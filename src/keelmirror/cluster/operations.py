@@ -24,6 +24,7 @@ from keelmirror.cluster.deployment import (
     write_config,
 )
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
+from keelmirror.cluster.merging import is_list, merge_lists
 from keelmirror.cluster.resending import dated, due
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import retire_nodes, start_nodes
@@ -246,6 +247,8 @@ class Operator:
 
     def _end_change(self, first_try: bool) -> None:
         try:
+            if any(map(is_list, self.record.unsent)):
+                merge_lists(self.deployment, asyncio.run(self._settings(if_unknown={})))
             self._send(self.record.unsent)
         except Rejected as error:
             # A token that has since been refused says nothing about the fate of an earlier try.
@@ -286,9 +289,9 @@ class Operator:
         self._send([*ops, *[SignOut()] * (SIGN_IN_SETTING in kept)])
         return kept
 
-    async def _settings(self) -> dict[str, bytes]:
+    async def _settings(self, if_unknown: dict[str, bytes] | None = None) -> dict[str, bytes]:
         async with Writer(self.deployment.client_config(admin=True), self._timeout) as writer:
-            return await writer.ask_leader(SETTINGS, dict[str, bytes])
+            return await writer.ask_leader(SETTINGS, dict[str, bytes], if_unknown)
 
     def _commit(self, ops: Sequence[Set]) -> None:
         self.record.before = Deployment(self.deployment.folder).record

@@ -28,6 +28,11 @@ def dated(ops: Sequence[Set], sent: Sequence[Set]) -> list[Set]:
     return [*ops, *dates]
 
 
+def later(sent: Sequence[Set], theirs: Mapping[str, bytes]) -> dict[str, bytes]:
+    """The catalog's settings with their dates, but the folder's where those are later."""
+    return {**theirs, **{op.name: op.value for op in due(sent, theirs)[0]}}
+
+
 def due(sent: Sequence[Set], theirs: Mapping[str, bytes]) -> tuple[list[Set], list[str]]:
     """The ops that undo nothing in the catalog, and the names of the settings that would."""
     ours = {op.name: op.value for op in sent}

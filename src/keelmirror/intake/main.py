@@ -33,6 +33,7 @@ from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refetch import Refetcher
 from keelmirror.intake.refresh import Refresher
 from keelmirror.intake.registry import Registry
+from keelmirror.intake.replica_caller import ReplicaCaller
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, Web
@@ -103,7 +104,7 @@ class Intake:
         spool.mkdir()
         self._memory = Memory(Path(node.dir) / "memory")
         self._reconciler = Reconciler(catalog_writer, config, self._memory)
-        self._workers, self._caller = ProcessPool(), catalog_writer.caller()
+        self._workers, self._caller = ProcessPool(), ReplicaCaller(catalog_writer)
         self._web = Web(
             [*config.upstreams.values(), *config.feeds, *filter(None, config.changes.values())],
             config.authorization,

@@ -1,0 +1,77 @@
+"""Applying a change to the catalog's lists, since the folder's may be from a backup."""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from keelmirror.cluster.deployment import Deployment
+from keelmirror.cluster.keyfiles import read_keys
+from keelmirror.cluster.resending import dated, later
+from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX, INTAKES_SETTING, MIRRORS_SETTING, Peer
+from keelmirror.errors import Rejected
+from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks, seal, unseal
+from keelmirror.wire.writes import Set
+
+T = TypeVar("T")
+
+# Signers and replicas change only with a root, and the authority takes no root twice.
+_ROLES = {MIRRORS_SETTING: "mirror", INTAKES_SETTING: "intake"}
+_NEXT = "\nnext: use the newest copy of the folder"
+
+
+def is_list(op: Set) -> bool:
+    return op.group == CLUSTER_SETTINGS and op.name in (*_ROLES, WEBHOOKS_SETTING)
+
+
+def merge_lists(deployment: Deployment, theirs: Mapping[str, bytes]) -> None:
+    """Amend the record's unsent change, given the catalog's settings. It may be repeated."""
+    record = deployment.record
+    sent = [op for op in record.sent if op.group == CLUSTER_SETTINGS]
+    known, latest = {op.name: op.value for op in sent}, later(sent, theirs)
+    for op in filter(is_list, list(record.unsent)):
+        value = op.value
+        if (base := latest.get(op.name, value)) != value:
+            if op.name in _ROLES:
+                value = _nodes(deployment, _ROLES[op.name], base)
+            elif base != known.get(op.name):
+                value = _webhooks(deployment, base)
+        others = [it for it in record.unsent if it.name not in (op.name, op.name + DATE_SUFFIX)]
+        earlier = [Set(CLUSTER_SETTINGS, name, it) for name, it in latest.items()]
+        record.unsent = [*others, *dated([Set(op.group, op.name, value)], earlier)]
+
+
+def _nodes(deployment: Deployment, role: str, base: bytes) -> bytes:
+    listed, before, after = (
+        {it.name: it for it in peers}
+        for peers in (
+            msgspec.json.decode(base, type=list[Peer]),
+            deployment.confirmed.topology.peers(role),
+            deployment.record.topology.peers(role),
+        )
+    )
+    return msgspec.json.encode(list(_merged(role, listed, before, after).values()))
+
+
+def _webhooks(deployment: Deployment, base: bytes) -> bytes:
+    record, before = deployment.record, deployment.confirmed
+    ours = [set(it.replica_keys.values()) for it in (before, record)]
+    if any(set(it) not in ours for it in msgspec.json.decode(base, type=SealedWebhooks).values()):
+        raise Rejected(f"the webhooks are sealed for keys that this folder does not know{_NEXT}")
+    folders = (deployment.node_folder(name) / "keys" for name in record.replica_keys)
+    opened = unseal(base, (key for it in folders for key in read_keys(it).values()))
+    listed = {name: hook for name, hook in opened.items() if hook}
+    if len(listed) < len(opened):
+        raise Rejected(f"the webhooks have changed, and this folder has no key to read them{_NEXT}")
+    record.webhooks = _merged("webhook", listed, before.webhooks, record.webhooks)
+    return seal(record.webhooks, record.replica_keys.values())
+
+
+def _merged(
+    kind: str, listed: Mapping[str, T], before: Mapping[str, T], after: Mapping[str, T]
+) -> dict[str, T]:
+    merged = {name: it for name, it in listed.items() if name in after or name not in before}
+    for name, added in after.items():
+        if name not in before and merged.setdefault(name, added) != added:
+            raise Rejected(f"the authority has another {kind} named {name}{_NEXT}")
+    return merged
