@@ -114,15 +114,15 @@ def test_sound_projects_raise_no_alarm(tmp_path):
     assert survey.unread == [] and "pkg:pypi/six" in found(survey)
 
 
-def test_what_was_not_opened_is_named(tmp_path):
+def test_an_archive_is_opened_or_else_unread(tmp_path):
     files = {
         "image/blobs/sha256/00": b"\x28\xb5\x2f\xfd" + bytes(20),
         "saved.tar": tar_bytes({"blobs/sha256/0a": LAYER}),
         "sources": zip_bytes({"app/package-lock.json": LOCK}),
     }
     survey = search([write(tmp_path, files | {"log.gz": gzip.compress(b"x" * 999)})])
-    assert set(names(survey.skipped, tmp_path)) == set(files)
-    assert any("blobs/sha256/0a" in each.cause for each in survey.skipped)
+    assert (found(survey), survey.skipped) == ([JS, JS], [])
+    assert names(survey.unread, tmp_path) == ["image/blobs/sha256/00"]
 
 
 @pytest.mark.parametrize(

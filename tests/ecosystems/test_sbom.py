@@ -45,3 +45,46 @@ def test_a_form_that_keel_does_not_read_is_named(tmp_path):
 def test_spdx_may_be_yaml(tmp_path):
     text = yaml.dump(json.loads((DOCUMENTS[0].parent / "spdx.json").read_text()))
     assert sorted(found(search([write(tmp_path, {"a.yaml": text})]))) == LISTED
+
+
+def spdx(**package):
+    return {"SPDXID": "SPDXRef-DOCUMENT", "spdxVersion": "SPDX-2.3", "packages": [package]}
+
+
+SPDX = spdx(externalRefs=[{"referenceType": "purl", "referenceLocator": JS}])
+WRAPPED = {
+    "export": json.dumps({"sbom": SPDX}),
+    "attestation": json.dumps({"predicateType": "https://spdx.dev/Document", "predicate": SPDX}),
+    "utf-16": json.dumps(SPDX).encode("utf-16"),
+    "xml": "<Document><spdxVersion>SPDX-2.3</spdxVersion><packages><externalRefs><referenceType>"
+    f"purl</referenceType><referenceLocator>{JS}</referenceLocator></externalRefs></packages>"
+    "</Document>",
+}
+
+
+@pytest.mark.parametrize("form", WRAPPED)
+def test_a_list_is_read_as_other_tools_save_it(tmp_path, form):
+    survey = search([write(tmp_path, {"list": WRAPPED[form]})])
+    assert (found(survey), survey.unread) == ([JS], [])
+
+
+@pytest.mark.parametrize(
+    "document", [spdx(name="bad"), {"artifacts": [{"purl": JS}], "descriptor": {}}]
+)
+def test_a_list_of_which_no_entry_is_judged_is_unread(tmp_path, document):
+    survey = search([write(tmp_path, {"list": json.dumps(document), "requirements.txt": "a==1"})])
+    assert [it.path.name for it in survey.unread] == ["list"]
+
+
+@pytest.mark.parametrize(
+    ("url", "name", "module"),
+    [
+        ("a.test/b/jwt@v5.2.1#v5", "", "a.test/b/jwt/v5@v5.2.1"),
+        ("a.test/b/sdk@v1.4.0#c/d", "a.test/b/sdk/c/d", "a.test/b/sdk/c/d@v1.4.0"),
+        ("a.test/big/toml@v1.3.2", "a.test/Big/toml", "a.test/Big/toml@v1.3.2"),
+    ],
+)
+def test_a_go_module_is_found_as_syft_and_trivy_spell_it(tmp_path, url, name, module):
+    component = {"name": name, "purl": f"pkg:golang/{url}"}
+    document = json.dumps({"bomFormat": "CycloneDX", "components": [component]})
+    assert found(search([write(tmp_path, {"list": document})])) == [f"pkg:golang/{module}"]

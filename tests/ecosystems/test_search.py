@@ -4,12 +4,12 @@ import gzip
 import json
 import os
 import sqlite3
+import tarfile
 from contextlib import closing
 from hashlib import sha256
 
 import pytest
 
-from keelmirror.ecosystems import contents
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.search import search
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_bytes
@@ -18,6 +18,7 @@ PY, JS = "pkg:pypi/bad@1.0", "pkg:npm/bad@1.0.0"
 PACKAGE = json.dumps({"name": "bad", "version": "1.0.0"})
 METADATA = "Name: bad\nVersion: 1.0\n"
 SCRIPT = '# /// script\n# dependencies = [\n#   "bad==1.0",\n# ]\n# ///\nimport bad\n'
+WHEEL = zip_bytes({"bad-1.0.dist-info/METADATA": METADATA})
 SITE = ".local/lib/python3.11/site-packages"
 
 
@@ -85,7 +86,7 @@ def names(items, folder):
         ("node_modules/bad/package.json", PACKAGE[:-1] + ', "author": "\\ud83d"}', JS),
         ("plain.tar", gzip.decompress(tar_bytes({"package/package.json": PACKAGE})), JS),
         ("lambda.zip", zip_bytes({"bad-1.0.dist-info/METADATA": METADATA}), PY),
-        ("wheelhouse.tar.gz", tar_bytes({"wheels/bad-1.0-py3-none-any.whl": ""}), PY),
+        ("wheelhouse.tar.gz", tar_bytes({"wheels/bad-1.0-py3-none-any.whl": WHEEL}), PY),
         ("bad-1.0.tar.gz", tar_bytes({"bad-1.0/setup.py": ""}), PY),
     ],
     ids=lambda value: value if isinstance(value, str) and len(value) < 70 else "",
@@ -215,13 +216,14 @@ def test_what_an_ordinary_home_has_besides_packages_is_no_fault(tmp_path):
     assert names(survey.skipped, tmp_path) == sorted(passed_over)
 
 
-def test_a_large_archive_is_read_only_if_it_may_be_a_package(tmp_path, monkeypatch):
-    monkeypatch.setattr(contents, "MAX_UNNAMED", 10)
-    npm_tarball(tmp_path, "bad").rename(tmp_path / "copy.tgz")
-    sdist(tmp_path, "bad")
-    survey = search([write(tmp_path, {"backup.tgz": tar_bytes({"home/a": ""})})])
-    assert sorted(found(survey)) == [JS, PY]
-    assert "is over" in survey.skipped[0].cause
+def test_a_large_archive_is_read_whatever_it_is_called(tmp_path):
+    with tarfile.open(tmp_path / "layer", "w") as archive, open("/dev/zero", "rb") as zeros:
+        for name, size in (("model.bin", 257 << 20), (f"{SITE}/bad-1.0.dist-info/METADATA", 0)):
+            (header := tarfile.TarInfo(name)).size = size
+            archive.addfile(header, zeros)
+    survey = search([tmp_path])
+    (tmp_path / "layer").unlink()
+    assert (found(survey), survey.unread, survey.skipped) == ([PY], [], [])
 
 
 def test_links_lead_everywhere_once_but_not_up(tmp_path):

@@ -58,3 +58,24 @@ def test_what_it_cannot_read_is_not_taken_for_clean(site, tmp_path):
         result = site.keel("check", folder, code=None)
         assert result.returncode and cause in result.stderr, result.output
     assert "empty" in site.keel("check", write(tmp_path / "gradle.lockfile", ""), code=1).stderr
+
+
+def test_it_finds_every_exact_version_in_a_pom(site, name, tmp_path):
+    site.cluster.publish(Repository(tmp_path / "repository").add(name).with_suffix(".pom"))
+    plugin, extension = (maven.element(it, f"{name}:1.0.0") for it in ("plugin", "extension"))
+    needing = maven.needing(f"{name}:1.0.0")
+    parts = [
+        f"<build><plugins>{plugin}</plugins></build>",
+        f"<build><plugins>{maven.element('plugin', 'other:1', needing)}</plugins></build>",
+        f"<build><extensions>{extension}</extensions></build>",
+        f"<profiles><profile>{needing}</profile></profiles>",
+        maven.needing(f"{name}:[1.0.0]"),
+        maven.needing(f"{name}:${{it}}")
+        + "<profiles><profile><properties><it>1.0.0</it></properties></profile></profiles>",
+    ]
+    poms = [
+        write(tmp_path / f"app-{at}/pom.xml", maven.pom("app:1", it)) for at, it in enumerate(parts)
+    ]
+    site.keel("check", *poms)
+    site.cluster.revoke(f"{GROUP}:{name}:1.0.0")
+    assert len(site.keel("check", "--json", *poms, code=3).json["refusals"]) == len(poms)

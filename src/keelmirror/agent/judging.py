@@ -10,7 +10,7 @@ from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.pins import Holding, Pin, Unread
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.beats import Statement
@@ -93,6 +93,33 @@ class Judge:
             return [pin, *(pin._replace(release=it) for it in releases)]
 
         return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
+
+    async def learn_digests(self, holdings: Sequence[Holding]) -> list[Unread]:
+        """Has intake fetch the listed files that are locked by another hash than SHA-256.
+
+        Until then, a stop of their bytes is not tied to their names. Gives those still unknown.
+        """
+        locked = [(it.path, pin.release) for it in holdings for pin in it.pins if pin.integrity]
+        releases = list({release for _, release in locked if release and release.version})
+        if unknown := await self._without_digest(releases):
+            await self._client.list_upstream(unknown, again=())
+        lacking = set(await self._without_digest(unknown))
+        return [
+            Unread(path, f"intake could not fetch {release}, so its SHA-256 was not checked")
+            for path, release in locked
+            if release in lacking
+        ]
+
+    async def _without_digest(self, releases: list[Target]) -> list[Target]:
+        refusals = await self._client.verdicts(releases) if releases else []
+        asked = [releases[it.position] for it in refusals if it.cause is not Cause.REVOKED]
+        found = await self._client.lookup(asked) if asked else []
+        return [
+            release
+            for release, leaves in zip(asked, found, strict=True)
+            for it in leaves
+            if type(it) is Entry and release.names(it) and not (it.digest or it.dropped)
+        ]
 
     async def _carriers(self, targets: set[Target]) -> dict[Target, Refusal]:
         """The releases that bundle a stopped one, of which most lockfiles say nothing."""

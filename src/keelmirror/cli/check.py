@@ -14,7 +14,7 @@ from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
 from keelmirror.ecosystems.pins import Holding, Skipped, Unread
 from keelmirror.ecosystems.search import SearchResult, search
-from keelmirror.errors import Cause
+from keelmirror.errors import Cause, Refused
 
 SHOWN = 5  # findings or causes for one path, and paths for one cause
 SHOWN_SKIPPED = 20  # causes
@@ -43,8 +43,19 @@ def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
     async def judge(holdings: list[Holding]) -> tuple[list[Found], int]:
         async with Client(config, home_path(), timeout=timeout) as client:
             await client.refresh(current=True)
-            holdings = await Judge(client).with_listed_versions(holdings)
+            outage = None
+            try:
+                holdings = await Judge(client).with_listed_versions(holdings)
+            except Refused as error:
+                outage = error
+                holdings = await Judge(client).with_listed_versions(holdings, from_upstream=False)
+            try:
+                survey.unread.extend(await Judge(client).learn_digests(holdings))
+            except Refused as error:
+                outage = error
             found = await Judge(client).stopped(holdings, every_digest=True)
+            if outage and not found:  # a finding needs no upstream, but an all-clear does
+                raise outage
             return found, (await client.refresh()).version
 
     found, version = uvloop.run(judge(survey.holdings))

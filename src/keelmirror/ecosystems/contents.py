@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.finder import Finder
@@ -11,7 +11,6 @@ from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     Holding,
     Pin,
-    Reading,
     Skipped,
     Unread,
     cause_of,
@@ -19,10 +18,11 @@ from keelmirror.ecosystems.pins import (
 )
 from keelmirror.ecosystems.unpack import PACKAGE_ZIPS, UnsupportedArchive, members
 
-MAX_UNNAMED = 256 << 20  # of an archive that nothing says is a package; all of it must be read
+_MAX_REREAD = 256 << 20  # of a damaged archive that nothing says is a package
 NO_METADATA = "it holds no package's metadata"
 SUFFIXES = (*PACKAGE_ZIPS, ".zip", ".tgz", ".tar.gz", ".tar", ".tar.bz2", ".tar.xz")
-_NESTED = re.compile(r"(^|/)blobs/sha\d+/[0-9a-f]+$|\.(zip|tgz|tar(\.\w+)?)$")
+_PACKAGES = (*PACKAGE_ZIPS, ".crate")
+_ONE_COMPRESSED_FILE = re.compile(r".+(?<!\.tar)\.zst")
 _VERSIONED = re.compile(r".+-\d+\.\d[^-]*(-[\w.]+)?\.(tgz|zip|tar\.gz)")
 
 # A user, a requirement or a lockfile names it; or it lies in a folder, and may as well be a backup,
@@ -30,24 +30,36 @@ _VERSIONED = re.compile(r".+-\d+\.\d[^-]*(-[\w.]+)?\.(tgz|zip|tar\.gz)")
 Known = Literal["named", "suffix", "content"]
 
 
-def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Reading:
+class Contents(NamedTuple):
+    """What one pass through an archive shows."""
+
+    pins: tuple[Pin, ...] = ()  # its own come first
+    note: Unread | Skipped | None = None
+    # Whether it needs a search too: as any folder, or as an installed package with archives in it.
+    unpack_as: Literal["folder", "package"] | None = None
+
+
+def holding_of(path: Path, pins: Iterable[Pin]) -> Holding:
+    return Holding(path, tuple(dict.fromkeys(pins)), f"remove {path.name}, and use another version")
+
+
+def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Contents:
     finders = list(finders) or [kind.finder() for kind in ECOSYSTEMS.values()]
-    readers = [finder.archive(path) for finder in finders]
-    expected = known == "named" or path.name.lower().endswith(PACKAGE_ZIPS)
-    is_large, is_empty, cause, closed = path.stat().st_size > MAX_UNNAMED, True, "", list[str]()
+    readers, filename = [finder.archive(path) for finder in finders], path.name.lower()
+    expected = known == "named" or filename.endswith(PACKAGE_ZIPS)
+    is_large, cause, tops = path.stat().st_size > _MAX_REREAD, "", set[str]()
+    has_archives = is_unsupported = False
     try:
         for name, read in members(path):
+            tops.add(name.partition("/")[0])
+            has_archives |= name.lower().endswith(SUFFIXES)
             for reader in readers:
                 reader.add(name, read)
-            is_empty, last = False, name.rpartition("/")[2].lower()
-            if _NESTED.search(name) or any(it.lists_packages(last) for it in finders):
-                closed += [name] if len(closed) < 3 else []
-            if is_large and not (expected or any(it.is_package for it in readers)):
-                yield Skipped(path, f"it is over {MAX_UNNAMED >> 20} MiB, and named as no package")
-                return
+    except UnsupportedArchive as error:
+        cause, is_unsupported = cause_of(error), not _ONE_COMPRESSED_FILE.fullmatch(filename)
     except READ_ERRORS as error:
-        if known == "content" and is_empty and not isinstance(error, UnsupportedArchive):
-            return  # other data that is compressed
+        if known == "content" and not tops:
+            return Contents()  # other data that is compressed
         cause = cause_of(error)
     for reader in readers:
         try:
@@ -59,14 +71,21 @@ def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Re
     is_data = any(reader.rest_is_data for reader in readers)
     inside = [] if is_data else [pin for reader in readers for pin in reader.inside]
     is_package = any(reader.is_package for reader in readers)
+    note: Unread | Skipped | None = None
     if cause:
-        is_fault = expected or own or is_package or _VERSIONED.fullmatch(path.name.lower())
-        yield (Unread if is_fault else Skipped)(path, cause)
+        is_fault = expected or own or is_package or is_unsupported or _VERSIONED.fullmatch(filename)
+        note = (Unread if is_fault else Skipped)(path, cause)
     elif not (own or inside) and known != "content":
-        yield (Unread if expected and not is_package else Skipped)(path, NO_METADATA)
-    if closed and not is_data:
-        yield Skipped(path, f"files inside it were not opened, such as {', '.join(closed)}")
+        note = (Unread if expected and not is_package else Skipped)(path, NO_METADATA)
+    pins = []
     if own or inside or known != "content":
-        pins = (it._replace(digests=(digest_of(path),), local=True) for it in own or [Pin(None)])
-        way_out = f"remove {path.name}, and use another version"
-        yield Holding(path, tuple(dict.fromkeys([*pins, *inside])), way_out)
+        pins = [it._replace(digests=(digest_of(path),), local=True) for it in own or [Pin(None)]]
+    found = Contents((*pins, *inside), note)
+    if is_data or not tops:
+        return found
+    # A layer with app/package.json states a release too, so that alone makes no package.
+    if filename.endswith(_PACKAGES) or (own and tops == {"package"}):
+        return found._replace(unpack_as="package" if has_archives else None)
+    if cause and not (own or is_package):
+        found = found._replace(note=None)  # unpacking reads all of it, and says what it cannot
+    return found._replace(unpack_as="folder")

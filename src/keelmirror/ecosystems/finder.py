@@ -4,8 +4,10 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import unquote, urlsplit
 
 from keelmirror.ecosystems.pins import Pin, Reader
+from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry
 
 START = 4096  # how much of a file is read to tell what it is
@@ -18,6 +20,23 @@ class InstallFolder(NamedTuple):
     # Its entries that are installed packages, or None for all. Lockfiles in those are only data.
     packages: Collection[str] | None = None
     covered: Collection[str] = ()  # its entries that need no search
+
+
+class ListEntry(NamedTuple):
+    """A package in a CycloneDX or SPDX list."""
+
+    url: str  # its package URL, if it has one
+    name: str = ""
+    hashes: Sequence[str] = ()  # SHA-256, in hex
+
+    @property
+    def qualifiers(self) -> dict[str, str]:
+        pairs = (it.partition("=") for it in urlsplit(self.url).query.split("&"))
+        return {key.lower(): unquote(value) for key, _, value in pairs}
+
+    @property
+    def subpath(self) -> str:
+        return unquote(self.url.partition("#")[2]).strip("/")
 
 
 class ArchiveReader(ABC):
@@ -69,6 +88,10 @@ class Finder(ABC):
     def origins(self, pin: Pin, entries: Sequence[Entry]) -> Sequence[Entry]:
         """Which of its release's files something at hand may be a copy or a build of."""
         return entries
+
+    def listed(self, release: Target, entry: ListEntry) -> list[Pin]:
+        """What an entry of a CycloneDX or SPDX list stands for, whose URL names this release."""
+        return [Pin(release)]
 
     def may_become(self, listed: str, installed: str) -> bool:
         """Whether a registry's file of one version may state the other once it is installed."""

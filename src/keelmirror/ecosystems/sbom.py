@@ -5,77 +5,143 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from xml.etree.ElementTree import Element
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.documents import parse_xml, yaml_documents
-from keelmirror.ecosystems.pins import Holding, Pin, Reading, Skipped, Unread, read_bytes
+from keelmirror.ecosystems.finder import ListEntry
+from keelmirror.ecosystems.pins import (
+    Holding,
+    Pin,
+    Reading,
+    Skipped,
+    Unread,
+    marked_encoding,
+    read_bytes,
+)
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import KeelError
 
 # Keys come in any order, so the start of a large document may show only those of an entry.
 _START = re.compile(
-    rb'\A\s*+\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+)"'
-    rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf)|^(SPDXVersion|spdxVersion|SPDXID): ",
+    rb'\A\s*+\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
+    rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+)"'
+    rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf|<SPDXID>|<spdxVersion>)"
+    rb"|^(SPDXVersion|spdxVersion|SPDXID): ",
     re.DOTALL | re.MULTILINE,
 )
 _OTHER_FORM = "keel does not read SPDX 3 or RDF: convert it to SPDX 2 or CycloneDX"
-_TAGGED = re.compile(r"^(?:ExternalRef: *+\S++ ++purl ++(\S++)|PackageName:)", re.MULTILINE)
+_SHA256 = re.compile(r"[0-9a-fA-F]{64}")
 
 
 def may_be_sbom(start: bytes) -> bool:
-    return bool(_START.search(start))
+    return bool(_START.search(_decode(start).encode()))
 
 
 def read_sbom(path: Path) -> Reading:
     """Gives nothing for another kind of document."""
-    if (urls := _package_urls(read_bytes(path).decode("utf-8-sig", "replace").lstrip())) is None:
+    if (entries := _entries(_decode(read_bytes(path)).lstrip())) is None:
         return
     pins, others = dict[Pin, None](), 0
-    for url in urls:
-        if url[4:].lstrip("/").partition("/")[0].lower() not in ECOSYSTEMS:
+    finders = {name: kind.finder() for name, kind in ECOSYSTEMS.items()}
+    for entry in entries:
+        digests = tuple(bytes.fromhex(it) for it in entry.hashes if _SHA256.fullmatch(it))
+        if not (finder := finders.get(entry.url[4:].lstrip("/").partition("/")[0].lower())):
             others += 1
+            pins |= {Pin(None, (it,)): None for it in digests}
             continue
         try:
-            pins[Pin(parse_target(re.split("[?#]", url)[0]))] = None
+            release = parse_target(re.split("[?#]", entry.url)[0])
         except KeelError as error:
             yield Unread(path, str(error))
-    if others:
+            continue
+        file = release.version and entry.qualifiers.get("file_name")
+        for pin in [Pin(release, filenames=(file,))] if file else finder.listed(release, entry):
+            pins[pin._replace(digests=digests)] = None
+    if others == len(entries):
+        yield Unread(path, "none of its entries has a package URL of keel's ecosystems")
+    elif others:
         yield Skipped(path, f"{others:,} of its entries are no packages of keel's ecosystems")
     yield Holding(path, tuple(pins), "build what it describes again, without that {name}")
 
 
-def _package_urls(text: str) -> list[str] | None:
-    """One for each entry. It is empty where the entry has none."""
+def _decode(data: bytes) -> str:
+    return data.decode(marked_encoding(data) or "utf-8", "replace")
+
+
+def _entries(text: str) -> list[ListEntry] | None:
     if text.startswith("<"):
-        if (root := parse_xml(text)).tag == "bom":
-            listed = root.iterfind("components//component")
-            own = root.iterfind("metadata/component")
-            return [it.findtext("purl", "").strip() for it in (*listed, *own)]
-        if root.tag == "RDF":
-            raise KeelError(_OTHER_FORM)
-        return None
+        return _of_xml(parse_xml(text))
     if re.search(r"^SPDXVersion: ", text, re.MULTILINE):
-        found = _TAGGED.findall(text)
-        urls = list(filter(None, found))
-        return urls + [""] * (len(found) - 2 * len(urls))
+        return list(_of_tags(text))
     document = json.loads(text) if text.startswith("{") else [*yaml_documents(text), {}][0]
-    if "bomFormat" in document:
-        own = document.get("metadata", {}).get("component")
-        return list(_components([*document.get("components", ()), *filter(None, [own])]))
-    if "spdxVersion" in document:
-        references = (it.get("externalRefs", ()) for it in document.get("packages", ()))
-        return [url for each in references for url in _purls(each) or [""]]
     if "spdx.org" in str(document.get("@context")):
         raise KeelError(_OTHER_FORM)
+    if "artifacts" in document and "descriptor" in document:
+        raise KeelError("keel does not read Syft's own format: convert it to CycloneDX or SPDX 2")
+    lists = list(_lists_in(document))
+    return [entry for each in lists for entry in each] if lists else None
+
+
+def _lists_in(value: Any, depth: int = 0) -> Iterator[list[ListEntry]]:
+    """Exports and attestations wrap a list, or one for each platform, in objects of their own."""
+    if not isinstance(value, dict) or depth > 3:
+        return
+    if isinstance(value.get("bomFormat"), str):
+        own = value.get("metadata", {}).get("component")
+        yield list(_components([*value.get("components", ()), *filter(None, [own])]))
+    elif isinstance(value.get("spdxVersion"), str):
+        yield [entry for it in value.get("packages", ()) for entry in _of_package(it)]
+    else:
+        for inner in value.values():
+            yield from _lists_in(inner, depth + 1)
+
+
+def _components(components: list[Any]) -> Iterator[ListEntry]:
+    for it in components:
+        if it.get("type") != "file" or it.get("purl"):
+            hashes = [
+                h.get("content", "") for h in it.get("hashes", ()) if h.get("alg") == "SHA-256"
+            ]
+            yield ListEntry(it.get("purl", ""), it.get("name", ""), hashes)
+        yield from _components(it.get("components", ()))
+
+
+def _of_package(package: Any) -> list[ListEntry]:
+    references, sums = package.get("externalRefs", ()), package.get("checksums", ())
+    urls = [it["referenceLocator"] for it in references if it.get("referenceType") == "purl"]
+    hashes = [it.get("checksumValue", "") for it in sums if it.get("algorithm") == "SHA256"]
+    return [ListEntry(url, str(package.get("name", "")), hashes) for url in urls or [""]]
+
+
+def _of_xml(root: Element) -> list[ListEntry] | None:
+    def texts(element: Element, path: str) -> list[str]:
+        return [(it.text or "").strip() for it in element.iterfind(path)]
+
+    def entries(packages: list[Element], urls: str, hashes: str) -> list[ListEntry]:
+        return [
+            ListEntry(url, it.findtext("name", "").strip(), texts(it, hashes))
+            for it in packages
+            for url in texts(it, urls) or [""]
+        ]
+
+    if root.tag == "RDF":
+        raise KeelError(_OTHER_FORM)
+    if root.tag == "bom":
+        listed = root.findall("components//component") + root.findall("metadata/component")
+        packages = [it for it in listed if it.get("type") != "file" or it.findtext("purl")]
+        return entries(packages, "purl", "hashes/hash[@alg='SHA-256']")
+    if root.findtext("spdxVersion"):
+        urls = "externalRefs[referenceType='purl']/referenceLocator"
+        return entries(
+            root.findall("packages"), urls, "checksums[algorithm='SHA256']/checksumValue"
+        )
     return None
 
 
-def _components(components: list[Any]) -> Iterator[str]:
-    for component in components:
-        if component.get("type") != "file":
-            yield component.get("purl", "")
-        yield from _components(component.get("components", ()))
-
-
-def _purls(references: list[Any]) -> list[str]:
-    return [it["referenceLocator"] for it in references if it.get("referenceType") == "purl"]
+def _of_tags(text: str) -> Iterator[ListEntry]:
+    for package in re.split(r"(?m)^PackageName:", text)[1:]:
+        urls = re.findall(r"(?m)^ExternalRef: *+\S++ ++purl ++(\S++)", package)
+        hashes = re.findall(r"(?m)^PackageChecksum: *+SHA256: *+(\S++)", package)
+        name = package.partition("\n")[0].strip()
+        yield from (ListEntry(url, name, hashes) for url in urls or [""])

@@ -4,8 +4,8 @@ import os
 import re
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from keelmirror.ecosystems import ECOSYSTEMS, contents, sbom
@@ -22,6 +22,7 @@ from keelmirror.ecosystems.pins import (
     guarded,
     open_regular,
 )
+from keelmirror.ecosystems.scratch import MAX_DEPTH, Allowance, OverLimit, unpack
 from keelmirror.ecosystems.unpack import PACKAGE_ZIPS, may_be_archive
 
 _KERNEL = ("/proc", "/sys", "/dev")
@@ -65,13 +66,29 @@ class _Archive(NamedTuple):
     known: contents.Known
     in_package: bool = False
 
-    def read(self) -> list[Holding | Unread | Skipped | Reference]:
-        read = partial(contents.read_archive, known=self.known)
-        return list(guarded(self.path, read, self.in_package))
+    def read(self) -> contents.Contents:
+        try:
+            return contents.read_archive(self.path, self.known)
+        except PermissionError as error:
+            return contents.Contents(note=Unread(self.path, cause_of(error)))
+        except READ_ERRORS as error:
+            return contents.Contents(note=self.fault(cause_of(error)))
+
+    def fault(self, cause: str) -> Unread | Skipped:
+        return (Skipped if self.in_package else Unread)(self.path, cause)
+
+
+class _Unpacked(NamedTuple):
+    """The scratch folder that a search is confined to."""
+
+    root: Path
+    allowance: Allowance
+    depth: int
 
 
 class _Search:
-    def __init__(self) -> None:
+    def __init__(self, within: _Unpacked | None = None) -> None:
+        self._within = within
         self._finders = [kind.finder() for kind in ECOSYSTEMS.values()]
         self._containers = {name for it in self._finders for name in it.containers}
         self._holdings: dict[tuple[str, tuple[Pin, ...]], Holding] = {}
@@ -134,9 +151,54 @@ class _Search:
                 name = name if name in self._containers else target.name
                 self._walk(_Folder(link, name, in_package), root)
         with ThreadPoolExecutor(_THREADS) as pool:
-            for reading in pool.map(_Archive.read, self._archives.values()):
-                self._note(reading)
+            archives = list(self._archives.values())
+            for archive, found in zip(archives, pool.map(_Archive.read, archives), strict=True):
+                self._note_archive(archive, found)
         return SearchResult(list(self._holdings.values()), list(self._unread), list(self._skipped))
+
+    def _note_archive(self, archive: _Archive, found: contents.Contents) -> None:
+        pins, note = list(found.pins), found.note
+        if found.unpack_as:
+            try:
+                inside = self._search_inside(archive, found.unpack_as == "package")
+            except OSError as error:  # of the scratch folder
+                inside = []
+                self._note([Unread(archive.path, f"it was not unpacked: {cause_of(error)}")])
+            # The search knows more of a package than the first pass, such as its digest.
+            releases = {it.release for it in inside if it.release}
+            digests = {it.digests for it in inside if it.digests}
+            pins = [it for it in pins if (it.local and it.release) or it.release not in releases]
+            pins = [it for it in pins if it.release or it.digests not in digests] + inside
+            if inside and note and note.cause == contents.NO_METADATA:
+                note = None
+        if note:
+            is_data = type(note) is Unread and os.access(archive.path, os.R_OK)
+            self._note([archive.fault(note.cause) if is_data else note])
+        if pins:
+            self._note([contents.holding_of(archive.path, pins)])
+
+    def _search_inside(self, archive: _Archive, is_package: bool) -> list[Pin]:
+        """Gives the packages of its unpacked folder, and notes what could not be read there."""
+        path, depth = archive.path, self._within.depth + 1 if self._within else 1
+        if depth > MAX_DEPTH:
+            self._note([Unread(path, f"it lies in more than {MAX_DEPTH} archives")])
+            return []
+        with TemporaryDirectory(prefix="keel-check-") as scratch:
+            root = Path(scratch).resolve()
+            allowance = self._within.allowance if self._within else Allowance(path, root)
+            try:
+                self._note(map(archive.fault, unpack(path, root, allowance)))
+            except OverLimit as error:
+                self._note([Unread(path, cause_of(error))])
+            except READ_ERRORS as error:
+                self._note([archive.fault(cause_of(error))])
+            inner = _Search(_Unpacked(root, allowance, depth))
+            inner._walk(_Folder(str(root), root.name, is_package or archive.in_package), root)
+            holdings, unread, skipped = inner.finish()
+        notes: list[Unread | Skipped] = [*unread, *skipped]
+        for note in notes:
+            self._note([type(note)(path, f"{note.path}: {note.cause}".replace(f"{root}/", ""))])
+        return [pin for holding in holdings for pin in holding.pins]
 
     def _walk(self, top: _Folder, root: Path) -> None:
         pending = [top]
@@ -200,7 +262,9 @@ class _Search:
         self._note(reading or ())
         while self._references:
             path, following = self._references.pop()
-            if following is None:
+            if self._within and not Path(os.path.realpath(path)).is_relative_to(self._within.root):
+                self._note([Unread(path, "a file in the archive names it, but it lies outside")])
+            elif following is None:
                 self._add_archive(_Archive(path, "named"))
             elif self._is_new(path, following):
                 self._note(guarded(path, following))

@@ -7,9 +7,10 @@ import tarfile
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from pathlib import Path
-from typing import IO, Any, cast
+from typing import IO, Any, Literal, NamedTuple, cast
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.archive_files import check_limits
@@ -32,6 +33,16 @@ _COMPRESSED: dict[bytes, Opener] = {
 Member = tuple[str, Callable[[], bytes]]
 
 
+class Item(NamedTuple):
+    """A member of any kind. It can be opened only until the next one is taken."""
+
+    name: str
+    kind: Literal["file", "folder", "symlink", "hardlink"]
+    size: int
+    open: Callable[[], AbstractContextManager[IO[bytes]]]
+    target: str = ""  # of a link in a tar archive. One in a zip archive counts as a file
+
+
 class UnsupportedArchive(KeelError):
     """The archive is compressed by a method that keel cannot read."""
 
@@ -47,20 +58,27 @@ def may_be_archive(start: bytes) -> bool:
 
 def members(path: Path) -> Iterator[Member]:
     """The files of an archive of any usual form. Of a zip, only those read are checked."""
+    return _files(items(path))
+
+
+def items(path: Path) -> Iterator[Item]:
     with open_regular(path) as file:
         start = file.read(8)
         # A zip archive is read from its end, and so may start with anything.
         is_zip = path.suffix.lower() in (".zip", *PACKAGE_ZIPS) and zipfile.is_zipfile(file)
     if is_zip or start.startswith((b"PK\3\4", b"PK\5\6")):
-        return zip_members(path, check_all=False)
+        return _zip_items(path, check_all=False)
     if start.startswith(_ZSTANDARD):
         raise UnsupportedArchive("it is compressed by Zstandard, which keel cannot read")
-    return tar_members(path, next((v for k, v in _COMPRESSED.items() if start.startswith(k)), open))
+    return _tar_items(path, next((v for k, v in _COMPRESSED.items() if start.startswith(k)), open))
 
 
 def zip_members(path: Path, check_all: bool = True) -> Iterator[Member]:
     """The files of a zip archive. With `check_all`, it is known to be sound once all are taken."""
+    return _files(_zip_items(path, check_all))
 
+
+def _zip_items(path: Path, check_all: bool) -> Iterator[Item]:
     def opened(member: zipfile.ZipInfo) -> IO[bytes]:
         # Only these two methods unpack a step at a time, and registries accept no others.
         if member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
@@ -75,12 +93,16 @@ def zip_members(path: Path, check_all: bool = True) -> Iterator[Member]:
                 with opened(member) as file:
                     while file.read(_STEP):
                         pass
-            if not member.filename.endswith("/"):
-                yield _member(member.filename, member.file_size, opened, member)
+            is_folder, read = member.filename.endswith("/"), partial(_opened, opened, member)
+            yield Item(member.filename, "folder" if is_folder else "file", member.file_size, read)
 
 
 def tar_members(path: Path, opener: Opener = gzip.open) -> Iterator[Member]:
     """The regular files of a tar archive. It is known to be sound once all are taken."""
+    return _files(_tar_items(path, opener))
+
+
+def _tar_items(path: Path, opener: Opener) -> Iterator[Item]:
     size = path.stat().st_size
     with _damage_reported(), opener(path, "rb") as unpacked:
         stream = _LastRead(unpacked)
@@ -90,8 +112,15 @@ def tar_members(path: Path, opener: Opener = gzip.open) -> Iterator[Member]:
                 count += 1
                 check_limits(size, count, max(archive.offset, member.size))
                 archive.members.clear()  # type: ignore[attr-defined]  # or it keeps them all
+                read = partial(_opened, archive.extractfile, member)
                 if member.isfile():
-                    yield _member(member.name, member.size, archive.extractfile, member)
+                    yield Item(member.name, "file", member.size, read)
+                elif member.isdir():
+                    yield Item(member.name, "folder", 0, read)
+                elif member.issym():
+                    yield Item(member.name, "symlink", 0, read, member.linkname)
+                elif member.islnk():
+                    yield Item(member.name, "hardlink", 0, read, member.linkname)
         # tarfile takes a bad header for the end of the archive.
         if any(stream.last):
             raise tarfile.ReadError("bad tar header")
@@ -121,14 +150,21 @@ class _LastRead:
         return True
 
 
-def _member(name: str, size: int, opener: Callable[..., IO[bytes] | None], info: object) -> Member:
-    def read() -> bytes:
-        if size > MAX_METADATA:
-            raise KeelError(f"{name!r} is over the limit of {MAX_METADATA >> 20} MiB")
-        with _damage_reported(), cast(IO[bytes], opener(info)) as file:
-            return file.read(size)
+def _files(found: Iterator[Item]) -> Iterator[Member]:
+    return ((it.name.removeprefix("./"), partial(_read, it)) for it in found if it.kind == "file")
 
-    return name.removeprefix("./"), read
+
+def _read(item: Item) -> bytes:
+    if item.size > MAX_METADATA:
+        raise KeelError(f"{item.name!r} is over the limit of {MAX_METADATA >> 20} MiB")
+    with item.open() as file:
+        return file.read(item.size)
+
+
+@contextmanager
+def _opened(opener: Callable[..., IO[bytes] | None], info: object) -> Iterator[IO[bytes]]:
+    with _damage_reported(), cast(IO[bytes], opener(info)) as file:
+        yield file
 
 
 @contextmanager

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from keelmirror.ecosystems.finder import ArchiveReader, Finder, InstallFolder
+from keelmirror.ecosystems.finder import ArchiveReader, Finder, InstallFolder, ListEntry
 from keelmirror.ecosystems.golang.modfiles import read_sums, read_vendored
 from keelmirror.ecosystems.golang.paths import (
     DOWNLOADS,
@@ -131,6 +131,14 @@ class GoFinder(Finder):
 
     def package(self, real: Path) -> Reader | None:
         return None
+
+    def listed(self, release: Target, entry: ListEntry) -> list[Pin]:
+        """Syft puts the end of a module's path in the subpath, and Trivy lowers its case."""
+        paths = [release.project, f"{release.project}/{entry.subpath}".rstrip("/")]
+        if entry.name.lower() in map(str.lower, paths):
+            paths = [entry.name]
+        releases = filter(None, (release_of(it, release.version or "") for it in paths))
+        return [pin_of(it, [".zip"]) for it in releases] or [Pin(release)]
 
     def origins(self, pin: Pin, entries: Sequence[Entry]) -> Sequence[Entry]:
         return [it for it in entries if it.filename in pin.filenames]

@@ -3,12 +3,13 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from keelmirror.ecosystems.finder import Finder, InstallFolder
+from keelmirror.ecosystems.finder import Finder, InstallFolder, ListEntry
 from keelmirror.ecosystems.maven.archive import release_in
 from keelmirror.ecosystems.maven.holdings import JarReader, at_hand, local_file
 from keelmirror.ecosystems.maven.lockfiles import VERIFICATION, read_lockfile, read_verification
 from keelmirror.ecosystems.maven.paths import file_named, release_of, tail_of
-from keelmirror.ecosystems.maven.projects import declared, read_project, system_files
+from keelmirror.ecosystems.maven.pom import Dependency
+from keelmirror.ecosystems.maven.projects import exact_versions, read_project, system_files
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     Holding,
@@ -29,7 +30,7 @@ _GRADLE_CACHE = "files-2.1"
 
 
 def _read_project(path: Path) -> Reading:
-    yield declared(path, model := read_project(path))
+    yield exact_versions(path, model := read_project(path))
     yield from map(Reference, system_files(model))
     if model.dependencies({}):
         yield Skipped(path, "what its dependencies need was not resolved: check Maven's cache")
@@ -106,6 +107,11 @@ class MavenFinder(Finder):
 
     def other_file(self, path: Path, start: bytes, named: bool) -> Reader | None:
         return _read_pom if path.suffix == ".pom" else None
+
+    def listed(self, release: Target, entry: ListEntry) -> list[Pin]:
+        kind, classifier = (entry.qualifiers.get(it, "") for it in ("type", "classifier"))
+        file = Dependency("", "", type=kind, classifier=classifier).file(release)
+        return [Pin(release, filenames=(file.filename or "",) if release.version else ())]
 
     def origins(self, pin: Pin, entries: Sequence[Entry]) -> Sequence[Entry]:
         """A jar that names its release is a build of the main file."""

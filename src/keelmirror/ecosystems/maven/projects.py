@@ -1,16 +1,26 @@
 """A Maven project on disk: its modules, and what they take from local files."""
 
 import os
+import re
 from collections.abc import Container, Iterator, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import unquote
 
 from keelmirror.ecosystems.maven.lockfiles import required
-from keelmirror.ecosystems.maven.pom import MAX_PARENTS, Model, Pom, read_pom, texts
+from keelmirror.ecosystems.maven.pom import (
+    MAX_PARENTS,
+    Model,
+    Pom,
+    dependencies_in,
+    properties_in,
+    read_pom,
+    texts,
+)
 from keelmirror.ecosystems.pins import Holding, Pin, Unreadable, by_identity, read_bytes
 from keelmirror.ecosystems.targets import Target
 
 REPOSITORIES = "repositories/repository/url", "pluginRepositories/pluginRepository/url"
+_MAX_READINGS = 2_000_000  # of a name or a property under one profile
 
 
 @by_identity
@@ -61,6 +71,32 @@ def declared(path: Path, model: Model, but: Container[Target | None] = ()) -> Ho
         if (release := it.release) and release not in but
     )
     return Holding(path, tuple(dict[Pin, None].fromkeys(pins)), "name another version of {name}")
+
+
+def exact_versions(path: Path, model: Model) -> Holding:
+    """Also those of plug-ins, of extensions and of every profile, which a build may not use."""
+    profiles = [it for pom in model.chain for it in pom.document.iterfind("profiles/profile")]
+    parts = [model.chain[0].document, *profiles]
+    plugins = dependencies_in(parts, ".//plugin")
+    named = {it._replace(group=it.group or "org.apache.maven.plugins") for it in plugins}
+    for place in (
+        ".//dependency",
+        ".//extension",
+        ".//annotationProcessorPaths/*",
+        ".//artifactItem",
+    ):
+        named.update(dependencies_in(parts, place))
+    named.update(it for pom in model.chain for it in (*pom.plugins, *pom.dependencies))
+    settings = list(filter(None, map(properties_in, profiles)))
+    if len(settings) * (len(named) + sum(len(it.properties) for it in model.chain)) > _MAX_READINGS:
+        raise Unreadable(path, "it has too many profiles")
+    holding = declared(path, model)
+    pins = dict.fromkeys(holding.pins)
+    for reading in (Model(model.chain, it) for it in ({}, *settings)):
+        for it in map(reading.filled, named):
+            if release := it._replace(version=re.sub(r"^\[([^,]+)\]$", r"\1", it.version)).release:
+                pins[Pin(release, filenames=(it.file(release).filename or "",))] = None
+    return holding._replace(pins=tuple(pins))
 
 
 def system_files(model: Model, profiles: Sequence[Mapping[str, str]] = ()) -> Iterator[Path]:

@@ -101,15 +101,13 @@ def archive(path: Path) -> Holding:
 
 @by_identity
 def _archive(path: Path) -> Holding:
-    from keelmirror.ecosystems.contents import NO_METADATA, read_archive
+    from keelmirror.ecosystems.contents import NO_METADATA, holding_of, read_archive
 
-    *notes, holding = read_archive(path, "named", [PyPI().finder()])
-    assert isinstance(holding, Holding)
-    for note in notes:
-        # Where its name says which release it is, the installer says best what is wrong with it.
-        if type(note) is Unread and note.cause != NO_METADATA and not holding.pins[0].release:
-            raise Unreadable(path, note.cause)
-    return holding
+    pins, note, _ = read_archive(path, "named", [PyPI().finder()])
+    # Where its name says which release it is, the installer says best what is wrong with it.
+    if type(note) is Unread and note.cause != NO_METADATA and not pins[0].release:
+        raise Unreadable(path, note.cause)
+    return holding_of(path, pins)
 
 
 def archives_under(place: Path) -> Iterator[Path]:

@@ -1,0 +1,7 @@
+# maven-check-passes-jar-in-application
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** A revoked jar in an application's jar in a layer, or in a war in an ear, gave exit 0.
+- **Cause:** Inner jars were opened one level deep.
+- **Fix:** The archive is unpacked and searched as a folder, and so is a jar with archives in it. See [the design](../check-all-clears.md).
+- **Test:** tests/ecosystems/test_layers.py::test_an_archive_has_the_packages_of_its_folder
+- **Cost:** Archives that are no package are read twice, and written to the temporary folder. Not measured.

@@ -1,0 +1,7 @@
+# report-check-passes-packages-in-layer
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** Eggs and pnpm's trees in a layer gave exit 0.
+- **Cause:** The readers of archives knew fewer layouts than the search of folders, and saw no hard links.
+- **Fix:** The archive is unpacked and searched as a folder. See [the design](../check-all-clears.md).
+- **Test:** tests/ecosystems/test_layers.py::test_an_archive_has_the_packages_of_its_folder, and test_links_and_second_copies_count_and_whiteouts_do_not
+- **Cost:** Archives that are no package are read twice, and written to the temporary folder. Not measured.

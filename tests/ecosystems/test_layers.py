@@ -1,0 +1,109 @@
+"""An archive gets the answer of its unpacked folder."""
+
+import io
+import json
+import shutil
+import tarfile
+import tempfile
+
+import pytest
+
+from keelmirror.ecosystems import scratch
+from keelmirror.ecosystems.search import search
+from tests.ecosystems.test_by_content import LAYER, LOCK
+from tests.ecosystems.test_search import JS, METADATA, PACKAGE, PY, SITE, found, names, write
+from tests.support.packages import tar_bytes, zip_bytes
+
+GO, JAVA = "pkg:golang/a.test/bad@v1.0.0", "pkg:maven/a/bad@1.0"
+JAR = zip_bytes({"META-INF/maven/a/bad/pom.properties": "version=1.0"})
+WAR = zip_bytes({"WEB-INF/lib/x.jar": JAR})
+TREES = {
+    "egg-info": ({f"{SITE}/bad-1.0-py3.9.egg-info/PKG-INFO": METADATA}, PY),
+    "sdist": ({"wheels/a.tar.gz": tar_bytes({"bad-1.0/PKG-INFO": METADATA})}, PY),
+    "tarball": ({"wheels/a.tgz": tar_bytes({"package/package.json": PACKAGE})}, JS),
+    "project": ({"app/package.json": '{"name": "app"}', "app/package-lock.json": LOCK}, JS),
+    "store": ({"store/v3/files/00/ff-index.json": PACKAGE}, JS),
+    "vendor": ({"src/vendor/modules.txt": "# a.test/bad v1.0.0\n## explicit\na.test/bad\n"}, GO),
+    "modules": ({"mod/cache/download/x": "", "mod/a.test/bad@v1.0.0/a.go": ""}, GO),
+    "war": ({"srv/app.war": WAR}, JAVA),
+    "ear": ({"srv/app.ear": zip_bytes({"site.war": WAR})}, JAVA),
+}
+
+
+@pytest.fixture(autouse=True)
+def temporary(tmp_path_factory, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(folder := tmp_path_factory.mktemp("scratch")))
+    yield folder
+    assert not list(folder.iterdir())
+
+
+def layer(path, *members):
+    """Each member is a name, a type, and its content or its target."""
+    with tarfile.open(path, "w") as archive:
+        for name, kind, text in members:
+            header = tarfile.TarInfo(name)
+            header.type = kind
+            if kind == tarfile.REGTYPE:
+                header.size = len(text)
+            else:
+                header.linkname = text
+            archive.addfile(header, io.BytesIO(text.encode()))
+    return path
+
+
+@pytest.mark.parametrize("form", ["gztar", "zip"])
+@pytest.mark.parametrize("tree", TREES)
+def test_an_archive_has_the_packages_of_its_folder(tmp_path, tree, form):
+    files, release = TREES[tree]
+    folder = write(tmp_path / "root", files)
+    shutil.make_archive(tmp_path / "image/layer", form, folder)
+    for given in (folder, tmp_path / "image", *(tmp_path / "image").iterdir()):
+        survey = search([given])  # npm would install a tarball with app/package.json as `app`
+        assert (set(found(survey)) - {"pkg:npm/app"}, survey.unread) == ({release}, [])
+
+
+@pytest.mark.parametrize(
+    ("kind", "target"),
+    [(tarfile.LNKTYPE, "store/00"), (tarfile.SYMTYPE, "/store/00"), (tarfile.REGTYPE, PACKAGE)],
+)
+def test_links_and_second_copies_count_and_whiteouts_do_not(tmp_path, kind, target):
+    place = "app/node_modules/bad/package.json"
+    first = [(place, tarfile.REGTYPE, json.dumps({"name": "bad", "version": "2.0.0"}))]
+    path = layer(
+        tmp_path / "layer",
+        ("store/00", tarfile.REGTYPE, PACKAGE),
+        ("app/.wh.yarn.lock", tarfile.REGTYPE, ""),
+        *(first if kind == tarfile.REGTYPE else ()),
+        (place, kind, target),
+    )
+    survey = search([path])
+    assert JS in found(survey) and survey.unread == []
+
+
+def test_nothing_outside_the_scratch_folder_is_written_or_judged(tmp_path):
+    outside = write(tmp_path / "outside", {"requirements.txt": "bad==1.0"})
+    path = layer(
+        tmp_path / "layer",
+        ("absolute", tarfile.SYMTYPE, str(outside)),
+        ("relative", tarfile.SYMTYPE, "../" * 20 + str(outside)),
+        ("hard/requirements.txt", tarfile.LNKTYPE, f"{outside}/requirements.txt"),
+        ("app/requirements.txt", tarfile.REGTYPE, f"-r {outside}/requirements.txt"),
+        *((f"{it}/new", tarfile.REGTYPE, "") for it in ("absolute", "relative", outside, "..")),
+    )
+    survey = search([path])
+    assert found(survey) == [] and survey.unread
+    assert [it.name for it in outside.iterdir()] == ["requirements.txt"]
+
+
+@pytest.mark.parametrize("fault", ["cut", "deep", "large", "garbled"])
+def test_what_is_not_read_to_its_end_is_unread(tmp_path, monkeypatch, fault):
+    data = LAYER[:-6] if fault == "cut" else LAYER
+    for _ in range(scratch.MAX_DEPTH if fault == "deep" else 0):
+        data = tar_bytes({"inner": data})
+    if fault == "large":
+        monkeypatch.setattr(scratch, "MAX_RATIO", 0)
+        monkeypatch.setattr(scratch, "UNPACKED_ALLOWANCE", 10)
+    if fault == "garbled":
+        data = tar_bytes({"wheels/bad-1.0-py3-none-any.whl": ""})
+    survey = search([write(tmp_path, {"layer": data, "requirements.txt": "sound==1"})])
+    assert set(names(survey.unread, tmp_path)) == {"layer"}

@@ -1,0 +1,74 @@
+"""`keel check` finds one revoked file of a release, whatever upstream does meanwhile."""
+
+import json
+import zipfile
+from hashlib import sha256
+from urllib.request import urlopen
+
+import pytest
+
+from tests.ecosystems.test_search import SITE, write
+from tests.support.packages import sdist, wheel
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(refresh=3600)
+
+
+@pytest.mark.parametrize("kind", ["hashes", "file_name", "checksums", "pex", "renamed"])
+def test_a_revoked_wheel_is_found_while_its_sdist_is_allowed(site, tmp_path, kind):
+    built = wheel(tmp_path, "bad", tag="py3-none-linux_x86_64")
+    bad = built.rename(tmp_path / "bad-1.0-py3-none-manylinux_2_17_x86_64.whl")
+    site.cluster.publish(bad, sdist(tmp_path, "bad"))
+    digest, url = sha256(bad.read_bytes()).hexdigest(), "pkg:pypi/bad@1.0"
+    hashed = {"purl": url, "hashes": [{"alg": "SHA-256", "content": digest}]}
+    named = {"purl": f"{url}?file_name={bad.name}"}
+    package = {
+        "externalRefs": [{"referenceType": "purl", "referenceLocator": url}],
+        "checksums": [{"algorithm": "SHA256", "checksumValue": digest}],
+    }
+    file = {"algorithm": "sha256", "hash": digest, "url": f"https://a.test/{bad.name}"}
+    locked = {"project_name": "bad", "version": "1.0", "artifacts": [file]}
+    documents = {
+        "hashes": {"bomFormat": "CycloneDX", "components": [hashed]},
+        "file_name": {"bomFormat": "CycloneDX", "components": [named]},
+        "checksums": {"spdxVersion": "SPDX-2.3", "packages": [package]},
+        "pex": {"allow_builds": True, "locked_resolves": [{"locked_requirements": [locked]}]},
+    }
+    folder = write(tmp_path / "app", {"requirements.txt": "sound==1"})
+    if kind in documents:
+        write(folder, {"default.lock": json.dumps(documents[kind])})
+    else:
+        with zipfile.ZipFile(bad) as archive:
+            archive.extractall(folder / SITE)
+    site.keel("check", folder)
+    site.cluster.revoke(f"sha256:{digest}")
+    site.keel("check", folder, code=3)
+
+
+def test_a_finding_needs_no_upstream(site, tmp_path):
+    site.cluster.publish(wheel(tmp_path, "bad"))
+    site.cluster.revoke("pkg:pypi/bad@1.0")
+    site.upstream.twists[".*"] = lambda said: said._replace(status=503)
+    folder = write(tmp_path / SITE, {f"{it}-1.0.dist-info/METADATA": "" for it in ("bad", "own")})
+    assert "pkg:pypi/bad@1.0" in site.keel("check", folder, code=3).stderr
+
+
+@pytest.mark.parametrize(("status", "code"), [(200, 3), (503, 1)])
+def test_a_locked_tarball_that_nobody_has_fetched_is_not_called_clean(site, tmp_path, status, code):
+    for version in ("1.0.0", "1.0.1"):
+        site.upstream.add_npm("bad", version)
+    (project := site.folder()).joinpath("package.json").write_text("{}")
+    site.npm(project, "install", "bad@1.0.0")  # which lists both versions
+    with urlopen(f"{site.upstream.url}/npm/bad") as answer:
+        dist = json.load(answer)["versions"]["1.0.1"]["dist"]
+    with urlopen(dist["tarball"]) as answer:
+        site.cluster.revoke(f"sha256:{sha256(answer.read()).hexdigest()}")
+    site.upstream.twists[r".*\.tgz"] = lambda said: said._replace(status=status)
+    packages = {"node_modules/bad": {"version": "1.0.1", "integrity": dist["integrity"]}}
+    write(
+        tmp_path,
+        {"app/package-lock.json": json.dumps({"lockfileVersion": 3, "packages": packages})},
+    )
+    assert "bad@1.0.1" in site.keel("check", tmp_path / "app", code=code).stderr
