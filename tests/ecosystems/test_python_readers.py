@@ -51,6 +51,7 @@ def installing(path):
         "-c more/inner.txt\n-r more/inner.txt",
         "-r more/inner.txt\n-c more/inner.txt",
         "--pre --no-index -rmore/inner.txt",
+        "-f more --no-index -r more/inner.txt",
         "--requirem more/inner.txt",
         "\x0cacme-tools==1.0 --global-option=x\r",
         "--requirement='more/inner.txt'",

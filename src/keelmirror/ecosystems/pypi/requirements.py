@@ -172,7 +172,8 @@ def _holding(path: Path, pins: Iterable[Pin]) -> Holding:
 def _readings(line: RequirementLine, env: Mapping[str, str]) -> list[str]:
     """An option's value as pip reads it, and as uv does, which takes all the rest of the line."""
     rest = _OPTION.fullmatch(expanded(line.written, env))
-    whole = rest[2].strip(" \t=") if rest else ""
+    # The rest of the line belongs to its first option alone.
+    whole = rest[2].strip(" \t=") if rest and rest[1] == line.option else ""
     return list(dict.fromkeys([line.value, whole or line.value]))
 
 
