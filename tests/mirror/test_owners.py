@@ -1,10 +1,12 @@
 """The order in which mirrors ask each other."""
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelmirror.config import NodeConfig, Peer
 from keelmirror.mirror.owners import SHARDS, Owners, owners
+from keelmirror.mirror.sync.following import PROBED_PEERS
 
 REPLICAS = tuple(Peer(f"replica-{n}", f"authority-{n}", "r0") for n in range(3))
 
@@ -49,3 +51,16 @@ def test_removing_a_mirror_moves_only_its_own_shards():
     for shard in range(SHARDS):
         before = owners(mirrors, shard)
         assert set(before) - {"url-9"} <= set(owners(mirrors[:9], shard))
+
+
+@pytest.mark.parametrize("regions", [2, 6])
+def test_every_search_soon_leaves_a_large_region(regions):
+    mirrors = tuple(sorted(fleet(20 * regions, regions), key=lambda it: it.region))
+    firsts = set()
+    for me in mirrors[:20]:
+        ranks, far = ranks_of(me, mirrors), {it.url for it in mirrors if it.region != me.region}
+        assert far & set(ranks.feeds[1][:3]) and far & set(ranks.peers[:PROBED_PEERS])
+        for shard in range(SHARDS):
+            assert far & {source.url for source in ranks.route(bytes([shard]), False)}
+        firsts.add(next(url for url in ranks.peers if url in far))
+    assert len(firsts) > 5

@@ -7,6 +7,7 @@ replicas. A mirror asks only nodes further up that chain, so no request comes ba
 import logging
 from collections.abc import Sequence
 from hashlib import sha256
+from itertools import zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -19,7 +20,7 @@ log = logging.getLogger(__name__)
 SHARDS = 256  # by a digest's first byte, so that a shard is also a range of keys
 OWNERS = 2
 RELAY_SHARD = -1  # no blob's: its owners are the region's relays
-LAST_RESORTS = 3
+LAST_RESORTS = 4
 
 
 class Source(NamedTuple):
@@ -38,6 +39,17 @@ def _ranked(mirrors: Sequence[Peer], shard: int) -> list[str]:
 
 def _score(seed: object, name: str) -> bytes:
     return sha256(f"{seed} {name}".encode()).digest()
+
+
+def _regions_in_turn(others: Sequence[Peer], me: Peer) -> list[str]:
+    """One of each region, its own first, and so on: a whole region may be cut off together."""
+    regions: dict[str, list[Peer]] = {me.region: []}
+    for peer in others:
+        regions.setdefault(peer.region, []).append(peer)
+    near, *far = regions.values()
+    # Or all of a region would turn to the same mirror of another.
+    spread = [sorted(peers, key=lambda it: _score(me.url, it.url)) for peers in far]
+    return [peer.url for turn in zip_longest(near, *spread) for peer in turn if peer]
 
 
 class Owners:
@@ -67,7 +79,7 @@ class Owners:
         first = position % len(config.authorities)
         replicas = config.authorities[first:] + config.authorities[:first]
         self.replicas = [peer.url for peer in replicas]
-        self.peers = [p.url for p in sorted(others, key=lambda peer: peer.region != me.region)]
+        self.peers = _regions_in_turn(others, me)
         self.near = {p.url for p in (*replicas, *others) if p.region == me.region}
 
         regions = {peer.region for peer in mirrors}

@@ -1,0 +1,40 @@
+# Mirrors that keep serving
+
+Testers found several ways in which a mirror that could have served did not, and two in which `keel who` was wrong
+about what it lacked. Each has its figures in `bugs/`. The options below were weighed by reading, and only the chosen ones were run.
+
+## Regions in turn
+
+Feeds, probes and last resorts each took the first few of one list of peers, which had the mirror's own region first. In a large
+region none of them ever left it. Patching each search would have left the next one to make the same mistake, so the list
+itself now has one mirror of each region in turn. Each mirror shuffles the far regions by its own address, or twenty
+would turn to the same one. With two regions, three last resorts would have held a single far mirror, so there are four.
+
+## A frozen worker
+
+A worker's own watchdog is frozen with it, so the main process has to ask. It counts ticks and not time, or a pause of
+the whole mirror would kill every worker. A new worker gets 120 s, so that a slow start does not become a loop of kills.
+
+## A slow feed
+
+Dropping the rule of 30 s whenever bytes arrive would let two lying relays hold both feeds. Doubling the limit at each try
+would send the update several times over a link that is already too slow. So one feed at a time is spared, and the other goes on
+through the sources. It may still take half of the link meanwhile.
+
+## Listeners
+
+Closing a listener for each download would make it come back and displace another. A smaller share for listeners needs no
+such churn: those that are refused go to other mirrors.
+
+## A deleted access log
+
+A list of sizes kept by every writer would be exact, but costs a write for each batch, and goes with the folder. The main process
+polls instead, and keeps the sizes in memory and in a file. On a loss it starts a new segment, since the workers would
+otherwise refer to lists that the emptied one no longer has. `keel who` waits for two polls after its search.
+Not covered: records that are written and cut off again between two polls, or, across a crash, since the last checkpoint.
+The crash is a gap of its own.
+
+## A removed signer
+
+The audit log does not say what role a withdrawn token had. Counting only withdrawals that come with a list of mirrors would miss a mirror whose
+withdrawal `resend` repeats alone, which is a false all-clear. So only those that come with another list are left out.
