@@ -98,3 +98,18 @@ async def test_a_workers_write_that_an_erase_has_overtaken_is_erased_too(start, 
     await asking
     eventually(lambda: not waits_for(worker, store / "lock"))
     eventually(lambda: not any(on_disk(store, file.data) for file in some))
+
+
+async def test_a_frozen_worker_is_replaced(start):
+    cluster, probe = await start(mirrors=1, workers=2)
+    await probe.publish(some := files("thawed", 20), [M0])
+    eventually(lambda: listeners(cluster) == 2)
+    os.kill(frozen := worker_of(cluster), signal.SIGSTOP)
+    try:
+        eventually(lambda: not Path(f"/proc/{frozen}").exists(), 90)
+    except BaseException:
+        os.kill(frozen, signal.SIGCONT)
+        raise
+    eventually(lambda: listeners(cluster) == 2)
+    for file in some:
+        assert cluster.get(M0, file.path)[0] == 200

@@ -31,13 +31,14 @@ from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.process import LOG_FORMAT
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.tls import Loop
-from keelmirror.node.watchdog import watch_loop
+from keelmirror.node.watchdog import WEDGED_SECONDS, watch_loop
 from keelmirror.wire.hints import Hint
 
 log = logging.getLogger(__name__)
 
 RESTART_SECONDS = 1
 LAST_WRITE_SECONDS = 5  # for the access log, before a worker ends
+START_SECONDS = 120  # for a new worker's first answer
 RESERVE_BYTES = 4 << 30
 SWITCH_SECONDS = 0.0005
 YOUNG_OBJECTS = 20_000
@@ -104,6 +105,7 @@ class Workers:
             process = await asyncio.create_subprocess_exec(
                 *command, stdin=theirs.fileno(), pass_fds=[shared]
             )
+        watch = self._tasks.start(_kill_when_silent(link, process))
         try:
             link.send(self._config)  # not on the command line: it holds a token
             link.send(self._news)
@@ -115,6 +117,7 @@ class Workers:
             }
             await link.serve({**self._methods, **own}, self._tasks)
         finally:
+            watch.cancel()
             self._links.discard(link)
             self._dispatcher.forget(link)
             link.close()
@@ -129,6 +132,32 @@ class Workers:
                 self._guarded.erase_again(0)  # it may have had no time to ask for that
                 self._access_log.lose(metrics.UNWRITTEN.take(row))
         return code
+
+
+async def _kill_when_silent(link: WorkerLink, process: asyncio.subprocess.Process) -> None:
+    """A frozen worker still gets its share of the connections, and of the misses.
+
+    This counts its own ticks, so that a pause of the whole mirror counts as one second.
+    """
+    left = START_SECONDS
+
+    async def ping() -> None:
+        nonlocal left
+        while True:
+            async for _ in link.call("ping", bool):
+                left = WEDGED_SECONDS
+            await asyncio.sleep(1)
+
+    async with asyncio.TaskGroup() as group:
+        pinging = group.create_task(ping())
+        while left:
+            left -= 1
+            await asyncio.sleep(1)
+        pinging.cancel()
+    log.error("killing a worker that does not answer")
+    with suppress(ProcessLookupError):
+        process.kill()
+    link.close()
 
 
 async def _work() -> None:
@@ -164,7 +193,9 @@ async def _work() -> None:
 
     async with asyncio.TaskGroup() as group:
         serving = group.create_task(serve())
-        await link.serve({"small": misses.small, "large": misses.large}, tasks, on_news)
+        pong = partial(asyncio.sleep, 0, True)
+        methods: Methods = {"small": misses.small, "large": misses.large, "ping": pong}
+        await link.serve(methods, tasks, on_news)
         front.serving = False
         serving.cancel()
         with suppress(TimeoutError):
