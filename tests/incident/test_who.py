@@ -267,3 +267,33 @@ async def tokens_shown(cluster, *words):
         env = {"KEEL_MIRRORS": str(mirror.make_url(""))}
         await asyncio.to_thread(cluster.keel, *words, env=env, code=6)
     return shown
+
+
+def test_a_removed_signer_is_not_lacking(make_cluster, tmp_path):
+    cluster = make_cluster(signers=1)
+    target = publish(cluster, tmp_path, "traced")
+    admin(cluster, "remove-signer", "signer-0")
+    publish(cluster, tmp_path, "later")
+    assert not who(cluster, target)["lacking"]
+    admin(cluster, "remove-mirror", "mirror-1")
+    assert who(cluster, target)["lacking"] == ["mirror-1"]
+
+
+@pytest.mark.parametrize("harm", ["deleted", "emptied", "emptied while stopped"])
+def test_a_log_that_was_deleted_or_emptied_is_a_gap(make_cluster, tmp_path, harm):
+    cluster = make_cluster(mirrors=1, workers=2)
+    target, trail = publish(cluster, tmp_path, "traced"), cluster.data("mirror-0") / "trail"
+    fetch(cluster, "forgotten", target)
+    assert machines(answer := who(cluster, target)) == {"forgotten": 1} and not gaps(answer)
+    if "stopped" in harm:
+        cluster.stop("mirror-0")
+    for segment in trail.glob("[0-9]*"):
+        segment.unlink() if harm == "deleted" else os.truncate(segment, 0)
+    if "stopped" in harm:
+        cluster.start("mirror-0")
+    eventually(lambda: "cut short" in gaps(who(cluster, target)))
+    fetch(cluster, "later", target)
+    cluster.stop("mirror-0")
+    cluster.start("mirror-0")
+    assert machines(answer := who(cluster, target)) == {"later": 1} and "cut short" in gaps(answer)
+    assert not gaps(who(cluster, publish(cluster, tmp_path, "later")))

@@ -13,6 +13,7 @@ from keelmirror.catalog.failures import AuditIncomplete
 from keelmirror.config import NodeConfig
 from keelmirror.errors import Damaged
 from keelmirror.mirror.access.gaps import GapRecorder
+from keelmirror.mirror.access.log import FLUSH_SECONDS
 from keelmirror.mirror.fill.dispatch import Dispatcher
 from keelmirror.mirror.fill.misses import Misses
 from keelmirror.mirror.fill.repair import repair
@@ -188,7 +189,12 @@ class Mirror:
 
     async def _checkpoints(self) -> None:
         while True:
-            await asyncio.sleep(CHECKPOINT_SECONDS)
+            for _ in range(round(CHECKPOINT_SECONDS / FLUSH_SECONDS)):
+                await asyncio.sleep(FLUSH_SECONDS)
+                gaps = await asyncio.to_thread(self._gaps.check, lambda: self._catalog_writer.beat)
+                if gaps:
+                    self._front.access_log.gaps = gaps
+                    self._pass_on_news()
             await asyncio.to_thread(self._gaps.checkpoint)
 
     async def _shrink(self) -> None:

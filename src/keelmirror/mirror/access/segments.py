@@ -1,7 +1,7 @@
 """The files of an access log. All of a mirror's processes append to the newest, under one lock."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -55,6 +55,21 @@ def listed(folder: Path) -> list[Path]:
     return sorted(folder.glob("[0-9]" * 12))
 
 
+def sizes(folder: Path) -> dict[str, int]:
+    found = {}
+    for path in listed(folder):
+        with suppress(FileNotFoundError):
+            found[path.name] = path.stat().st_size
+    return found
+
+
+def begin(folder: Path, earlier: Iterable[str]) -> Path:
+    """Start a segment, with a later name than some others. Call it under the lock."""
+    start = max(int(time.time()), int(max(earlier, default=0)) + 1)
+    (path := folder / f"{start:012}").touch(0o600)
+    return path
+
+
 @contextmanager
 def newest(folder: Path, budget: int) -> Iterator[Path]:
     """The segment to append to. Starting one deletes the oldest, to stay within the budget."""
@@ -67,9 +82,7 @@ def newest(folder: Path, budget: int) -> Iterator[Path]:
                 if (room := room - path.stat().st_size) < 0:
                     (folder / "trimmed").touch()
                     path.unlink()
-            start = max(int(time.time()), int(paths[-1].name) + 1 if paths else 0)
-            paths.append(folder / f"{start:012}")
-            paths[-1].touch(0o600)
+            paths.append(begin(folder, (path.name for path in paths)))
         yield paths[-1]
 
 

@@ -24,6 +24,7 @@ from keelmirror.wire.incidents import Fetchers, LogAsk, Who
 from keelmirror.wire.messages import decode, encode
 
 _NODE_LEFT = re.compile(r"token node:(.+) withdrawn")
+_MIRRORS_LISTED = re.compile(r"\d+ mirrors: ")
 
 
 class _Arrival(NamedTuple):
@@ -53,6 +54,8 @@ class WhoHandler:
         await asyncio.sleep(2 * FLUSH_SECONDS)  # for what the processes have not written yet
         async with self._searching:
             answer = await self._search(list(names), ask.since)
+        await asyncio.sleep(2 * FLUSH_SECONDS)  # for records deleted just before to become a gap
+        async with self._searching:
             if (gaps := self._access_log.gaps) is None:
                 answer.gaps.append("it has not caught up, and cannot tell what its log lacks")
             elif arrival := await self._arrival(ask, list(names)):
@@ -94,17 +97,31 @@ class WhoHandler:
         ]
 
     async def _removed(self, since: int) -> dict[str, int]:
-        """A mirror that is removed takes its access log with it."""
+        """A mirror that is removed takes its access log with it.
+
+        A signer has none. Its token is withdrawn in a version that lists nodes, but not mirrors.
+        """
         config, ask = self._signed_catalog.config, LogAsk(actions=["set"], since=since, subjects=0)
-        removed: dict[str, int] = {}
+        left: list[tuple[str, int, int]] = []  # name, version, time
+        mirror_lists, other_lists = set[int](), set[int]()
         while True:
             page = await read_log(self._signed_catalog.view(), ask)
             for event in page.events:
                 if node := _NODE_LEFT.fullmatch(event.detail):
-                    removed.setdefault(node[1], event.time)
+                    left.append((node[1], event.version, event.time))
+                elif _MIRRORS_LISTED.match(event.detail):
+                    mirror_lists.add(event.version)
+                elif event.detail.startswith("["):
+                    other_lists.add(event.version)
             if not (ask := replace(ask, before=page.rest)).before:
-                others = {peer.name for peer in (*config.authorities, *config.intakes)}
-                return {name: when for name, when in removed.items() if name not in others}
+                break
+        others = {peer.name for peer in (*config.authorities, *config.intakes)}
+        other_lists -= mirror_lists
+        return {
+            name: when
+            for name, version, when in reversed(left)
+            if name not in others and version not in other_lists
+        }
 
     async def _search(self, digests: list[bytes], since: int) -> Fetchers:
         command = sys.executable, "-P", "-m", "keelmirror.mirror.access.search"
