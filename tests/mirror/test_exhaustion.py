@@ -219,3 +219,15 @@ async def test_background_work_waits_out_exhaustion_and_nothing_else(monkeypatch
     with pytest.raises(ExceptionGroup) as raised:
         await outlast_exhaustion(chore)
     assert list(raised.value.exceptions) == other
+
+
+async def test_listeners_leave_room_for_large_files(start, call):
+    cluster, probe = await start(mirrors=1, workers=1)
+    await probe.publish([large := File("large", LARGE)], [M0])
+    limit_descriptors(cluster, M0, LIMIT)
+    for _ in range(LIMIT // 2):
+        if b" 200 " not in (listener := call(cluster, messages.WATCH, encode(Known.of(1, 0)))).recv(
+            15
+        ):
+            listener.close()
+    assert await probe.get(M0, large.path) == large.data

@@ -24,6 +24,7 @@ OWN_DESCRIPTORS = 256  # at least, for the node's files and its calls to other n
 MAX_STRANGERS = 2048
 MAX_SLOW = 4096  # each has up to 200 kB queued
 STREAM_SHARE = 7 / 8  # the rest is for short requests
+LISTENER_SHARE = 3 / 4  # they never leave, so some of the streams' share is for downloads only
 GRACE_SECONDS = 1  # a shorter wait is the network's, and costs nobody a connection
 IDLE_SECONDS = 75  # clients keep an unused connection for 15
 
@@ -106,7 +107,10 @@ def connection_of(request: web.BaseRequest) -> Connection:
 
 
 def long_answer(request: web.Request, files: int = 0) -> AbstractContextManager[None]:
-    """Room for an answer that may last, and opens so many files. Without any, raises 503."""
+    """Room for an answer that may last, and opens so many files. Without any, raises 503.
+
+    An answer that opens no file is a listener's.
+    """
     connection = connection_of(request)
     return connection.table.stream(connection, files)
 
@@ -122,6 +126,7 @@ class ConnectionTable:
         self._places: dict[Connection, Queue | None] = {}
         self._streams: dict[Connection, int] = {}  # each with its further descriptors
         self._files = 0  # their sum
+        self._listeners = 0
 
     def add(self, connection: Connection) -> None:
         CONNECTIONS.inc()
@@ -157,7 +162,8 @@ class ConnectionTable:
     @contextmanager
     def stream(self, connection: Connection, files: int) -> Iterator[None]:
         budget, _ = descriptor_shares()
-        fits = True
+        listens = not files
+        fits = not listens or self._listeners < budget * LISTENER_SHARE
         while fits and len(self._streams) + self._files + files >= budget * STREAM_SHARE:
             fits = self._displace(self.slow)
         if not (fits and self._fit(files, budget) and connection in self._places):
@@ -165,9 +171,11 @@ class ConnectionTable:
             raise web.HTTPServiceUnavailable(text="busy", headers={"Retry-After": "1"})
         self._streams[connection] = files
         self._files += files
+        self._listeners += listens
         try:
             yield
         finally:
+            self._listeners -= listens
             self._files -= self._streams.pop(connection, 0)
 
     def _fit(self, descriptors: int, budget: int) -> bool:
