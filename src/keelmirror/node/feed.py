@@ -73,12 +73,25 @@ def _verified(signed_catalog: SignedCatalog, head: Head) -> Beat:
     return head.beat
 
 
+class Unfinished:
+    """Reads a feed, and counts the bytes that have come since its last beat."""
+
+    source: AllArrived
+    size = 0
+
+    async def readany(self) -> bytes:
+        chunk = await self.source.readany()
+        self.size += len(chunk)
+        return chunk
+
+
 async def follow(
     catalog_writer: CatalogWriter,
     caller: Caller,
     url: str,
     patience: float,
     on_beat: Callable[[Beat], None],
+    unfinished: Unfinished | None = None,
 ) -> None:
     """Apply a node's feed until it fails. Several may run at once: the quickest does the work.
 
@@ -90,7 +103,9 @@ async def follow(
     deltas: list[bytes] = []
     size = 0
     async with caller.open(url, messages.FEED, known, patience=patience) as response:
-        async for arrived in read_frames(AllArrived(response), patience):
+        unfinished = unfinished or Unfinished()
+        unfinished.source = AllArrived(response)
+        async for arrived in read_frames(unfinished, patience):
             later_heads = sum(kind != frames.DELTA for kind, _ in arrived)
             for kind, content in arrived:
                 if kind == frames.DELTA:
@@ -98,6 +113,7 @@ async def follow(
                     if (size := size + len(content)) > MAX_UPDATE_BYTES:
                         raise BadAnswer("a feed sends deltas without end")
                     continue
+                unfinished.size = 0
                 # A busy follower would fall ever further behind if it committed each update.
                 if (later_heads := later_heads - 1) and size < STEP_BYTES:
                     continue

@@ -17,12 +17,13 @@ from keelmirror.errors import BadAnswer
 from keelmirror.mirror.owners import OWNERS, Owners
 from keelmirror.mirror.sync.replacing import RevokesLess, require_revocations
 from keelmirror.node.chores import outlast_exhaustion
-from keelmirror.node.feed import follow, load_catalog, offered_version, show_beat
+from keelmirror.node.feed import Unfinished, follow, load_catalog, offered_version, show_beat
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat
 from keelmirror.wire import messages
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
+from keelmirror.wire.frames import PROGRESS_BYTES
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Status
 
@@ -92,6 +93,7 @@ class Follower:
         self._heard = [float("-inf")] * OWNERS  # when each source last showed itself fit
         self._complaints: dict[str, str] = {}
         self._in_use: list[str] = []
+        self._awaited: Unfinished | None = None  # the feed that gets time for a large update
         self._refusal, self._refused_until = "", 0.0
 
     async def run(self) -> None:
@@ -234,23 +236,40 @@ class Follower:
         )
 
     async def _follow(self, url: str, until: Until) -> None:
-        """Also until the feed fails, or has gone on for long without any news from any source."""
+        """Also until the feed fails, or has gone on for long without any news from any source.
+
+        One feed at a time may take longer while an update is arriving. The others go on trying
+        other sources, in case that one never ends.
+        """
+        unfinished, loop = Unfinished(), asyncio.get_running_loop()
         feed = asyncio.create_task(
-            follow(self._catalog_writer, self._caller, url, self._patience, self._got)
+            follow(self._catalog_writer, self._caller, url, self._patience, self._got, unfinished)
         )
         tasks, limit = [feed, asyncio.create_task(until())], max(FRUITLESS_SECONDS, self._patience)
+        deadline = loop.time() + LOAD_SECONDS
         try:
             while not (await asyncio.wait(tasks, timeout=limit, return_when=FIRST_COMPLETED))[0]:
                 if self._quiet_for() > limit and not self._catalog_writer.writing.locked():
-                    raise BadAnswer("its feed brings nothing new")
+                    arriving = unfinished.size >= PROGRESS_BYTES and loop.time() < deadline
+                    if not arriving or self._awaited not in (None, unfinished):
+                        raise BadAnswer("its feed brings nothing new")
+                    self._awaited = unfinished
+                else:
+                    deadline = loop.time() + LOAD_SECONDS
+                    self._release(unfinished)
             if not feed.done():
                 async with self._catalog_writer.writing:  # not in the middle of a write
                     return
             feed.result()
         finally:
+            self._release(unfinished)
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+
+    def _release(self, unfinished: Unfinished) -> None:
+        if self._awaited is unfinished:
+            self._awaited = None
 
     async def _far_behind(self, url: str, version: int) -> bool:
         """Whether copying the catalog beats replaying most of its history."""
