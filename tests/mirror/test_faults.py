@@ -18,7 +18,7 @@ from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, Peer
 from keelmirror.mirror.owners import Owners
 from keelmirror.node.signed_catalog import AUDIT_FIRST_BYTES
 from keelmirror.verify import stamps
-from keelmirror.wire import messages
+from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.messages import Time, TimeAsk, decode
 from keelmirror.wire.writes import Set
@@ -327,3 +327,27 @@ async def test_a_mirror_that_crashed_audits_its_catalog_before_it_serves(start):
     log = cluster.log(M0)
     assert log.rindex("the catalog is damaged") < log.rindex("serving version")
     assert (await probe.fetch(M0, [file])).blobs == contents([file])
+
+
+async def test_a_mirror_whose_disk_is_full_passes_on_a_peers_bytes_in_an_outage(start):
+    cluster, probe = await start(mirrors=2, max_age=3600, workers=1)
+    await probe.publish([large := File("full-large", 8 << 20)], [M0, "mirror-1"])
+    resource.prlimit(cluster.pid(M0), resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
+    assert await probe.get("mirror-1", large.path + "?direct") == large.data
+    cluster.kill("authority-0")
+    assert await probe.get(M0, large.path) == large.data
+
+
+@pytest.mark.parametrize("zeroed", [frames.HEADER, 100])
+async def test_a_hot_file_whose_header_is_zeroed_is_repaired(start, tmp_path, zeroed):
+    cluster, probe = await start(mirrors=1, workers=1)
+    await probe.publish([file := File("zeroed")], [M0])
+    while not probe.held(M0, [file]):
+        await probe.fetch(M0, [file])
+    for _ in range(3):
+        await probe.fetch(M0, [file])
+    (pack,) = (it for it in cluster.data(M0).rglob("*.pack") if file.data in it.read_bytes())
+    with pack.open("r+b") as opened:
+        opened.seek(opened.read().index(file.data) - frames.HEADER)
+        opened.write(bytes(zeroed))
+    cluster.keel("fetch", file.target, "--to", tmp_path / "out")

@@ -67,6 +67,10 @@ class Batch(Job):
     async def attempt(self, attempt: Attempt) -> None:
         try:
             await (self._ask_source if attempt.place.ecosystem else self._ask_mirror)(attempt)
+        except BadAnswer:
+            # A mirror sends frames as they lie on its disk, so damage can hit a header too.
+            self._recheck |= not attempt.place.ecosystem
+            raise
         finally:
             if self._downloads:
                 self._downloads.flush()
@@ -115,7 +119,6 @@ class Batch(Job):
                 if downloads and not downloads.caches:
                     downloads.flush()
         if self._files or self._prove:
-            self._recheck = True
             raise BadAnswer("it has no proof at a version that this client can use")
 
     def _verify(
@@ -125,11 +128,7 @@ class Batch(Job):
         content: memoryview,
         earlier: dict[bytes, Answer],
     ) -> list[Answer]:
-        try:
-            return proofs.verify(says.root, prefixes, decode(content, Proof), earlier)
-        except BadAnswer:
-            self._recheck = True
-            raise
+        return proofs.verify(says.root, prefixes, decode(content, Proof), earlier)
 
     def _take_answers(
         self, says: Statement, prefixes: list[bytes], answers: list[Answer], with_files: int
@@ -162,11 +161,7 @@ class Batch(Job):
         return following
 
     def _take_blob(self, content: memoryview, expected: set[bytes]) -> None:
-        try:
-            expected.remove(digest := digests.identify(content, expected))
-        except BadAnswer:
-            self._recheck = True
-            raise
+        expected.remove(digest := digests.identify(content, expected))
         downloads = self._downloads
         if (wanted := self.wanted.pop(digest, None)) and downloads and downloads.lacks(wanted):
             downloads.add(wanted, content)

@@ -59,7 +59,7 @@ class MirrorSupply:
             except _Bypass:
                 self._relays += 1
             try:
-                async with aclosing(self._relay(blob, start, stop)) as chunks:
+                async with aclosing(self._relay(blob, start, stop, direct)) as chunks:
                     async for chunk in chunks:
                         start += len(chunk)
                         yield chunk
@@ -113,11 +113,20 @@ class MirrorSupply:
         slow = waited > JUDGE_SECONDS and ahead > max(gained, 0) / waited * FAR_SECONDS
         return slow and self._relays < MAX_RELAYS
 
-    async def _relay(self, blob: Blob, start: int, stop: int) -> AsyncGenerator[bytes]:
-        """Pass on a replica's bytes without keeping them. The asker checks them."""
-        for url in self._ranks.replicas:
+    async def _relay(
+        self, blob: Blob, start: int, stop: int, direct: bool
+    ) -> AsyncGenerator[bytes]:
+        """Pass on a replica's bytes, or else a peer's, without keeping them. The asker checks them.
+
+        A peer is asked directly, so that two full mirrors never ask each other in a circle.
+        """
+        replicas = self._ranks.replicas
+        route = (source.url for source in self._ranks.route(blob.digest, direct))
+        for url in dict.fromkeys([*replicas, *route]):
+            query = "" if url in replicas else "?direct"
             with suppress(*NODE_FAILURES):
-                async with aclosing(read_large(self._caller, url, blob, start, PATIENCE)) as chunks:
+                chunks = read_large(self._caller, url, blob, start, PATIENCE, query)
+                async with aclosing(chunks):
                     async for chunk in chunks:
                         yield chunk[: stop - start]
                         start += len(chunk)
