@@ -6,4 +6,4 @@
 - **Fix:** There is no limit by number, and a mirror sends only the roots that the replica lacks. See [the design](../replicas-that-differ.md).
 - **Test:** `tests/cluster/test_many_roots.py::test_mirrors_and_machines_follow_hundreds_of_roots`
 - **Cost:** A second request to a replica that lacks roots or runs 0.3.0. A new mirror still needs all roots to fit into 8 MiB.
-- **Attempt to break it:** An independent tester read the change and found no fault. No other input was tried.
+- **Attempt to break it:** An independent tester read the change and ran its script again, which passed. No other input was tried.
