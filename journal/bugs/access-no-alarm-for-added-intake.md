@@ -6,4 +6,4 @@
 - **Fix:** The catalog lists them. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/incident/test_webhook_outages.py::test_the_death_of_an_intake_node_that_was_added_later_is_posted`
 - **Cost:** none known
-- **Attempt to break it:** An independent tester killed an added intake node, restarted the cluster and killed it again. Both alarms were posted if the first had ended in between. Killed again at once, it raises no second alarm, since the first now outlasts the restart. The original reproduction expects one there as its control, and so cannot judge.
+- **Attempt to break it:** An independent tester killed an added intake node, restarted the cluster and killed it again. Both alarms were posted if the first had ended in between. Killed again at once, it raised no second alarm, since the first had outlasted the restart. A replica cannot know what happened while it was down, so it now posts such an alarm again, as 0.3.0 did (`test_an_alarm_that_stands_after_a_restart_is_posted_again`).

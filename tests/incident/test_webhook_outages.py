@@ -28,6 +28,18 @@ def test_an_alarm_is_ended_after_a_restart(make_cluster, receiver):
     receiver.hears("resolved", "mirror-1 gives no status")
 
 
+def test_an_alarm_that_stands_after_a_restart_is_posted_again(make_cluster, receiver):
+    connect(cluster := make_cluster(max_age=10), receiver)
+    cluster.kill("mirror-1")
+    receiver.hears("alarm", "mirror-1 gives no status")
+    cluster.revoke(digest(1))
+    receiver.hears("revoke")
+    cluster.kill("authority-0")
+    receiver.accepted.clear()
+    cluster.start("authority-0")
+    receiver.hears("alarm", "mirror-1 gives no status")
+
+
 def test_an_empty_replica_is_not_left_to_raise_the_alarm(make_cluster, receiver):
     connect(cluster := make_cluster(authorities=3, mirrors=1, max_age=18), receiver)
     eventually(lambda: not any(it["lag"] for it in cluster.status()["nodes"]))

@@ -26,9 +26,13 @@ class Alarms:
         self._seconds = seconds
         self.standing: dict[str, str] = {}  # the latest text of each, by what stays the same in it
         self._changing: dict[str, float] = {}  # since when each has been otherwise than it stands
+        self.lasting: set[str] = set()  # those that this process has seen for long enough
+        self._seen: dict[str, float] = {}  # since when
 
     def observe(self, warnings: Sequence[str], now: float) -> None:
         seen = {_VARYING.sub("", text): text for text in warnings}
+        self._seen = {key: self._seen.get(key, now) for key in seen}
+        self.lasting = {key for key, since in self._seen.items() if now - since >= self._seconds}
         differing = seen.keys() ^ self.standing.keys()
         self._changing = {key: self._changing.get(key, now) for key in differing}
         changed = {key for key, since in self._changing.items() if now - since >= self._seconds}
@@ -40,7 +44,7 @@ class Alarms:
         }
 
     def forget(self) -> None:
-        self.standing, self._changing = {}, {}
+        self.standing, self._changing, self._seen, self.lasting = {}, {}, {}, set()
 
 
 class RaisedAlarms:

@@ -139,6 +139,7 @@ class _Receiver:
         self.trouble = ""
         self.told = notifier.raised.of(name)  # the alarms that this replica has raised there
         notifier.alarms.standing = self.told | notifier.alarms.standing
+        self._earlier = set(self.told)  # from before its start: they may have ended and begun again
         self._due: _Due | None = None  # a message that has not arrived yet
         self._delivered = 0  # the version up to which there is nothing more to tell
         self._posted = 0  # and that of the last message with stops, which the catalog is to keep
@@ -183,6 +184,11 @@ class _Receiver:
                 message.add_alarms("resolved" if key in told else "alarm", [text])
                 if told.pop(key, None) is None:
                     told[key] = text
+        self._earlier &= told.keys()
+        for key in sorted(self._earlier & notifier.alarms.lasting):
+            if not message.full:
+                message.add_alarms("alarm", [told[key]])
+                self._earlier.remove(key)
         body = message.body(config.name, page, time.time()) if message.counts else b""
         return _Due(body, version, has_stops, told)
 
