@@ -8,4 +8,4 @@
 - **Test:** tests/installers/test_jvm_paths.py::test_no_path_brings_in_a_revoked_file, path `dependencys_jar`.
 - **Cost:** An agent reads each cached POM once. Not measured.
 - **Attempt to break it:** An independent tester tried a `file:` repository that only a library names. Maven compiles against the
-  revoked jar before it exits 3.
+  revoked jar before it exits 3. That is [fixed too](maven-librarys-file-repository-is-judged-late.md).

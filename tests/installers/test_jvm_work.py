@@ -242,15 +242,39 @@ def test_gradle_still_gets_what_is_no_package_from_other_hosts(trial):
 
 
 def test_maven_fails_if_it_has_copied_a_stopped_file_that_nothing_announced(trial):
-    """Only a library's POM names the `file:` repository."""
+    """Only a library's POM names the `file:` repository, and the project lies in that folder."""
     maven.equip(trial, trial.central.url)
-    hidden = Repository(trial.dist).add("hidden")
-    trial.central.add("top", more=needing("hidden:1.0.0") + maven.taking_from(trial.dist.as_uri()))
+    hidden = Repository(trial.project).add("hidden")
+    where = maven.taking_from(trial.project.as_uri())
+    trial.central.add("top", more=needing("hidden:1.0.0") + where)
     maven.maven_project(trial.project, needing("top:1.0.0"), ["hidden"])
     trial.run("mvn", "-B", "compiler:compile")
     digest = hashlib.sha256(hidden.with_suffix(".jar").read_bytes()).hexdigest()
     trial.cluster.revoke(f"sha256:{digest}", reason=REASON, code=None)
     assert REASON in trial.run("mvn", "-B", "compiler:compile", code=3).stderr
+
+
+@pytest.mark.parametrize("named_in", ["library", "parent", "parent's property"])
+def test_maven_compiles_against_no_stopped_jar_from_a_librarys_folder(trial, named_in):
+    maven.equip(trial, trial.central.url)
+    hidden, url = Repository(trial.dist).add("hidden"), trial.dist.as_uri()
+    inherited, own = {
+        "library": ("", maven.taking_from(url)),
+        "parent": (maven.taking_from(url), ""),
+        "parent's property": (
+            f"<properties><at>{url}</at></properties>",
+            maven.taking_from("${at}"),
+        ),
+    }[named_in]
+    trial.central.add("base", "1", f"<packaging>pom</packaging>{inherited}")
+    trial.central.add("top", more=element("parent", "base:1") + needing("hidden:1.0.0") + own)
+    maven.maven_project(trial.project, needing("top:1.0.0"), ["hidden"])
+    trial.run("mvn", "-B", "compiler:compile")
+    (compiled := trial.project / "target/classes/App.class").unlink()
+    digest = hashlib.sha256(hidden.with_suffix(".jar").read_bytes()).hexdigest()
+    trial.cluster.revoke(f"sha256:{digest}", reason=REASON, code=None)
+    result = trial.run("mvn", "-B", "compiler:compile", code=None)
+    assert result.returncode and REASON in result.output and not compiled.exists()
 
 
 def test_gradle_builds_with_plugins_and_libraries_of_its_own(trial):

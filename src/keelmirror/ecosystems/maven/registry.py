@@ -76,8 +76,9 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
 
 
 async def _require_clear_files(exchange: Exchange, pom: bytes) -> None:
-    holdings = await named_files.named_by(pom, exchange.content) if named_files.MARK in pom else []
-    for path, pins, way_out in holdings:
+    if not named_files.may_name_files(pom):
+        return
+    for path, pins, way_out in await named_files.named_by(pom, exchange.content):
         targets = [Target(digest=it) for pin in pins for it in pin.digests]
         if stops := await exchange.stops([*(it.release for it in pins if it.release), *targets]):
             raise Refused(

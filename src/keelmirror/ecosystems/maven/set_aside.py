@@ -28,7 +28,7 @@ REFUSALS: dict[Target, Refusal] = {}  # as of the last command
 
 @by_identity
 def _names_files(pom: Path) -> bool:
-    return named_files.MARK in read_bytes(pom)
+    return named_files.may_name_files(read_bytes(pom))
 
 
 def arrived(cache: Path, has_served: Callable[[Target], bool], since: float) -> list[Holding]:
