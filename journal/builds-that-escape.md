@@ -53,9 +53,9 @@ jar or a cached configuration, and the latter now depends on the time of the las
 
 ## What is left
 
-- A script that replaces both hooks of a tool. Only `--isolate` closes the network then.
-- A `file:` repository that only a downloaded POM names is judged when Maven has ended, and so after use. So is a repacked jar from an Ivy
-  repository that is stopped by name alone.
+- A script that replaces every hook of a tool. Only `--isolate` closes the network then.
+- A `file:` repository that only a downloaded POM names, if it holds the working folder, is judged when Maven has ended, and so after use.
+  So is a repacked jar from an Ivy repository that is stopped by name alone.
 - A jar that a Gradle task reads without declaring it, and that is no dependency.
 - A Cargo with its own home and no lockfile that copies from a `file:` address.
 
@@ -72,3 +72,31 @@ Six bugs were fixed, each with its own entry. These were reproduced and stay, si
 - `go mod tidy` is refused if a script sets `GOPRIVATE` and starts Go by its path. Its `GOPROXY` is past changing by then.
 
 A false lead: Gradle fails on a file dependency whose closure reads what its `builtBy` task writes. It does so without keel too.
+
+## Scripts that replace both hooks, and a library's folder
+
+**Cargo has a third hook,** since CI with sccache sets both `CARGO_HOME` and `RUSTC_WRAPPER`. Cargo 1.96.0 also sends `rustc -vV`
+through the wrapper for workspace members, so keel sets that too. Where keel's first wrapper is in force, it takes the other out of the
+arguments. Behind a script's own wrapper, it finds Cargo among its ancestors.
+
+- Tried by hand with sccache 0.11.0: the valid build ran, its dependency was a cache hit after `target` was erased, and the revoked one was refused.
+- `CARGO_BUILD_RUSTC` was not tried. Build scripts would get keel's script as their compiler, and a compiler cache would see it for every crate.
+- sccache compiles in a server that has no Cargo above it, so the hook could not find the wrapper that `build.rustc-workspace-wrapper` names.
+  That pair is refused, with the variable that works. Dropping the user's wrapper in silence would be worse.
+- Left: `cargo clippy` names its own wrapper for members, so with a script's own home and `RUSTC_WRAPPER` it has no hook (by reading, not run).
+
+**A library's `file:` repository is judged whole** when its POM is served or found in the cache, as a project's own is. Judging only that POM's
+dependencies would refuse less, but a parent often names the repository and its child the dependency, and the project may choose other versions.
+A folder that holds the working folder is left to the check at the end, or `file:///` in a stranger's POM would have the whole disk read.
+
+**Gradle has no third hook.** maven-gradle-script-sets-all-its-variables stays open: a script that sets `JAVA_OPTS`, `GRADLE_OPTS` and
+`GRADLE_USER_HOME` and starts Gradle by its path gets a revoked jar. With Gradle 9.3.1 and Java 21:
+
+| Candidate | Result |
+|---|---|
+| The start script's other variables | Of the caller's settings it reads only `JAVA_HOME` and `PATH` besides. Scripts set those too, and a false `JAVA_HOME` would reach every Java tool |
+| `GRADLE_RO_DEP_CACHE`, with a link to the leased file in it | Under `strace`, two builds opened no file there: one with an empty folder and a `file:` repository, one with a filled folder and a warm home. Each also printed that the feature is incubating |
+| `JAVA_TOOL_OPTIONS`, `JDK_JAVA_OPTIONS`, `_JAVA_OPTIONS` | Java reads them, but with each, `java -version` starts with a line about the variable. That breaks valid scripts which read the first line |
+
+Adding to `JAVA_TOOL_OPTIONS` only where the user has set it would print no new line. It was not done: it would close the leak on the tester's
+machine, which sets that variable, and on few others. `--isolate` closes the network for such a script, but not its own cache.

@@ -180,7 +180,29 @@ def test_a_script_can_call_the_rustc_wrapper_of_the_machine(trial):
     assert said.stdout == "--show-stats\n"
 
 
-@pytest.mark.parametrize("how", ["with RUSTC_WRAPPER", "below another Cargo"])
+SCRIPTS_WRAPPERS = {
+    "its wrapper execs": "env",
+    "its wrapper forks": "$PWD/forks",
+    "it has none": "",
+}
+
+
+@pytest.mark.parametrize("first", ["", "RUSTC_WRAPPER=env", "RUSTC_WRAPPER=$PWD/forks"])
+def test_a_wrapper_for_workspace_members_is_never_dropped(trial, first):
+    cargo.project(trial.project, {})
+    log = trial.dist / "log"
+    write(trial.project / "forks", '#!/bin/sh\n"$@"\nexit $?\n')
+    write(trial.project / "tools/own", f'#!/bin/sh\necho "$@" >>{log}\nexec "$@"\n')
+    write(trial.project / ".cargo/config.toml", 'build.rustc-workspace-wrapper = "tools/own"\n')
+    if "forks" in first:
+        result = trial.run("sh", "-c", f"{first} {CARGO} check", code=None)
+        assert result.returncode and "RUSTC_WORKSPACE_WRAPPER" in result.output
+        first += " RUSTC_WORKSPACE_WRAPPER=$PWD/tools/own"
+    trial.run("sh", "-c", f"{first} {CARGO} check")
+    assert "--crate-name app" in log.read_text()
+
+
+@pytest.mark.parametrize("how", ["with RUSTC_WRAPPER", "below another Cargo", *SCRIPTS_WRAPPERS])
 def test_a_cargo_with_its_own_home_is_vetted(site, trial, name, how):
     site.index.add(name)
     cargo.project(inner := trial.dist / "inner", {name: "1"})
@@ -189,6 +211,11 @@ def test_a_cargo_with_its_own_home_is_vetted(site, trial, name, how):
     command = [script]
     if how == "with RUSTC_WRAPPER":
         trial.env["RUSTC_WRAPPER"] = "env"
+    elif how in SCRIPTS_WRAPPERS:
+        write(inner / "forks", '#!/bin/sh\n"$@"\nexit $?\n')
+        write(
+            script, script.read_text().replace("&& ", f"&& RUSTC_WRAPPER={SCRIPTS_WRAPPERS[how]} ")
+        )
     else:
         cargo.project(trial.project, {})
         status = f'std::process::Command::new("{script}").status().unwrap()'

@@ -75,10 +75,13 @@ class _Build:
 def before_resolving(link: Path, call: Invocation) -> list[Holding]:
     """For the rustc wrapper: what a Cargo with its own home may take without asking the agent."""
     build = _Build(call, Path("/"))
-    named = build.settings.get("build", "rustc-wrapper")
-    named = build.settings.path("build", "rustc-wrapper") if "/" in str(named) else named
+    named = build.settings.program("build", "rustc-wrapper")
+    for_members = build.settings.program("build", "rustc-workspace-wrapper")
+    if for_members and wrapper.INDIRECT in call.env and wrapper.has_second(call.env):
+        why = "behind the script's own RUSTC_WRAPPER, `build.rustc-workspace-wrapper` would be lost"
+        raise unsafe("this cargo", why, "name that wrapper in RUSTC_WORKSPACE_WRAPPER")
     stated = wrapper.stated(call.env, call.cwd)
-    wrapper.lead_to(link, named if stated is None else stated)
+    wrapper.lead_to(link, named if stated is None else stated, for_members)
     if is_linked(call.env) or not build.words.takes_crates or build.words.command in _REPAIRS:
         return []
     project = _for_project(build.words, build.cwd)

@@ -46,6 +46,11 @@ class CargoSettings:
         value, start = self._find(*keys)
         return start / value if isinstance(value, str) else None
 
+    def program(self, *keys: str) -> str | Path | None:
+        """A name without a folder is looked for in PATH."""
+        named: str | None = self.get(*keys)
+        return self.path(*keys) if "/" in str(named) else named
+
     def in_place_of(self, source: str) -> str:
         """The address of the index that is asked for a lockfile's source, if that is plain."""
         source = source.removeprefix("registry+")
