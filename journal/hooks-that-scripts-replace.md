@@ -19,6 +19,10 @@ adds the reader's own certificates: its `SSL_CERT_FILE`, and the `cafile` of its
 arguments. It is therefore judged by its whole lockfile, whatever it was asked to do. Yarn 4 opens no such file. Without the preloaded
 script only its downloads are judged, and afterwards its `node_modules` or `.pnp.cjs`.
 
+Two bugs stay open for those lost arguments. keel judges the working folder, so `npm ci --prefix web` is judged nowhere, and installs a
+revoked package from a cache of its own or keeps one (**run-heap-option-hides-npm-prefix**). And `npm run` is judged as an install
+(**run-heap-option-kills-npm-run**). Both need a pause before npm sets its title, as the first row of the table would give.
+
 ## Bun: a lead that was half false
 
 Bun opens the `--cafile` of `BUN_OPTIONS`, and with that the cases that we had passed. A test then failed, and `strace` showed why: the file is

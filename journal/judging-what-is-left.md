@@ -27,7 +27,8 @@ is at least as new as the lockfile. It replaced a reading of ranges that was wro
 | By its path, and paused at a leased file | The agent, when the process has ended. Its parent has seen exit 0 by then, so the `keel run` above it exits 3 |
 | Unseen, as below `env -i` | The `keel run` above it, for what has come into the working folder's `node_modules`, `.pnp.cjs`, `.venv`, `venv`, `.tox`, `.nox` and the active environment |
 
-A package is taken out only if its folder changed after the command began. The installer's notes that the tree is whole go with it, or the
+A package is taken out only if all its files were written after the command began. The folder's date was not enough: it cost a user's sources.
+The installer's notes that the tree is whole go with it, or the
 next install would say "up to date" of a tree with a hole. A command that removes packages answers only for what it has brought in.
 
 A command that narrows its install, as `uv sync --package` and `bun install --production` do, now starts as well. If it does ask for a

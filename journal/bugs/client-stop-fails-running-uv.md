@@ -5,3 +5,4 @@
 - **Fix:** that index of equal files is spared. uv cannot install from it. See [the design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_bystanders.py::test_a_stop_leaves_uv_the_other_versions_and_its_index_of_files
 - **Cost:** a stopped wheel's bytes may stay there until the cache is pruned.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
 - **Test:** tests/installers/test_uv_links.py::test_a_file_that_a_build_patches_and_dates_back_is_not_sealed
 - **Cost:** a SHA-256 of the new wheels after a large install that has built something; not measured. A wheel whose own RECORD is wrong is fetched
   again next time.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

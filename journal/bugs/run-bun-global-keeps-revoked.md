@@ -7,3 +7,5 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_buns_global_packages_are_judged_and_lie_outside_the_vetted_folder
 - **Cost:** a stopped dependency of one global tool refuses adding another, until it is updated or removed.
+- **Attempt to break it:** an independent tester added a global tool again after its dependency was revoked, with npm, pnpm, Yarn 1 and Bun. None
+  exited 0.

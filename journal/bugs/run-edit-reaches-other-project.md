@@ -7,3 +7,4 @@
   [the design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_bystanders.py::test_no_setting_lets_an_edit_reach_another_project
 - **Cost:** more copies. With that linker, a project that is installed again may find its own edit.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,5 @@
 - **Test:** tests/installers/test_js_leftovers.py::test_an_edit_of_the_manifest_leads_away_from_a_stop, and
   test_uv_syncs_after_an_edit_and_is_judged_by_what_it_leaves in test_bystanders.py
 - **Cost:** an edit that does not help is refused only when the installer has ended.
+- **Attempt to break it:** an independent tester gave pyproject.toml a new date without a repair, and ran `uv sync` and `uv run` through the shim, and
+  `uv sync` past it, also in a shell from `keel setup`. Each was refused.

@@ -5,3 +5,4 @@
 - **Fix:** they are written in the file system's encoding.
 - **Test:** tests/installers/test_run.py::test_a_home_whose_name_is_no_utf_8_works
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
 - **Fix:** the spared folders are made first. See [the design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_bystanders.py::test_what_an_isolated_command_keeps_among_the_users_caches_stays
 - **Cost:** a dozen empty folders in `~/.cache`.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_vetted_caches.py::test_isolation_hides_a_cache_that_the_users_settings_have_moved
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

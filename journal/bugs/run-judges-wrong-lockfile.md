@@ -7,3 +7,5 @@
   See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_a_tree_is_judged_whichever_lockfile_the_installer_reads
 - **Cost:** each install reads its tree once more; see the design.
+- **Attempt to break it:** an independent tester tried workspaces with six installers, `--modules-folder` and `--prefix`. It found
+  run-npm-prefix-keeps-revoked, now fixed.

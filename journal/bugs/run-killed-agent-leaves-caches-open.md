@@ -6,3 +6,4 @@
   design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_vetted_caches.py::test_the_caches_are_shut_without_the_agents_help
 - **Cost:** one more idle Python process for each agent. A SIGKILL of both at once still leaves the link open until the next agent starts.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_bystanders.py::test_a_stopped_package_in_a_group_refuses_only_what_installs_that_group and
   test_a_stopped_development_dependency_refuses_no_command_that_does_without
 - **Cost:** such a command that does need the package is refused later than before.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_an_installed_wheel_is_judged_by_a_label_that_only_its_file_name_has
 - **Cost:** a question to a mirror for installed versions that the catalog does not list; not measured.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

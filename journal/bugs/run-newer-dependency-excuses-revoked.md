@@ -6,3 +6,4 @@
   leaves are judged. See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_a_nested_release_is_not_excused_by_a_newer_one_or_by_another_edit
 - **Cost:** each install reads its tree once more; see the design.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

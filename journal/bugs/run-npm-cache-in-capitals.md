@@ -6,3 +6,4 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_js_hooks.py::test_npm_uses_no_cache_that_a_variable_in_capitals_names
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -8,3 +8,4 @@
   test_a_uv_past_the_shim_may_be_given_the_link_mode_that_keel_wants, and `piped_requirements` in the matrix
 - **Cost:** a local file that such a list names is found, under uv, only once it is installed. A list behind a redirect or named by another list, and
   a pipe other than standard input, are still refused.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

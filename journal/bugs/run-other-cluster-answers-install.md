@@ -6,3 +6,4 @@
   same file, as after a rotation, still applies to all. See [the design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_vetted_caches.py::test_a_command_keeps_its_cluster_while_another_names_a_second
 - **Cost:** a second agent with caches of its own. An installer past the shim cannot be sent there, and is refused.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

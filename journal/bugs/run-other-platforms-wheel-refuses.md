@@ -6,3 +6,4 @@
   and the environment is judged afterwards. See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_bystanders.py::test_a_stopped_wheel_refuses_only_the_machines_that_take_it
 - **Cost:** where the stopped file is this machine's, pip fails with its own exit code or takes another locked file of the release.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_a_line_for_another_python_does_not_excuse_what_is_installed
 - **Cost:** each install reads its tree once more; see the design.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,5 @@
   still gives no trust, since the system's would be more than the user has named.
 - **Test:** tests/installers/test_run.py::test_the_users_own_certificates_are_found_from_the_commands_folder
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester tried the certificates of .npmrc, and found run-inline-ca-dropped, now fixed. It only read the change
+  for curl's variables.

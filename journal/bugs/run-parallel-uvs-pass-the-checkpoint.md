@@ -8,3 +8,5 @@
   between finding the file and meeting its lease, for as long as the agent takes to replace the file and read the list.
 - **Test:** tests/installers/test_checkpoint.py::test_each_reader_is_vetted_while_other_locks_come_and_go. Without the fix it failed in 5 of 6 runs of 5 s.
 - **Cost:** one more reading of `/proc/locks` for each pause; not measured.
+- **Attempt to break it:** an independent tester read the change, and took the fix out again: the shortened test failed in 3 of 3 runs. It found
+  nothing.

@@ -6,3 +6,4 @@
   `--cache-dir`. See [the design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_the_value_of_an_option_is_not_taken_for_pips_command
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_a_poetry_from_pipx_is_vetted
 - **Cost:** a Poetry with `-E` behind a wrapper that the shim cannot read now meets the tripwire, as one that is started by its path did already.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

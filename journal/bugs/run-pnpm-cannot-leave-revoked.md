@@ -6,3 +6,4 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_pnpm_leaves_a_release_that_the_listing_no_longer_has
 - **Cost:** that one command does not check the age and trust of the entries that are already locked. What it resolves anew is still checked.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

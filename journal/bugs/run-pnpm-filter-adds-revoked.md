@@ -6,3 +6,4 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_a_local_tarball_is_refused_before_a_native_installer_starts
 - **Cost:** a stopped tarball at the same relative path from another member refuses the command too.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

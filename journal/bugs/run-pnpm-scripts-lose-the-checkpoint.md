@@ -6,3 +6,4 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_js_hooks.py::test_an_installer_that_a_lifecycle_script_starts_by_its_path_is_vetted
 - **Cost:** one short pause of pnpm; not measured.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -5,3 +5,4 @@
 - **Fix:** every spelling must have one of the vetted values. See [the design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_js_hooks.py::test_a_native_pnpm_past_the_shim_is_refused_with_a_store_in_capitals
 - **Cost:** such a pnpm is refused, as it was with the small spelling.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

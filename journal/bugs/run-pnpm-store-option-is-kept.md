@@ -6,3 +6,4 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_js_hooks.py::test_pnpm_uses_no_store_that_another_form_of_the_option_names
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

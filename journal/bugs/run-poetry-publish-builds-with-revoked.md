@@ -6,3 +6,4 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_the_build_of_poetry_publish_is_vetted_and_its_upload_is_not_held_up
 - **Cost:** Poetry no longer asks before it builds over files that are already in `dist`.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -8,3 +8,5 @@
 - **Test:** tests/installers/test_js_hooks.py::test_an_installer_that_a_lifecycle_script_starts_by_its_path_is_vetted, and
   test_publishing_reaches_the_users_registry for the other direction
 - **Cost:** an upload goes through the proxy of the user's variables, and no longer through one that only `.npmrc` names.
+- **Attempt to break it:** an independent tester published to a registry with its own CA. An inline `ca` failed (run-inline-ca-dropped, fixed). It did
+  not try scripts that install.

@@ -5,3 +5,4 @@
 - **Fix:** the header stays. The installer sets it for that address, and the agent sends it nowhere else.
 - **Test:** tests/intake/test_other_indexes.py::test_npms_login_reaches_the_registry_that_it_is_for
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

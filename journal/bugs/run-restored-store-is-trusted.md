@@ -6,3 +6,4 @@
   way is judged afterwards. See [the design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_vetted_caches.py::test_the_path_that_ci_restores_a_cache_to_is_not_the_vetted_one
 - **Cost:** such a CI step no longer warms anything: cache `KEEL_HOME` instead.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -5,3 +5,4 @@
 - **Fix:** an idle child of the launcher is in the same group. If it has the signal too, and the command is still in that group, nothing is passed on.
 - **Test:** tests/installers/test_run.py::test_an_interrupt_that_is_sent_to_the_whole_group_arrives_once
 - **Cost:** one fork for each `keel run` and shim; not measured.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

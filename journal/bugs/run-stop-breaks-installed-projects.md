@@ -6,3 +6,4 @@
 - **Test:** tests/installers/test_bystanders.py::test_a_stop_leaves_uv_the_other_versions_and_its_index_of_files and
   test_a_plug_n_play_project_needs_nothing_of_the_vetted_folder
 - **Cost:** `uv run --with` and `uvx` still run from the vetted folder, which is erased whole when something that a file bundles is stopped.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_vetted_caches.py::test_what_pnpm_has_installed_runs_without_the_vetted_folder
 - **Cost:** each project has its own copies, also with `enableGlobalVirtualStore`. Tools that 0.3.0 has installed still go when the whole folder is
   erased or pruned.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_bystanders.py::test_a_stop_leaves_uv_the_other_versions_and_its_index_of_files
 - **Cost:** none known. What was built from source is still erased whole.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_bystanders.py::test_a_stop_ends_no_npm_that_does_not_have_the_release
 - **Cost:** a running JavaScript install that has taken the release from its cache, with no lockfile, is refused only when it ends. The kernel is
   asked for each connection's process.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_vetted_caches.py::test_yarn_without_its_global_cache_has_no_copy_that_a_stop_misses and
   test_a_stop_erases_an_index_among_the_files_of_pnpms_store. The suite has no Yarn 3 or pnpm 9, which only the first script ran
 - **Cost:** after a stop pnpm 10 fetches its other packages from the agent again, as pnpm 12 did already.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

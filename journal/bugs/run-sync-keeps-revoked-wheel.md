@@ -6,3 +6,4 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_a_sync_does_not_pass_with_the_files_of_a_revoked_wheel_of_a_sound_release
 - **Cost:** each install reads its tree once more; see the design.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

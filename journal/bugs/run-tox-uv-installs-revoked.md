@@ -8,3 +8,5 @@
 - **Test:** tests/installers/test_python_leftovers.py::test_a_uv_that_tox_starts_with_few_variables_is_vetted, with a stand-in for tox, and
   test_a_tox_without_the_hook_is_told_to_pass_on_what_makes_uv_wait. The first script ran tox 4.71
 - **Cost:** tests under tox see keel's variables.
+- **Attempt to break it:** an independent tester ran tox with tox-uv on valid packages, with `pass_env` in six forms of settings. Each kept the user's
+  variables. It did not try a revoked wheel there.

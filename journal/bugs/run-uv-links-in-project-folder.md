@@ -6,3 +6,4 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_a_local_wheel_is_refused_before_uv_starts
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,4 @@
   design](../what-the-vetted-folder-holds.md).
 - **Test:** tests/installers/test_bystanders.py::test_a_plug_n_play_project_needs_nothing_of_the_vetted_folder
 - **Cost:** each such project has its own copies, in `.yarn/cache`.
+- **Attempt to break it:** an independent tester read parts of the change, and ran nothing aimed at this bug.

@@ -6,3 +6,5 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_what_a_git_dependency_bundles_is_judged_and_taken_out
 - **Cost:** the install scripts that the installer allows have run by then.
+- **Attempt to break it:** an independent tester tried global installs, forks and libraries inside node_modules. It found
+  run-global-git-package-bundles-revoked, run-git-fork-is-refused and run-take-out-deletes-sources, all fixed.

@@ -68,6 +68,14 @@ def test_whoever_reads_the_leased_bundle_finds_the_users_certificates(js):
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)
+@pytest.mark.parametrize("key", ["ca", "ca[]"])
+def test_whoever_reads_the_leased_bundle_finds_certificates_that_npmrc_writes_out(js, key):
+    certificate = "-----BEGIN CERTIFICATE-----\nthe//company\n-----END CERTIFICATE-----"
+    js.write(".npmrc", f"{key}={json.dumps(certificate)}\n")
+    assert certificate in js.trial.run("sh", "-c", 'cat "$npm_config_cafile"').stdout
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
 def test_npm_uses_no_cache_that_a_variable_in_capitals_names(js):
     js.publish()
     env = {"NPM_CONFIG_CACHE": str(own := js.trial.folder / "own")}

@@ -201,3 +201,74 @@ def test_adding_a_global_tool_again_does_not_pass_with_its_revoked_dependency(js
     folder = next(js.project.glob(f"**/node_modules/{tool}")).resolve()
     loads = trial.plain("node", "-p", f"require('{js.name}').version", cwd=folder).stdout
     assert result.returncode == 3 or loads == "1.0.0\n"
+
+
+@using("npm")
+@pytest.mark.parametrize(
+    ("place", "edit"),
+    [
+        (it, edit)
+        for it in ("node_modules/lib", "packages/node_modules/lib")
+        for edit in ("true", "touch *")
+    ],
+)
+def test_the_sources_around_a_stopped_package_stay_when_it_is_taken_out(js, place, edit):
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    kept = (js.project / "node_modules").rename(js.trial.folder / "kept")
+    js.write(f"{place}/package.json", {"name": "lib", "version": "1.0.0"})
+    work = js.write(f"{place}/work.js", "the user's")
+    js.trial.revoke()
+    link = (
+        f"mkdir -p node_modules/.cache; test -e node_modules/lib || ln -s ../{place} node_modules"
+    )
+    script = f"{link}; cd {place}; {edit}; cp -r {kept} node_modules"
+    assert REASON in js.trial.run("sh", "-c", script, code=3).stderr
+    assert work.exists() and not js.versions()
+
+
+@pytest.mark.parametrize(
+    ("js", "source"),
+    [*((it, "git") for it in ALL if it != "yarn4"), ("bun", "a folder")],
+    indirect=["js"],
+)
+def test_a_fork_that_keeps_the_stopped_version_installs(js, source):
+    js.publish()
+    url = js.repository({"name": js.name, "version": "1.0.0"})
+    js.manifest({js.name: url if source == "git" else f"file:{js.trial.folder}/library.git"})
+    js.trial.revoke()
+    for _ in range(2):
+        js.trial.run(*js.install)
+        assert js.versions() == {"1.0.0"}
+
+
+@using("npm")
+@pytest.mark.parametrize("line", ["npm add --prefix tools", "cd tools; npm add"])
+def test_npm_is_judged_in_a_folder_that_has_no_manifest(js, line):
+    (js.project / "tools/node_modules").mkdir(parents=True)
+    command = "sh", "-c", f"{line} --no-save {js.publish_with_parent()}"
+    js.trial.run(*command)
+    assert (js.project / "tools/node_modules" / js.name).exists()
+    js.trial.revoke()
+    assert REASON in js.trial.run(*command, code=3).stderr
+
+
+@using("npm")
+@pytest.mark.parametrize("named_by", ["an option", "the settings"])
+def test_what_a_global_git_package_bundles_is_judged_and_taken_out(js, named_by):
+    js.publish()
+    inside = js.trial.folder / "library.git/node_modules" / js.name
+    js.write(inside / "package.json", {"name": js.name, "version": "1.0.0"})
+    js.write(inside / "index.js", "")
+    bundling = {"dependencies": {js.name: "1.0.0"}, "bundleDependencies": [js.name]}
+    url = js.repository({"name": "tool", "version": "1.0.0", **bundling})
+    command, prefix = [*js.add, "--global", "--install-links", url], f"prefix={js.project}/global"
+    if named_by == "an option":
+        command.append(f"--{prefix}")
+    else:
+        js.write(settings := js.trial.user / ".npmrc", f"{settings.read_text()}{prefix}\n")
+    js.trial.run(*command)
+    assert js.versions() == {"1.0.0"}
+    js.trial.revoke()
+    js.delete("global")
+    assert REASON in js.trial.run(*command, code=3).stderr and not js.versions()

@@ -85,6 +85,19 @@ def test_uv_is_asked_for_its_environment(py, named_by):
     assert REASON in py.trial.run(*py.install, app, cwd=elsewhere, code=3).stderr
 
 
+@pytest.mark.parametrize(
+    "setting", ["all-extras = true", 'extra = ["a"]', 'target = "t"', 'prefix = "p"']
+)
+def test_uv_names_its_environment_whatever_its_settings_ask_for(py, setting):
+    py.bad_wheel()
+    py.publish(wheel(py.trial.dist, app := f"app{py.name}", dependencies=[py.name]))
+    more = f"optional-dependencies.a = []\n[tool.uv.pip]\n{setting}\n"
+    command = [*py.install, "-r", py.write("pyproject.toml", project("own", app, more=more))]
+    py.trial.run(*command)
+    py.trial.revoke()
+    assert REASON in py.trial.run(*command, code=3).stderr
+
+
 @pytest.mark.mounts
 def test_asking_uv_runs_no_installed_code_outside_an_isolated_commands_network(py):
     seen, network = py.trial.folder / "seen", "/proc/self/ns/net"

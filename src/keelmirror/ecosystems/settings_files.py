@@ -14,15 +14,22 @@ def configured(
     files: Iterable[str], keys: str, env: Mapping[str, str], cwd: Path
 ) -> Iterator[Path]:
     """`files` are as in `Installer.source_files`, and `keys` is a pattern."""
+    for path, value in stated(files, keys, env, cwd):
+        # Installers differ on where a relative path starts.
+        yield from {Path(os.path.normpath(it / value)) for it in (cwd, path.parent)}
+
+
+def stated(
+    files: Iterable[str], keys: str, env: Mapping[str, str], cwd: Path
+) -> Iterator[tuple[Path, str]]:
+    """Each value with its file."""
     line = re.compile(rf"""^[ \t]*+["']?(?:{keys})["']?[ \t=:]++(?:"(.+?)"|'(.+?)'|(.*\S))""", re.M)
     home = env.get("HOME") or str(Path.home())
     for path in dict.fromkeys(it for pattern in files for it in _paths(pattern, env, home, cwd)):
         with suppress(*READ_ERRORS):  # the installer cannot read it either
             for found in line.findall(as_node_decodes(read_bytes(path))):
                 value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found))
-                value = home + value[1:] if value.startswith("~/") else value
-                # Installers differ on where a relative path starts.
-                yield from {Path(os.path.normpath(it / value)) for it in (cwd, path.parent)}
+                yield path, home + value[1:] if value.startswith("~/") else value
 
 
 def _paths(pattern: str, env: Mapping[str, str], home: str, cwd: Path) -> Iterable[Path]:

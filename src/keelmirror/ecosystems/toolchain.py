@@ -110,6 +110,10 @@ class Toolchain(ABC):
         """For any paused program: its own settings, where the checkpoint has taken their place."""
         return b""
 
+    def own_certificates(self, call: Invocation) -> list[str]:
+        """As `own_bundles`, for those that are written out in the settings themselves."""
+        return []
+
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         """What has come into the project of any command. `since` gives a time for each folder."""
         return []

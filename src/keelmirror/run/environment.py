@@ -119,7 +119,9 @@ def trusted_by(call: Invocation) -> bytes:
     paths = [call.env.get("SSL_CERT_FILE") or _system_bundle()]
     paths += (it for each in TOOLCHAINS.values() for it in each.own_bundles(call))
     files = (call.cwd / it for it in dict.fromkeys(paths))
-    return b"".join(it.read_bytes() + b"\n" for it in files if os.path.isfile(it))
+    found = [it.read_bytes() for it in files if os.path.isfile(it)]
+    found += (os.fsencode(it) for each in TOOLCHAINS.values() for it in each.own_certificates(call))
+    return b"".join(it + b"\n" for it in found)
 
 
 def without_keel(env: Mapping[str, str], access: AgentAccess) -> Changes:

@@ -56,8 +56,8 @@ def _settings(path: Path) -> dict[str, Any]:
 class NpmProject:
     """The package around a folder, with the workspace that it belongs to."""
 
-    def __init__(self, start: Path) -> None:
-        around = (start, *start.parents)
+    def __init__(self, start: Path, search: bool = True) -> None:
+        around = (start, *start.parents) if search else ()
         self.package = next((it for it in around if _has_any(str(it), MANIFESTS)), start)
         self.root, self.members = self.package, [self.package]
         for folder in (self.package, *self.package.parents):

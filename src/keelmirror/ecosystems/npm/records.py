@@ -14,12 +14,15 @@ from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.npm.lockfiles import PinCollector, add_locator
 from keelmirror.ecosystems.npm.pnpm_lock import NAME_AT, parse_pnpm_lock
 from keelmirror.ecosystems.npm.project import settings
+from keelmirror.ecosystems.npm.specs import GIT, release_in_url
 from keelmirror.ecosystems.pins import READ_ERRORS, as_node_decodes, file_reader, read_bytes
 from keelmirror.ecosystems.targets import Target
 
 _FOLDER = re.compile(r"file:([^#]+)")
 # pnpm and Bun name a folder of the virtual store after a lockfile's key. More may follow.
 _SLOT = re.compile(r"(\.(?:pnpm|bun)/([^/]++))/node_modules/((?:@[^/]++/)?[^/]++)")
+_GIT_SPEC = re.compile(r"git[+:@]|(github|gitlab|bitbucket):")
+_NAME = re.compile(r"(?:@[^/]++/)?[^/]++")
 _TARBALL = re.compile(r"\.(tgz|tar)", re.IGNORECASE)
 _read_pnpm_lock = file_reader(parse_pnpm_lock, as_node_decodes)
 
@@ -54,6 +57,12 @@ class InstallRecords:
                 return source if original == read_bytes(f"{package}/package.json") else None
         return None
 
+    def is_from_source(self, package: str) -> bool:
+        """Whether an installer has noted a git commit for its place, or Bun a folder."""
+        notes, below = self._notes(package)
+        slot = _SLOT.fullmatch(below)
+        return f"node_modules/{slot[3] if slot else below}" in notes.sources
+
     def _notes(self, package: str) -> tuple["_Notes", str]:
         project, _, below = package.partition("/node_modules/")
         if project not in self._projects:
@@ -67,6 +76,7 @@ class _Notes:
     def __init__(self, project: Path) -> None:
         self.project = project
         self.copies: dict[str, str] = {}  # each place with its source
+        self.sources = set[str]()
         # By place, or by the name of the folder where the installer notes no place.
         self.releases = defaultdict[str, list[Target]](list)
         modules = project / "node_modules"
@@ -74,6 +84,21 @@ class _Notes:
             with suppress(*READ_ERRORS):
                 for where, found in read(modules):
                     self.releases[where] += (it.release for it in found.lock().pins if it.release)
+        with suppress(*READ_ERRORS):
+            self._bun()
+
+    def _note_commit(self, place: str, source: str) -> None:
+        if (_GIT_SPEC.match(source) or GIT.match(source)) and not release_in_url(source):
+            self.sources.add(place)
+
+    def _bun(self) -> None:
+        """It keeps no notes but its lockfile, whose keys are paths without `node_modules`."""
+        for key, entry in settings(self.project / "bun.lock").get("packages", {}).items():
+            if entry and (named := NAME_AT.fullmatch(str(entry[0]))):
+                place = "/".join(f"node_modules/{it}" for it in _NAME.findall(key))
+                self._note_commit(place, named[2])
+                if _FOLDER.match(named[2]) and not _TARBALL.search(named[2]):
+                    self.sources.add(place)
 
     def _npm(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
         for place, entry in settings(modules / ".package-lock.json").get("packages", {}).items():
@@ -81,6 +106,7 @@ class _Notes:
             source = entry.get("resolved") or ""
             if folder := _FOLDER.match(source):
                 self.copies[place] = folder[1]
+            self._note_commit(place, source)
             yield place, _one(name, str(entry.get("version")), source)
 
     def _pnpm(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
@@ -90,12 +116,16 @@ class _Notes:
                     source = key.partition("file:")[2]
                     self.copies[f"node_modules/.pnpm/{re.sub('[/:]', '+', key)}"] = source
                     self.copies[f"node_modules/{name}"] = source
+                elif resolution.get("type") == "git":
+                    self.sources.add(f"node_modules/{name}")
                 elif "type" not in resolution:
+                    self._note_commit(f"node_modules/{name}", resolution.get("tarball", ""))
                     yield name, _one(name, version, resolution.get("tarball", ""))
 
     def _yarn_1(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
         for key, url in settings(modules / ".yarn-integrity").get("lockfileEntries", {}).items():
             if named := self._request(key):
+                self._note_commit(f"node_modules/{named[1]}", url)
                 yield named[1], _one(named[1], "", url)
 
     def _yarn(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
@@ -103,7 +133,9 @@ class _Notes:
             if named := self._request(key):
                 reference = re.sub(r"^virtual:\w+#", "", named[2])
                 add_locator(found := PinCollector(), named[1], reference, "", download=False)
-                yield from ((os.path.normpath(it), found) for it in entry.get("locations", ()))
+                for place in map(os.path.normpath, entry.get("locations", ())):
+                    self._note_commit(place, reference)
+                    yield place, found
 
     def _request(self, key: str) -> re.Match[str] | None:
         if (named := NAME_AT.fullmatch(key)) and (folder := _FOLDER.match(named[2])):

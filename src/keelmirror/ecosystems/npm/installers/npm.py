@@ -20,6 +20,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
     all_but,
     spelled_once,
+    spellings,
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installed import read_package
@@ -32,9 +33,10 @@ from keelmirror.ecosystems.npm.installers.common import (
     named,
     named_release,
     preloaded,
-    project_at,
 )
+from keelmirror.ecosystems.npm.project import NpmProject
 from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.settings_files import configured
 from keelmirror.ecosystems.targets import Target
 
 _VALUED = (
@@ -138,13 +140,13 @@ class NpmCli(JsInstaller):
             return plan
         if command not in _REPAIRS:
             plan.check += named(call.cwd, specs)
-        if (
-            command in _INFORMS
-            or words.has("-g", "--global")
-            or words.value("--location") == "global"
-        ):
+        if command in _INFORMS:
             return plan
-        project = project_at(call, prefix)
+        if words.has("-g", "--global") or words.value("--location") == "global":
+            folders = [it / "lib" for it in _global_prefixes(call, prefix, self.source_files)]
+            plan.left, plan.left_is_new = partial(trees.installed, folders, time.time()), True
+            return plan
+        project = _project(call, prefix)
         lock_only = words.has("--package-lock-only")
         repairs = command in _REPAIRS or lock_only
         locks = judge_project(
@@ -172,6 +174,27 @@ class NpmCli(JsInstaller):
         if (ignored or not locks) and not repairs:  # npm then keeps what is there
             plan.check.append(holdings.installed(project.root / "node_modules"))
         return plan
+
+
+def _project(call: Invocation, prefix: str) -> NpmProject:
+    """npm needs no package.json in a folder that `--prefix` names, or that has a node_modules."""
+    start = Path(os.path.normpath(call.cwd / prefix))
+    above = () if prefix else (start, *start.parents)
+    marked = (
+        it for it in above if (it / "package.json").is_file() or (it / trees.MODULES).is_dir()
+    )
+    return NpmProject(next(marked, start), search=False)
+
+
+def _global_prefixes(call: Invocation, prefix: str, files: Sequence[str]) -> list[Path]:
+    """Each that its settings name, and Node's installation."""
+    named = [prefix, call.env.get("PREFIX")]
+    named += (call.env[it] for it in spellings(call.env, "npm_config_prefix"))
+    found = [call.cwd / it for it in named if it]
+    found += configured(files, "prefix", call.env, call.cwd)
+    if node := call.env.get("KEEL_JS_NODE") or shutil.which("node", path=call.env.get("PATH")):
+        found.append(Path(node).resolve().parent.parent)
+    return found
 
 
 def _is_unknown(call: Invocation) -> bool:

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
-from keelmirror.ecosystems.installer import CHECKPOINT, Invocation, Plan, own_value
+from keelmirror.ecosystems.installer import CHECKPOINT, Invocation, Plan, own_value, spellings
 from keelmirror.ecosystems.npm.installers import local_files, trees
 from keelmirror.ecosystems.npm.installers.bun import Bun
 from keelmirror.ecosystems.npm.installers.common import CA_FILE, MORE_CAS
@@ -15,7 +15,7 @@ from keelmirror.ecosystems.npm.installers.prefetch import prefetch
 from keelmirror.ecosystems.npm.installers.yarn import Yarn
 from keelmirror.ecosystems.npm.project import NpmProject
 from keelmirror.ecosystems.pins import Holding
-from keelmirror.ecosystems.settings_files import configured
+from keelmirror.ecosystems.settings_files import configured, stated
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
 
@@ -38,12 +38,22 @@ class NpmToolchain(Toolchain):
         await prefetch(agent, plan)
 
     def own_bundles(self, call: Invocation) -> list[str]:
-        files = [it for each in self.installers for it in each.source_files]
-        stated = configured(files, "cafile", call.env, call.cwd)
+        files = configured(self._settings(call), "cafile", call.env, call.cwd)
         named = [own_value(call.env, CA_FILE), own_value(call.env, MORE_CAS)]
         options = re.findall(r"--cafile[= ]([^\s\"']+)", call.env.get("BUN_OPTIONS", ""))
         named += (it for it in options if not it.endswith(CHECKPOINT))
-        return [*filter(None, named), *map(str, stated)]
+        return [*filter(None, named), *map(str, files)]
+
+    def own_certificates(self, call: Invocation) -> list[str]:
+        found = [it for _, it in stated(self._settings(call), r"ca(?:\[\])?", call.env, call.cwd)]
+        found += (call.env[it] for it in spellings(call.env, "npm_config_ca"))
+        return [it.replace("\\n", "\n") for it in found if it.startswith("-----BEGIN")]
+
+    def _settings(self, call: Invocation) -> list[str]:
+        """With npm's global ones, which lie in Node's installation."""
+        files = [it for each in self.installers for it in each.source_files]
+        named = (f"${it}" for it in spellings(call.env, "npm_config_globalconfig"))
+        return [*files, *named, str(call.program.parent.parent / "etc/npmrc")]
 
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         project = NpmProject(call.cwd)

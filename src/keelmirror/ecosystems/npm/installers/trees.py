@@ -41,16 +41,40 @@ def installed(projects: Iterable[Path], since: float = 0) -> list[Holding]:
 
 
 def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
-    """With the package that has one inside it, which the next install must then bring again."""
+    """With the package that has one inside it, which the next install must then bring again.
+
+    Only what was written whole since then goes.
+    """
     records = InstallRecords()
     packages = [it for it in _packages(modules, set()) if _came(it, since)]
     gone = [f"{it}/" for it in packages if any(one in stopped for one in _releases(it, records))]
     for package in (it for it in packages if any(one.startswith(f"{it}/") for one in gone)):
-        top = Path(package.partition(f"/{MODULES}/")[0], MODULES)
-        for state in (it for pattern in _STATES for it in top.glob(pattern)):
-            state.unlink()
+        if not _is_installers(package, modules) or _has_older_files(package, since):
+            continue
+        is_noted = records.releases_of(package) or records.is_from_source(package)
+        if not is_noted and f"{package}/" not in gone:  # `chmod -R` makes the user's files new too
+            continue
+        for tree in (it for it in Path(package).parents if it.name == MODULES):
+            for state in (it for pattern in _STATES for it in tree.glob(pattern)):
+                state.unlink(missing_ok=True)
         with suppress(FileNotFoundError):  # it was inside another
             shutil.rmtree(package)
+
+
+def _is_installers(package: str, modules: Path) -> bool:
+    """Links also lead to sources, which some projects keep in a folder named node_modules."""
+    is_nested = package.count(f"/{MODULES}/") > 1  # in a virtual store, or in such a source
+    return is_nested or package.startswith(f"{os.path.realpath(modules)}/")
+
+
+def _has_older_files(package: str, since: float) -> bool:
+    """A folder's own date changes with any new entry, such as a node_modules."""
+    for folder, folders, files in os.walk(package):
+        folders[:] = (it for it in folders if it != MODULES)
+        with suppress(FileNotFoundError):
+            if any(os.lstat(f"{folder}/{it}").st_ctime < since for it in files):
+                return True
+    return False
 
 
 def _mapped(project: Path, since: float) -> Iterator[Target]:
@@ -73,6 +97,8 @@ def _releases(package: str, records: InstallRecords) -> list[Target]:
     if records.source_of(package):
         return []
     found = records.releases_of(package)
+    if records.is_from_source(package):  # a fork keeps the name and the version that it began with
+        return found
     with suppress(KeelError, FileNotFoundError):
         found += filter(None, [stated_release(read_bytes(f"{package}/package.json"))])
     return found

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import Invocation, unsafe
@@ -14,7 +15,8 @@ _FLAGS = ("--system", "--no-system", "--no-config", "--managed-python", "--no-ma
 # Or it would wait at the checkpoint, say less, read a pipe, or look in another folder.
 _DROPPED = re.compile(r"SSL_CERT_DIR|RUST_LOG|UV_(WORKING_DIR.*|.*CONSTRAINT|OVERRIDE|EXCLUDE)")
 _ISOLATED = "KEEL_ISOLATED"
-_USING = re.compile(r"Using (?:.* environment at:?|.* (?:--target|--prefix)`? directory at) (.+)")
+_EMPTY_PROJECT = '[project]\nname = "empty"\nversion = "0"\n'
+_USING = re.compile(r"Using (?:.* environment at:?|`?(?:--target|--prefix)`? directory at) (.+)")
 
 
 def ask_for_environment(call: Invocation, words: Words, cwd: Path, command: str) -> Path | None:
@@ -23,7 +25,14 @@ def ask_for_environment(call: Invocation, words: Words, cwd: Path, command: str)
     options += [it for it in _FLAGS if words.has(it)]
     if not command.startswith("pip") and not words.has("--no-config"):  # as in [tool.uv.pip]
         options.append("--no-config")
-    dry_run = ["pip", "install", "-v", "--color=never", "--dry-run", "--offline", "-r", os.devnull]
+    with TemporaryDirectory() as folder:
+        # uv takes no other kind of list if its settings ask for extras.
+        (empty := Path(folder, "pyproject.toml")).write_text(_EMPTY_PROJECT)
+        return _dry_run(call, cwd, [*options, "-r", str(empty)])
+
+
+def _dry_run(call: Invocation, cwd: Path, options: list[str]) -> Path | None:
+    dry_run = ["pip", "install", "-v", "--color=never", "--dry-run", "--offline"]
     # uv starts the environment's Python, which runs its packages' code, and the agent is outside.
     isolating = ["unshare", "--map-root-user", "--net"] if call.env.get(_ISOLATED) else []
     with subprocess.Popen(
