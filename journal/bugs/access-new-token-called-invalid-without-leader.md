@@ -8,3 +8,5 @@
   If it is recovering, or that takes over a second, it answers 503.
 - **Test:** `tests/authority/test_faults.py::test_a_majority_that_is_behind_does_not_call_a_saved_token_invalid`.
 - **Cost:** while a majority is recovering, a wrong token gives a timeout and not a prompt refusal.
+- **Attempt to break it:** An independent tester read the change and wrote with a wrong token. Three or two of three replicas refused it in 0.3 s,
+  and one alone gave a timeout.

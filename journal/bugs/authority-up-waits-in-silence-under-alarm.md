@@ -7,3 +7,5 @@
   that replica follows a repaired one.
 - **Test:** `tests/cluster/test_restarts.py::test_keel_up_names_an_alarm_that_only_a_repair_can_end`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester ran `keel up` with a lone replica on an older disk. It named the alarm in a second, and worked after
+  `keel repair`. Several replicas were not tried.

@@ -5,3 +5,4 @@
 - **Fix:** It takes every exact version, under the properties of each profile. See [the design](../check-all-clears.md).
 - **Test:** tests/maven/test_check.py::test_it_finds_every_exact_version_in_a_pom
 - **Cost:** A version that is only managed, or is in an inactive profile, is reported too.
+- **Attempt to break it:** An independent tester only read the change, and saw no fault.

@@ -5,3 +5,4 @@
 - **Fix:** It judges by what the catalog has, and reports the outage only if it finds nothing. See [the design](../check-all-clears.md).
 - **Test:** tests/intake/test_check_files.py::test_a_finding_needs_no_upstream
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and saw no fault.

@@ -107,3 +107,35 @@ def test_what_is_not_read_to_its_end_is_unread(tmp_path, monkeypatch, fault):
         data = tar_bytes({"wheels/bad-1.0-py3-none-any.whl": ""})
     survey = search([write(tmp_path, {"layer": data, "requirements.txt": "sound==1"})])
     assert set(names(survey.unread, tmp_path)) == {"layer"}
+
+
+@pytest.mark.parametrize("made", [True, False])
+def test_a_relative_link_starts_where_it_really_lies(tmp_path, made):
+    path = layer(
+        tmp_path / "layer",
+        *([("usr/lib", tarfile.DIRTYPE, "")] if made else ()),  # or by an earlier layer
+        ("usr/store/00", tarfile.REGTYPE, PACKAGE),
+        ("lib", tarfile.SYMTYPE, "usr/lib"),
+        ("lib/node_modules/bad/package.json", tarfile.SYMTYPE, "../../../store/00"),
+    )
+    survey = search([path])
+    assert (found(survey), survey.unread) == ([JS], [])
+
+
+@pytest.mark.parametrize("by_links", [False, True])
+def test_very_deep_folders_are_unread_and_hide_nothing(tmp_path, by_links):
+    members = [("a/" * level, tarfile.DIRTYPE, "") for level in range(1, 1200)]
+    if by_links:
+        members = [("0", tarfile.DIRTYPE, "")]
+        for number in range(12):
+            deeper = f"{number}/{'a/' * 100}"
+            members += [(deeper, tarfile.DIRTYPE, ""), (f"{number + 1}", tarfile.SYMTYPE, deeper)]
+    path = layer(tmp_path / "layer", *members, ("requirements.txt", tarfile.REGTYPE, "bad==1.0"))
+    survey = search([path])
+    assert found(survey) == [PY] and "folders deep" in survey.unread[0].cause
+
+
+@pytest.mark.parametrize("name", ["log.zst", "log.zstd", "layer.tar.zst", "layer.tar.zstd"])
+def test_zstandard_is_unread_unless_its_name_says_that_it_is_one_file(tmp_path, name):
+    files = {name: b"\x28\xb5\x2f\xfd" + bytes(20), "requirements.txt": "sound==1"}
+    assert bool(search([write(tmp_path, files)]).unread) == (".tar" in name)

@@ -22,7 +22,7 @@ _MAX_REREAD = 256 << 20  # of a damaged archive that nothing says is a package
 NO_METADATA = "it holds no package's metadata"
 SUFFIXES = (*PACKAGE_ZIPS, ".zip", ".tgz", ".tar.gz", ".tar", ".tar.bz2", ".tar.xz")
 _PACKAGES = (*PACKAGE_ZIPS, ".crate")
-_ONE_COMPRESSED_FILE = re.compile(r".+(?<!\.tar)\.zst")
+_ONE_COMPRESSED_FILE = re.compile(r".+(?<!\.tar)\.zstd?")
 _VERSIONED = re.compile(r".+-\d+\.\d[^-]*(-[\w.]+)?\.(tgz|zip|tar\.gz)")
 
 # A user, a requirement or a lockfile names it; or it lies in a folder, and may as well be a backup,

@@ -1,5 +1,6 @@
 """Unpacking an archive into a scratch folder, so that it can be searched as a folder is."""
 
+import errno
 import os
 import posixpath
 import shutil
@@ -12,6 +13,7 @@ from keelmirror.ecosystems.unpack import Item, items
 from keelmirror.errors import KeelError
 
 MAX_DEPTH = 8
+_MAX_FOLDERS = 256  # above one member. Python makes and deletes folders by recursion
 _WHITEOUT = ".wh."  # a layer's note that a file of an earlier layer is deleted
 
 
@@ -63,11 +65,15 @@ def _below(root: Path, name: str) -> Path:
 
 
 def _make(item: Item, path: Path, root: Path) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    folder = Path(os.path.realpath(path.parent))
+    if len(folder.relative_to(root).parts) > _MAX_FOLDERS:
+        raise OSError(errno.ENAMETOOLONG, f"it lies more than {_MAX_FOLDERS} folders deep")
+    folder.mkdir(parents=True, exist_ok=True)
     if item.kind == "folder":
         path.mkdir(exist_ok=True)
     elif item.kind == "symlink":
-        path.symlink_to(_below(root, posixpath.join(posixpath.dirname(item.name), item.target)))
+        start = Path(os.path.realpath(_below(root, item.name).parent)).relative_to(root)
+        path.symlink_to(_below(root, posixpath.join(start, item.target)))
     elif item.kind == "hardlink":
         os.link(_below(root, item.target), path)
     else:

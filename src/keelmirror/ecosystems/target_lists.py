@@ -16,7 +16,7 @@ SHOWN = 100  # of the lines that cannot be read
 HEADER_LINES = 20  # that line breaks in its cells can give a header
 _DELIMITERS = ",;\t"
 _COMMENT = re.compile(r"(^|\s)#.*")
-_LISTED_AFTER_COMMENT = re.compile(r"#[^#]*?([,;|\n]\s*v?\d|\s\d+\.\d)")
+_LISTED_AFTER_COMMENT = re.compile(r"#[^#]*?([,;|\n][\s=]*v?\d|\d\.\d|pkg:|sha256:)", re.IGNORECASE)
 _SPELLED_OUT = re.compile(r"\s*(pkg:|sha256:|@?[^@=,;\s]+(@|\s*==))", re.IGNORECASE)
 _BULLET = re.compile(r"^([-*+]\s|\d+[.)]\s|[•◦])\s*")
 _EXTRAS = re.compile(r"^([\w.-]+)\s*\[[\w.,\s-]*\](?=\s*==)")  # which choose no other files
