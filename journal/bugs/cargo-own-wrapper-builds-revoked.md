@@ -10,3 +10,5 @@
 - **Test:** tests/cargo/test_work.py::test_a_cargo_with_its_own_home_is_vetted.
 - **Cost:** Every Cargo asks rustc and the agent once more, and starts a shell for each rustc; not measured. A build script that
   looks for sccache in `RUSTC_WRAPPER` no longer finds it there.
+- **Attempt to break it:** An independent tester tried sccache 0.4.0-pre.6, an empty `RUSTC_WRAPPER`, and `CARGO_BUILD_RUSTC_WRAPPER` from a
+  subfolder, set in a script with its own home. Each built while the crate was allowed, and was refused once it was revoked.

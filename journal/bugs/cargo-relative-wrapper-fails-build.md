@@ -7,3 +7,4 @@
 - **Fix:** The path is made absolute as Cargo does it. See [the design](../builds-that-escape.md).
 - **Test:** tests/cargo/test_work.py::test_a_rustc_wrapper_may_have_a_relative_path.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and ran the reproduction again, which passes.

@@ -9,3 +9,5 @@
   for the user's own wrapper.
 - **Cost:** Workspace members are compiled again once, since Cargo counts that wrapper's path in their hashes. `build.rustc-workspace-wrapper`
   behind a script's own sccache is refused. Time was not measured.
+- **Attempt to break it:** An independent tester found that `cargo run` is refused behind sccache 0.4.0-pre.6 too. The gap that is named above is
+  real: `cargo clippy`, started by its path with both variables, ran a revoked crate's build script and exited 0, as in 0.3.0.

@@ -6,3 +6,4 @@
 - **Fix:** That form is not refused for its settings. See [the design](../builds-that-escape.md).
 - **Test:** tests/golang/test_go_command.py::test_a_go_with_private_modules_of_its_own_names_the_main_module.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester tried `go list -m` with `-f` and with `-json`, which work. With `all` it is still refused, as meant.

@@ -6,3 +6,5 @@
 - **Fix:** If a wheel that stays would lose a file to anything but a new release, the install starts afresh ([design](../what-may-stay-in-a-tree.md#one-receipt)).
 - **Test:** `tests/install/test_existing_environments.py::test_a_wheel_that_is_laid_again_takes_no_file_from_one_that_stays` and `::test_a_wheel_that_goes_takes_no_file_from_one_that_stays`
 - **Cost:** Such a run lays every package again. Not measured.
+- **Attempt to break it:** An independent tester took each of two wheels that share a file out of uv.lock, and put it back. The wheel that stayed
+  always had its own copy.

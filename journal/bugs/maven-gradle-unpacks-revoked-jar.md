@@ -9,3 +9,5 @@
   `.zip`.
 - **Cost:** It uses an internal interface of Gradle's, which only the Gradle of the matrix was tried with. Those archives are
   hashed.
+- **Attempt to break it:** An independent tester tried a filtered `zipTree` in a closure, `collect { zipTree(it) }` and a `Copy` task. Each was
+  refused, and unpacking the build's own zip worked.

@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_jvm_work.py::test_a_program_keeps_the_security_settings_that_it_names_before_java_opts.
 - **Cost:** Programs that wait at the checkpoint at the same moment read each other's additions. A file that is named with `==`
   adds to Java's settings and does not replace them, and one on the web is not fetched.
+- **Attempt to break it:** An independent tester only read the change and ran the reproduction again, which passes.

@@ -8,3 +8,5 @@
 - **Test:** tests/installers/test_jvm_work.py::test_maven_compiles_against_no_stopped_jar_from_a_librarys_folder.
 - **Cost:** A stopped file in such a repository refuses the build even if it is unused, as in a project's own. More POMs are parsed, and
   those folders are read. Not measured.
+- **Attempt to break it:** An independent tester named the repository as `file:/`, as `file://localhost`, in CDATA, by a variable and in a profile.
+  Each was refused before anything was compiled. A missing folder, and one below `${project.basedir}`, failed no valid build.

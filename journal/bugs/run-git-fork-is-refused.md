@@ -8,3 +8,5 @@
 - **Test:** tests/installers/test_js_leftovers.py::test_a_fork_that_keeps_the_stopped_version_installs
 - **Cost:** bun.lock is read once more. A fork in a member's own node_modules is not recognised, and Yarn 4 is refused when it packs a fork, by an
   older check.
+- **Attempt to break it:** An independent tester added a git fork of a revoked release with npm, pnpm 10 and Yarn 1, then another package, then the
+  release itself. Only the last was refused, and the fork's folder stayed.

@@ -6,3 +6,5 @@
   design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_what_a_global_git_package_bundles_is_judged_and_taken_out
 - **Cost:** one walk of the global packages; not measured.
+- **Attempt to break it:** An independent tester ran the reproduction again, and repeated global installs of a revoked release's dependent, with the
+  prefix in an option and in a variable. All were refused.

@@ -6,3 +6,6 @@
   design](../hooks-that-scripts-replace.md).
 - **Test:** tests/installers/test_js_hooks.py::test_whoever_reads_the_leased_bundle_finds_certificates_that_npmrc_writes_out
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester ran the reproduction again, which passes. With `cafile` and a registry that is named by its IP
+  address, `npm publish` failed its hostname check, though it works in 0.3.0. That has another cause: `publish` now keeps the agent as its proxy, and
+  `--noproxy` avoids it.

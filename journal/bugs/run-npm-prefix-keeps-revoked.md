@@ -6,3 +6,5 @@
 - **Fix:** keel takes the folder that npm takes: the one that `--prefix` names, or the nearest with a package.json or a node_modules.
 - **Test:** tests/installers/test_js_leftovers.py::test_npm_is_judged_in_a_folder_that_has_no_manifest
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester tried `-C`, `--prefix=`, `--no-package-lock`, and a subfolder that has only a `node_modules`. Each
+  was refused.

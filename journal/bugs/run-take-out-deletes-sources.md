@@ -7,3 +7,5 @@
   to outside a store. See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_js_leftovers.py::test_the_sources_around_a_stopped_package_stay_when_it_is_taken_out
 - **Cost:** an enclosing package that stays lacks its dependency until it is installed again.
+- **Attempt to break it:** An independent tester restored a revoked package into scoped and nested libraries of the user's, also with `chmod -R` or
+  `touch` afterwards. The package was taken out each time, and no source was lost.

@@ -7,3 +7,5 @@
   was tried gives one. See [the design](../judging-what-is-left.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_uv_names_its_environment_whatever_its_settings_ask_for
 - **Cost:** a temporary file for each `uv pip install`.
+- **Attempt to break it:** An independent tester tried `no-build`, `only-binary`, `group`, `prefix`, `strict`, and a `target` with a space beside
+  `all-extras`. Each installed while allowed, and was refused once revoked.

@@ -5,3 +5,5 @@
 - **Fix:** the pattern matches, so that folder is judged too.
 - **Test:** tests/installers/test_python_leftovers.py::test_uv_names_its_environment_whatever_its_settings_ask_for
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester tried `no-build`, `only-binary`, `group`, `prefix`, `strict`, and a `target` with a space beside
+  `all-extras`. Each installed while allowed, and was refused once revoked.
