@@ -6,3 +6,4 @@
 - **Fix:** It shows the auditing form. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_write_tokens.py::test_a_replica_without_peers_shows_a_mirror_no_whole_token`
 - **Cost:** none known
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

@@ -6,3 +6,4 @@
 - **Fix:** It reads with the auditing form. See [Where a whole token goes](../where-a-whole-token-goes.md).
 - **Test:** `tests/cluster/test_write_tokens.py::test_intake_that_missed_a_move_shows_the_old_address_no_whole_token`
 - **Cost:** two requests for each read from a replica of 0.3.0; not measured
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

@@ -10,3 +10,4 @@
 - **Test:**
   tests/cluster/test_restores.py::test_a_mirror_that_was_left_out_can_be_satisfied_about_a_later_version
 - **Cost:** That version's number can be published again, with other bytes.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

@@ -9,3 +9,4 @@
   ([design](../never-lose-by-recovering.md#what-a-second-look-found)).
 - **Test:** tests/cluster/test_restores.py::test_an_alarm_that_release_0_3_passed_on_erases_no_replica
 - **Cost:** A restore that 0.3.0 broke off needs its folder emptied by hand, as it did then.
+- **Attempt to break it:** An independent tester ran the bug's script. Neither intact replica lost its file, but the script fails: it leaves the mirror on 0.3.0, so `keel repair` refuses and says to upgrade that first. With the mirror upgraded it passed.

@@ -11,3 +11,4 @@
   tests/cluster/test_restores.py::test_a_mirror_keeps_its_revocation_until_all_its_signers_are_replaced
 - **Cost:** A mirror with a thief's revocations is stale until all the stolen keys are replaced. It still
   forgets a genuine revocation once all its signers are, as after any rotation with a single replica.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

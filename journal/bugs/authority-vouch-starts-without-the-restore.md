@@ -5,3 +5,4 @@
 - **Fix:** An empty disk that is vouched for [copies the restore first](../replicas-that-differ.md#a-restore-with-a-machine-gone).
 - **Test:** tests/cluster/test_membership.py::test_empty_replicas_that_are_vouched_for_go_on_from_the_restore, and tests/consensus/test_markers.py::test_empty_disks_that_are_vouched_for_do_not_go_on_without_the_restore, which also has a stale disk in that majority. Both failed without the fix.
 - **Cost:** If the restored replica stops before it has been copied, the other waits for it or for a restart.
+- **Attempt to break it:** An independent tester vouched for all four replicas at once, and for the three empty ones while the restored one was paused, with a restart of one afterwards. Both times the cluster went on from the restore.

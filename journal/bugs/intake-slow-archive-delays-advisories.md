@@ -6,3 +6,4 @@
 - **Fix:** After the first reading, the download runs beside the readings. [Design](../others-names-and-records.md).
 - **Test:** `tests/intake/test_records.py::test_records_hold_while_an_archive_is_on_its_way_for_another`
 - **Cost:** A record that only the archive has can hold one reading later.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

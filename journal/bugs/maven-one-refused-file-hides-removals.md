@@ -6,3 +6,4 @@
 - **Fix:** A file that fails counts as there, gives the warning, and keeps its version's hold from ending. [Design](../absence-and-takedowns.md).
 - **Test:** `tests/intake/test_takedowns.py::test_a_file_that_fails_hides_no_removal_of_another_and_is_not_freed`
 - **Cost:** Each failing file is asked for at every look.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

@@ -6,3 +6,4 @@
 - **Fix:** One feed at a time may go on, for up to 30 minutes, while an update is arriving. See [mirrors that keep serving](../mirrors-that-keep-serving.md).
 - **Test:** `tests/mirror/test_slow_feed.py::test_a_large_write_gets_over_a_slow_link`
 - **Cost:** A lying source can hold one of the two feeds for 30 minutes. The mirror's beat still ages while the update arrives.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.

@@ -6,3 +6,4 @@
 - **Fix:** Any bad answer from a mirror makes the batch's next request ask for a recheck. See [mirrors that keep serving](../mirrors-that-keep-serving.md).
 - **Test:** `tests/mirror/test_faults.py::test_a_hot_file_whose_header_is_zeroed_is_repaired`
 - **Cost:** More answers lead to a recheck, which a mirror already limits for each file. Clients of 0.3.0 still do not ask.
+- **Attempt to break it:** An independent tester read the change and ran the bug's script, which passed. No other input was tried.
