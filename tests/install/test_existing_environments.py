@@ -252,6 +252,7 @@ def test_a_merge_conflict_installs_neither_side(it):
         (["leaf", "-e ."], {}, []),
         (["leaf", "-r more.txt"], {}, []),
         (["app"], {"PIP_CONSTRAINT": "more.txt"}, []),
+        (["leaf"], {"PIP_CONSTRAINT": "/dev/null"}, ["leaf-1.0"]),
         (["leaf"], {"PIP_CONSTRAINT": "requirements.txt"}, ["leaf-1.0"]),
         (["--no-binary=source-only", "source-only"], {}, []),
         ([], {"UV_REINSTALL_PACKAGE": "app"}, ["leaf-1.0"]),

@@ -138,6 +138,19 @@ def test_a_proxy_that_lacks_public_projects_for_a_while_frees_no_malware(site, t
     site.becomes(later, "held")
 
 
+def test_a_range_that_waited_for_a_proxy_is_held_while_the_feed_is_down(site, team):
+    _, later = add_proxied(site, team)
+    team.twists["/npm/ms"] = lambda _: Said(404)
+    site.cluster.restart("intake-0")
+    site.upstream.advisories += [advisory("MAL-2", "npm", "later", events=OPEN)]
+    site.warns("MAL-2 names pkg:npm/later with no last version")
+    asked = []
+    site.upstream.twists["/feed.*"] = lambda _: (asked.append(1), Said(503))[1]
+    eventually(lambda: asked)
+    team.twists.clear()
+    site.becomes(later, "held")
+
+
 def test_a_proxy_that_is_down_keeps_no_record_waiting(site, team):
     _, later = add_proxied(site, team)
     team.twists[".*"] = lambda _: Said(503)

@@ -64,18 +64,24 @@ class Adviser:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
         async with self._acting:
             self._note(feed, advisories, whole)
-            for key in self._public:
-                self._pending |= self._spared.pop(key, set())
-            await self._save_pending()
-            await self._decide()
+            await self._act()
+
+    async def _act(self) -> None:
+        for key in self._public:
+            self._pending |= self._spared.pop(key, set())
+        await self._save_pending()
+        await self._decide()
 
     async def watch(self, upstream: Followed, period: float) -> None:
         """Until a named upstream serves a public project. A proxy serves none during an outage."""
         registry = upstream.registry
-        while (key := (registry.ecosystem, registry.source)) not in self._public:
+        key = registry.ecosystem, registry.source
+        while True:
             with suppress(KeelError):
-                if await upstream.page(registry.protocol.WITNESS):
+                if key in self._public or await upstream.page(registry.protocol.WITNESS):
                     self._public.add(key)
+                    async with self._acting:  # what waited for it must not wait for a feed too
+                        return await self._act()
             await asyncio.sleep(min(WATCH_SECONDS, period))
 
     async def _decide(self) -> None:

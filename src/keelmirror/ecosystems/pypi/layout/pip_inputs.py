@@ -206,7 +206,8 @@ def unavoidable_build(
         for value in settings.get("constraint", "").split():
             if not (place := local_path(value, request.folder)):
                 return "pip's option --constraint names a URL"
-            queue.append(place.resolve())
+            if place != Path(os.devnull):  # the usual way to switch a setting off
+                queue.append(place.resolve())
         for path in queue:  # which grows meanwhile
             if holds_lock(path):
                 if name := _locked_source(path, interpreter):
