@@ -12,6 +12,7 @@ from pathlib import Path
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.processes import NodeProcess
 from tests.support.cluster import KEEL, clean_environment, run
+from tests.support.folders import contents_under
 from tests.support.packages import wheel
 
 
@@ -45,8 +46,8 @@ def test_secrets_are_private_and_stay_out_of_data_logs_and_commands(cluster, tmp
     secrets += [key.read_bytes().strip() for key in cluster.folder.rglob("*.key")]
     commands = json.dumps([node["command"] for node in listed(cluster).values()]).encode()
     assert not any(secret in commands for secret in secrets)
-    for path in filter(Path.is_file, cluster.folder.rglob("*")):
-        if any(secret in path.read_bytes() for secret in secrets):
+    for path, content in contents_under(cluster.folder).items():
+        if any(secret in content for secret in secrets):
             assert path.stat().st_mode & 0o777 == 0o600, path
             assert path.relative_to(cluster.folder).parts[0] not in ("data", "logs")
 

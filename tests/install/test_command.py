@@ -16,6 +16,7 @@ from keelmirror.errors import Cause
 from keelmirror.install.store import Store
 from tests.support.cluster import KEEL, eventually
 from tests.support.faults import SmallDisk
+from tests.support.folders import contents_under
 from tests.support.installing import installed, is_untouched, keel_install, lock
 from tests.support.liar import withholds_bytes
 from tests.support.packages import npm_tarball
@@ -107,8 +108,7 @@ def test_a_revocation_is_obeyed_at_once_and_leaves_the_tree_as_it_was(
         said = install(project, "--json", code=Cause.REVOKED).json
         assert (said["package"], said["reason"]) == (purl(bad), "steals keys")
     assert installed(old) == before and is_untouched(new)
-    stored = (path for path in (tmp_path / "home/store").rglob("*") if path.is_file())
-    assert not any(path.read_bytes() == b"Evil" for path in stored)
+    assert b"Evil" not in contents_under(tmp_path / "home/store").values()
 
 
 def test_the_agent_erases_a_revoked_package_from_the_store_and_no_other(cluster, publish, tmp_path):

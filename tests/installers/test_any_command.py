@@ -14,6 +14,7 @@ import pytest
 from keelmirror.agent import control
 from keelmirror.agent.caches import cache_units
 from tests.support.cluster import eventually
+from tests.support.folders import files_under, looked_at
 from tests.support.nodes import Js
 from tests.support.packages import wheel
 from tests.support.paths import REASON, Trial
@@ -246,7 +247,8 @@ def test_a_revocation_takes_only_that_project_out_of_the_cache(py):
     cache = py.trial.home / "run/caches"
 
     def copies(name):
-        return {it.stat().st_ino for it in cache.rglob(f"{name}/__init__.py")}
+        found = (it for it in files_under(cache) if it.match(f"{name}/__init__.py"))
+        return set(looked_at(found, lambda it: it.stat().st_ino).values())
 
     before = copies(good)
     assert before and copies(py.name)

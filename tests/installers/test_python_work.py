@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import eventually, run
+from tests.support.folders import files_under
 from tests.support.packages import sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python, sha256
@@ -191,7 +192,8 @@ def test_a_warm_install_stays_warm_across_unrelated_revocations_and_restarts(py)
     py.publish(sdist(py.trial.dist, py.name, "1.0.0"), wheel(py.trial.dist, f"{py.name}x"))
     install(py, py.name)
     caches = py.trial.home / "run/caches/vetted/pypi"
-    (built,) = (path for path in caches.rglob(f"{py.name}*.whl") if "prebuilt" not in str(path))
+    wheels = (path for path in files_under(caches) if path.match(f"{py.name}*.whl"))
+    (built,) = (path for path in wheels if "prebuilt" not in str(path))
     first = built.stat()
     py.trial.cluster.revoke(f"pkg:pypi/{py.name}x@1.0")
     py.trial.keel("agent", "--stop")

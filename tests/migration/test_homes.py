@@ -7,6 +7,7 @@ import pytest
 from keelmirror.agent import control
 from tests.migration.history import hold
 from tests.migration.upgrading import answer, assert_states
+from tests.support.folders import files_under
 from tests.support.liar import Replays, lying_mirror, withholds_bytes
 from tests.support.packages import npm_tarball, wheel
 from tests.support.tools import VENV, js_path
@@ -71,8 +72,7 @@ def test_the_old_agent_is_replaced_and_the_installers_caches_stay_vetted(site, t
         return [it for it in ("lib", "node_modules/lib") if (folder / it).exists()]
 
     def cached():
-        folder = new.base / "used/run/caches"
-        return {it for it in folder.rglob("*") if it.is_file() and "trash" not in it.parts}
+        return {it for it in files_under(new.base / "used/run/caches") if "trash" not in it.parts}
 
     assert len(install(old, "old")) == 2
     numbered, agent = cached(), control.Folder(new.base / "used").holder()

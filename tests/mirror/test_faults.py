@@ -24,6 +24,7 @@ from keelmirror.wire.messages import Time, TimeAsk, decode
 from keelmirror.wire.writes import Set
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
+from tests.support.folders import contents_under
 from tests.support.mirrors import LARGE, File, contents, files
 from tests.support.peers import BadPeer, reconfigure
 
@@ -40,8 +41,8 @@ def via(cluster, name, first, size):
 def spoil(folder, data):
     """Flip a bit inside each stored copy of some bytes."""
     hits = 0
-    for path in (path for path in folder.rglob("*") if path.is_file()):
-        if (at := path.read_bytes().find(data[:64])) >= 0:
+    for path, content in contents_under(folder).items():
+        if (at := content.find(data[:64])) >= 0:
             with path.open("r+b") as file:
                 hits += os.pwrite(file.fileno(), bytes([data[99] ^ 1]), at + 99)
     assert hits
@@ -346,7 +347,8 @@ async def test_a_hot_file_whose_header_is_zeroed_is_repaired(start, tmp_path, ze
         await probe.fetch(M0, [file])
     for _ in range(3):
         await probe.fetch(M0, [file])
-    (pack,) = (it for it in cluster.data(M0).rglob("*.pack") if file.data in it.read_bytes())
+    stored = contents_under(cluster.data(M0))
+    (pack,) = (it for it in stored if it.suffix == ".pack" and file.data in stored[it])
     with pack.open("r+b") as opened:
         opened.seek(opened.read().index(file.data) - frames.HEADER)
         opened.write(bytes(zeroed))

@@ -1,8 +1,8 @@
 """Made-up blobs, and a look at what a folder really holds."""
 
 import hashlib
-import os
-from pathlib import Path
+
+from tests.support.folders import files_under, looked_at
 
 
 def blob(seed, size):
@@ -16,11 +16,4 @@ def blobs(count, size, seed="blob"):
 
 def on_disk(folder, data):
     """Whether any file under the folder holds the start of these bytes."""
-    # Unlike rglob, a walk goes on when a running node removes a folder under it.
-    for path in (Path(at, name) for at, _, names in os.walk(folder) for name in names):
-        try:
-            if path.is_file() and data[:64] in path.read_bytes():
-                return True
-        except FileNotFoundError:
-            pass
-    return False
+    return any(looked_at(files_under(folder), lambda it: data[:64] in it.read_bytes()).values())

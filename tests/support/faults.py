@@ -14,6 +14,7 @@ from yarl import URL
 
 from keelmirror.wire import hints, messages
 from tests.support.background import entered_in_background
+from tests.support.folders import files_under
 
 HOUR = 3600
 
@@ -98,9 +99,9 @@ class SmallDisk:
 def flip_bits(folder, seed, each=8):
     """Flip bits in every file under a folder, in place, among the bytes that are not zero."""
     chance, hit = random.Random(seed), 0
-    for path in sorted(folder.rglob("*")):
+    for path in files_under(folder):
         with suppress(FileNotFoundError):
-            if path.is_file() and "current" not in path.parts:  # a link to one of its neighbours
+            if "current" not in path.parts:  # a link to one of its neighbours
                 with path.open("r+b", buffering=0) as file:
                     used = [at for at, byte in enumerate(file.read(8 << 20)) if byte]
                     for at in chance.sample(used, min(each, len(used))):
