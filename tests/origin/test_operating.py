@@ -22,7 +22,7 @@ from tests.support.authority import (
 )
 from tests.support.cluster import KEEL, eventually, run
 from tests.support.operating import admin, installing
-from tests.support.origin import arrives, buckets_on, offloaded, settled, spoil, stores_file
+from tests.support.origin import arrives, buckets_on, lose, offloaded, settled, spoil, stores_file
 from tests.support.packages import wheel
 from tests.support.seaweed import SeaweedBucket, seaweeds
 
@@ -110,6 +110,31 @@ def test_a_backup_has_the_stores_files_and_refills_them(server, cluster_with, tm
         for item in ITEMS:
             arrives(bucket, item)
     offloaded(cluster, ITEMS)
+
+
+def test_a_restore_copies_only_the_files_that_two_stores_do_not_have(
+    server, cluster_with, tmp_path
+):
+    near, far = buckets = buckets_on([server] * 2)
+    cluster = cluster_with(buckets)
+    kinds = "stored", "lost", "spoilt"
+    items = {it: [upload(f"{it}{size}", size=size) for size in (100, 2 << 20)] for it in kinds}
+    publish(cluster, every := [item for kind in kinds for item in items[kind]])
+    offloaded(cluster, every)
+    config = "--config", cluster.deployment.node_file(NAME)
+    cluster.keel("backup", tmp_path / "backup", *config)
+    cluster.wipe(NAME)
+    for lost, spoilt in zip(items["lost"], items["spoilt"], strict=True):
+        lose(far, lost), spoil(near, spoilt), spoil(far, spoilt)
+
+    cluster.keel("restore", tmp_path / "backup", *config)
+
+    copied = [it for it in every if has_bytes(cluster, NAME, it)]
+    assert copied == items["lost"] + items["spoilt"]
+    cluster.start(NAME)
+    for item in every:
+        arrives(far, item)
+        assert blob(cluster, NAME, item) == (200, item.content)
 
 
 def test_a_mirrors_catalog_and_one_store_are_enough_without_a_backup(

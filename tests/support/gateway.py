@@ -13,6 +13,7 @@ class Gateway:
     def __init__(self, bucket):
         self.bucket, self.url, self.requests = bucket, "", []
         self.instead = lambda method, path: None
+        self.stall_after = None  # bytes of an answer, after which it sends no more
 
     @property
     def table(self):
@@ -48,7 +49,8 @@ def gateway_to(bucket):
                 if value is not None:
                     self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(b"" if self.command == "HEAD" else content)
+            if self.command != "HEAD":
+                self.wfile.write(content[: gateway.stall_after])
 
         do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from keelmirror.authority import restored_files
 from keelmirror.authority.alarm import RESTORING, Alarm
 from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.gathering import PATIENCE, Say
@@ -20,7 +21,7 @@ from keelmirror.catalog import store
 from keelmirror.catalog.comparing import count_lacking
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
-from keelmirror.disk import locked, make_folders, replace_file, sync_folder
+from keelmirror.disk import locked, make_folders, replace_file
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
@@ -193,14 +194,13 @@ async def restore(
         if not await is_sound(catalog_folder(copy)):
             raise Damaged(f"the backup in {folder} is damaged")
 
-        def copy_files() -> None:
-            say(f"copying {folder}")
-            if (folder / "blobs").exists():
-                _copy_tree(folder / "blobs", data / "blobs")
+        own = CatalogWriter(copy)
 
-        return await rebuild(
-            config, caller, CatalogWriter(copy), without, say, RESTORING, copy_files
-        )
+        async def copy_files() -> None:
+            say(f"copying {folder}")
+            await restored_files.copy_files(config, own, folder / "blobs")
+
+        return await rebuild(config, caller, own, without, say, RESTORING, copy_files)
 
 
 async def _require_own_stores(config: NodeConfig, caller: Caller, folder: Path) -> None:
@@ -221,15 +221,3 @@ async def _require_own_stores(config: NodeConfig, caller: Caller, folder: Path) 
                 f"the cluster of this backup still runs at {url}, and a restored copy would erase"
                 f" its files in the stores {', '.join(shared)}. Give the copy other buckets or none"
             )
-
-
-def _copy_tree(source: Path, target: Path) -> None:
-    """Without their modes, since a backup may have been made read-only."""
-    make_folders(target)
-    for each in source.iterdir():
-        if each.is_dir():
-            _copy_tree(each, target / each.name)
-        else:
-            shutil.copyfile(each, target / each.name)
-            sync_folder(target / each.name)  # which syncs a file just as well
-    sync_folder(target)

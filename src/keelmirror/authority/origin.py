@@ -19,13 +19,14 @@ from keelmirror.authority.stores.contents import is_offloadable
 from keelmirror.authority.stores.store import AT_ONCE, ObjectStore, in_two_regions
 from keelmirror.blobs.store import BlobStore, DiskTrouble
 from keelmirror.config import StoreConfig
+from keelmirror.ecosystems.manifest import CHUNK, decode_manifest
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.lanes import each
 from keelmirror.node.server import FULL_BYTES, GRANT, REQUEST_SECONDS
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.digests import matches
+from keelmirror.verify.digests import check, matches
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames
 from keelmirror.wire.uploads import GROUP_BYTES
@@ -58,6 +59,8 @@ class OriginStore:
             ObjectStore(store, signed_catalog.root(1).cluster, config.max_age)
             for store in sorted(stores, key=lambda store: store.region != config.region)
         ]
+        for store in self.stores:
+            store.chunks_of = self._chunks_of
         self.guarded = GuardedBlobStore(signed_catalog, self.store, held_too=True)
         self.on_trouble: Callable[[], None] = lambda: None
         self._trouble, self._trouble_until = "", 0.0
@@ -66,6 +69,17 @@ class OriginStore:
         self.collecting = asyncio.Lock()
         # Threads of its own, so that the log and the catalog never queue behind a blob's sync.
         self._threads = ThreadPoolExecutor(4, "blobs")
+
+    def _chunks_of(self, blob: Blob) -> Sequence[bytes]:
+        """The hash of each of a file's chunks, if its manifest is here and has them."""
+        for _, entry in self.signed_catalog.view().entries_of(blob.digest):
+            with suppress(KeelError):
+                if entry.manifest and (content := self.store.read(entry.manifest.digest)):
+                    check(content, entry.manifest.digest)
+                    chunks = decode_manifest(bytes(content)).chunks
+                    if len(chunks) == -(-blob.size // CHUNK):
+                        return chunks
+        return ()
 
     def failed(self, error: DiskTrouble) -> None:
         self._trouble = f"bad disk: {error}"

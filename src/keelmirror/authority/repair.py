@@ -1,7 +1,7 @@
 """Starting a new history on one stopped replica, from every catalog that is left."""
 
 import shutil
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -93,7 +93,7 @@ async def rebuild(
     without: Collection[str],
     say: Say,
     unfinished: str,
-    copy_files: Callable[[], None] = lambda: None,
+    copy_files: Callable[[], Awaitable[None]] | None = None,
 ) -> Repaired:
     """The replica's data is touched only at the end, behind an alarm that says `unfinished`."""
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
@@ -110,7 +110,8 @@ async def rebuild(
         merged = _merge_all(config, copies, result)
         alarm.guard(start - 1, unfinished)
         data_folder.label(config)
-        copy_files()
+        if copy_files:
+            await copy_files()
         _install(config, merged, Position(start, start))
         alarm.clear()
         return result

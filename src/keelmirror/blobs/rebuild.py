@@ -1,10 +1,26 @@
-"""Indexing a pack from its bytes alone, past any damage in it."""
+"""Finding a store's blobs from its files alone, past any damage in them."""
 
 from collections.abc import Iterable, Iterator
 from hashlib import sha256
+from pathlib import Path
 
 from keelmirror.blobs.index import Index, Pack, Row
 from keelmirror.blobs.packs import BLOB, ERASED, HEADER, INLINE_LIMIT, PackFiles
+
+HEX_DIGEST = "[0-9a-f]" * 64
+
+
+def packed(folder: Path) -> Iterator[dict[bytes, memoryview]]:
+    """Each pack's contents, by digest."""
+    packs = PackFiles(folder, durable=False)
+    for pack in packs.on_disk():
+        yield {sha256(content).digest(): content for _, content in _records(packs.map(pack), 0)}
+        packs.forget_maps()
+
+
+def own_files(folder: Path) -> dict[bytes, Path]:
+    """The large blobs' files, by the digest that their names state."""
+    return {bytes.fromhex(path.name): path for path in folder.glob(f"large/*/{HEX_DIGEST}")}
 
 
 def index_pack(index: Index, packs: PackFiles, known: Pack) -> None:

@@ -20,7 +20,7 @@ from typing import Concatenate, NamedTuple, ParamSpec, TypeVar
 
 from keelmirror.blobs.index import OWN_FILE, Index, Pack, Row
 from keelmirror.blobs.packs import HEADER, INLINE_LIMIT, Bytes, PackFiles
-from keelmirror.blobs.rebuild import index_pack
+from keelmirror.blobs.rebuild import HEX_DIGEST, index_pack, own_files
 from keelmirror.blobs.spool import DiskTrouble, Spool, naming_disk_trouble, remove_abandoned
 from keelmirror.blobs.state import SharedState
 from keelmirror.disk import locked, sync_folder
@@ -32,7 +32,6 @@ PACK_LIMIT = 256 << 20
 PACKS_PER_BUDGET = 16  # eviction frees a pack at a time
 PROTECTED_SHARE = 0.75
 ROOM_SECONDS = 5
-_HEX_DIGEST = "[0-9a-f]" * 64
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -175,7 +174,7 @@ class BlobStore:
         if not (index := self._state.index):
             return False
         before, large = index.packs(), 0
-        for path in self.folder.glob(f"large/*/{_HEX_DIGEST}"):
+        for path in self.folder.glob(f"large/*/{HEX_DIGEST}"):
             with suppress(FileNotFoundError):
                 large += path.stat().st_size
         # Blobs may have been added or erased meanwhile.
@@ -346,7 +345,7 @@ class BlobStore:
 
     def _index_hidden(self) -> None:
         """Enter what is on disk and has no row, after a kill or damage to the index's log."""
-        large = [bytes.fromhex(path.name) for path in self.folder.glob(f"large/*/{_HEX_DIGEST}")]
+        large = list(own_files(self.folder))
         doubted = [d for d, row in zip(large, self._find(large), strict=True) if not row]
         with self._state.writing() as index:
             if self._index_packs(index, every=True):
@@ -505,4 +504,4 @@ class BlobStore:
         """Enter all that is on disk into an empty index."""
         self._index_packs(index, every=True)
         for folder in self.folder.glob("large/*"):
-            self._index_large(index, [bytes.fromhex(it.name) for it in folder.glob(_HEX_DIGEST)])
+            self._index_large(index, [bytes.fromhex(it.name) for it in folder.glob(HEX_DIGEST)])

@@ -39,10 +39,13 @@ class AliasCheck:
 
     async def run(self) -> None:
         while True:
-            for (one, other), due in list(self._due.items()):
-                if one.usable and other.usable and time.monotonic() >= due:
-                    await self._compare(one, other)
+            await self.compare_due()
             await asyncio.sleep(LOOK_SECONDS)
+
+    async def compare_due(self) -> None:
+        for (one, other), due in list(self._due.items()):
+            if one.usable and other.usable and time.monotonic() >= due:
+                await self._compare(one, other)
 
     async def _compare(self, one: ObjectStore, other: ObjectStore) -> None:
         first, second = os.urandom(16), os.urandom(16)

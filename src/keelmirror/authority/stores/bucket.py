@@ -24,7 +24,6 @@ PART_BYTES = 8 << 20
 PARTS_AT_ONCE = 4  # of all uploads together
 CHUNK_BYTES = 256 << 10
 PAGE = 200  # keys; parsing more at once would hold up beats
-CONNECTIONS = 256
 
 Read = Callable[[int, int], bytes]  # as `os.pread`, without the descriptor
 A = TypeVar("A", bound=Answer)
@@ -56,7 +55,7 @@ class Bucket:
             defaults_mode="legacy",  # `auto` would ask a cloud's metadata service
             proxies={},
             retries={"total_max_attempts": 2, "mode": "standard"},
-            max_pool_connections=CONNECTIONS,
+            max_pool_connections=0,  # no limit: slow readers would leave none for other requests
             parameter_validation=False,
             # Content-MD5 is what every store knows, and it can be computed off the event loop.
             request_checksum_calculation="when_required",
@@ -172,8 +171,8 @@ class Bucket:
         found = await self._unless(501, "get_bucket_versioning", answers.Versioning)
         return bool(found and found.status)
 
-    async def _pages(self, action: str, prefix: str) -> AsyncGenerator[Page]:
-        fields: dict[str, Any] = {"MaxUploads" if "uploads" in action else "MaxKeys": PAGE}
+    async def _pages(self, action: str, prefix: str, **fields: Any) -> AsyncGenerator[Page]:
+        fields["MaxUploads" if "uploads" in action else "MaxKeys"] = PAGE
         asked = {str(fields)}
         while True:
             yield (page := await self._call(action, Page, Prefix=prefix, **fields))
@@ -184,10 +183,13 @@ class Bucket:
                 raise StoreError("its listing is cut short, and leads to no next page", 200)
             asked.add(str(fields))
 
-    async def listing(self) -> AsyncGenerator[dict[bytes, int | None]]:
+    async def listing(self, after: bytes = b"") -> AsyncGenerator[dict[bytes, int | None]]:
         """Sizes by digest, in pages of rising digests. None where only old versions are left."""
-        action = "list_object_versions" if await self.has_versions() else "list_objects_v2"
-        async for page in self._pages(action, self._prefix):
+        action, marker = "list_objects_v2", "StartAfter"
+        if await self.has_versions():
+            action, marker = "list_object_versions", "KeyMarker"
+        start = {marker: self._key(after)} if after else {}
+        async for page in self._pages(action, self._prefix, **start):
             sizes: dict[str, int | None] = {it.key: None for it in page.versions}
             sizes |= {it.key: it.size for it in page.contents}
             sizes |= {it.key: it.size for it in page.versions if it.is_latest}
@@ -267,9 +269,22 @@ class Bucket:
                 if it.key == key:
                     await self._remove("delete_object", Key=key, VersionId=it.version_id)
 
-    async def abort_uploads(self, unwanted: Callable[[bytes, datetime | None], bool]) -> None:
-        """The parts of an unfinished upload are in no listing of objects."""
-        async for page in self._pages("list_multipart_uploads", self._prefix):
-            for it in page.uploads:
-                if (digest := self._digest(it.key)) and unwanted(digest, it.initiated):
-                    await self._remove("abort_multipart_upload", Key=it.key, UploadId=it.upload_id)
+    async def abort_uploads(
+        self, unwanted: Callable[[bytes, datetime | None], bool], only: bytes = b""
+    ) -> None:
+        """The parts of an unfinished upload are in no listing of objects.
+
+        MinIO lists uploads by a whole key, and some of its releases by no prefix, but by no other.
+        """
+        try:
+            async for page in self._pages(
+                "list_multipart_uploads", self._key(only) if only else ""
+            ):
+                for it in page.uploads:
+                    if (digest := self._digest(it.key)) and unwanted(digest, it.initiated):
+                        await self._remove(
+                            "abort_multipart_upload", Key=it.key, UploadId=it.upload_id
+                        )
+        except StoreError as error:
+            if error.status != 501:  # a store that has no such listing
+                raise

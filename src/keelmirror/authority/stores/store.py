@@ -10,8 +10,9 @@ from contextlib import aclosing, suppress
 from keelmirror.authority.stores.answers import StoreError
 from keelmirror.authority.stores.bucket import PART_BYTES, Bucket, Read
 from keelmirror.config import StoreConfig
+from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.errors import BadAnswer
-from keelmirror.verify.digests import RunningCheck
+from keelmirror.verify.digests import RunningCheck, check
 from keelmirror.verify.leaves import Blob
 
 log = logging.getLogger(__name__)
@@ -22,7 +23,7 @@ MOST_SKIPPED_BYTES = 256 << 20  # reading more to reach a range would outlast th
 
 
 class BadCopy(BadAnswer):
-    """A store's object is not the blob that its name says."""
+    """A store's object is not the blob that its name says, and may have been passed on in part."""
 
 
 def in_two_regions(stores: Collection["ObjectStore"]) -> bool:
@@ -36,6 +37,7 @@ class ObjectStore:
         self.config, self.bucket, self._max_age = config, Bucket(config, cluster), max_age
         self.on_doubt: Callable[[Blob], None] = lambda blob: None  # a copy is lost or bad
         self.on_recovery: Callable[[], None] = lambda: None
+        self.chunks_of: Callable[[Blob], Sequence[bytes]] = lambda blob: ()  # as its manifest says
         self.down = ""  # why, if it is
         self.refusing = ""  # why a write has failed lately; that it answers reads proves nothing
         self.revoked: set[bytes] = set()  # yet to be erased
@@ -47,6 +49,8 @@ class ObjectStore:
         self.aliases: set[ObjectStore] = set()
         self._refusing_until = 0.0
         self._corrupt: set[Blob] = set()
+        # A chunk did not have its hash. If no repair follows, that was the manifest's fault.
+        self._disputed: set[Blob] = set()
         self._failed = asyncio.Event()
 
     @property
@@ -111,25 +115,28 @@ class ObjectStore:
 
     async def _read(self, blob: Blob, start: int = 0) -> AsyncGenerator[bytes]:
         """Only a read from 0 that ends without an error is verified."""
-        check, left = RunningCheck(blob.digest), blob.size - start
+        running, left = RunningCheck(blob.digest), blob.size - start
         try:
             async with aclosing(self.bucket.get(blob.digest, start)) as chunks:
                 async for chunk in chunks:
                     if (left := left - len(chunk)) < 0:
                         raise BadAnswer("it is too long")
-                    check.update(chunk)
+                    running.update(chunk)
                     yield chunk
             if not start:
-                check.finish()
+                running.finish()
                 self._corrupt.discard(blob)
         except StoreError as error:
             self.failed(error)
             raise
         except BadAnswer as error:
-            name = f"sha256:{blob.digest.hex()}"
-            log.error("the store %s has a damaged copy of %s", self.config.name, name)
-            self._corrupt.add(blob)
+            self._note_damage(blob)
             raise BadCopy(str(error)) from None
+
+    def _note_damage(self, blob: Blob) -> None:
+        name = f"sha256:{blob.digest.hex()}"
+        log.error("the store %s has a damaged copy of %s", self.config.name, name)
+        self._corrupt.add(blob)
 
     async def is_sound(self, blob: Blob, advanced: Callable[[], None] = lambda: None) -> bool:
         with suppress(KeyError, StoreError, BadAnswer):
@@ -153,31 +160,65 @@ class ObjectStore:
                 return
 
     async def large(self, blob: Blob, start: int, stop: int) -> AsyncGenerator[bytes]:
+        if blob in self._corrupt:
+            self.on_doubt(blob)
+            return
+        if blob.size > CHUNK and blob not in self._disputed and (hashes := self.chunks_of(blob)):
+            parts = self._by_chunks(blob, hashes, start, stop)
+        else:
+            parts = self._held_back(blob, start, stop)
+        try:
+            async with aclosing(parts):
+                async for part in parts:
+                    yield part
+        except (KeyError, StoreError, BadAnswer) as error:
+            self.on_doubt(blob)
+            if not isinstance(error, KeyError):
+                raise
+
+    async def _by_chunks(
+        self, blob: Blob, hashes: Sequence[bytes], start: int, stop: int
+    ) -> AsyncGenerator[bytes]:
+        """Each chunk goes on once it has its hash, so one is all that a reader has in memory."""
+        first = at = start - start % CHUNK
+        held = bytearray()
+        try:
+            async with aclosing(self.bucket.get(blob.digest, at)) as pieces:
+                async for piece in pieces:
+                    held += piece
+                    while len(held) >= (size := min(CHUNK, blob.size - at)):
+                        chunk, held = bytes(held[:size]), held[size:]
+                        check(chunk, hashes[at // CHUNK])
+                        yield chunk[max(start - at, 0) : stop - at]
+                        if (at := at + size) >= stop:
+                            return
+            raise BadAnswer("it is too short")
+        except StoreError as error:
+            if at == first:  # later, it may only have hung up on a reader that has stalled
+                self.failed(error)
+            raise
+        except BadAnswer:
+            self._disputed.add(blob)
+            self._note_damage(blob)
+            raise
+
+    async def _held_back(self, blob: Blob, start: int, stop: int) -> AsyncGenerator[bytes]:
         """The range's last megabytes wait for the whole blob's hash.
 
         A range far into a blob, as for a download that resumes, is left to its receiver to check.
         """
-        if blob in self._corrupt:
-            self.on_doubt(blob)
-            return
         at = start if start > MOST_SKIPPED_BYTES else 0
         held, weight = deque[bytes](), 0
-        try:
-            async with aclosing(self._read(blob, at)) as chunks:
-                async for chunk in chunks:
-                    if part := chunk[max(start - at, 0) : max(stop - at, 0)]:
-                        held.append(part)
-                        weight += len(part)
-                    while weight > HELD_BACK_BYTES:
-                        weight -= len(held[0])
-                        yield held.popleft()
-                    if (at := at + len(chunk)) >= stop and start > MOST_SKIPPED_BYTES:
-                        break
-        except (KeyError, StoreError, BadAnswer) as error:
-            self.on_doubt(blob)
-            if isinstance(error, KeyError):
-                return
-            raise
+        async with aclosing(self._read(blob, at)) as chunks:
+            async for chunk in chunks:
+                if part := chunk[max(start - at, 0) : max(stop - at, 0)]:
+                    held.append(part)
+                    weight += len(part)
+                while weight > HELD_BACK_BYTES:
+                    weight -= len(held[0])
+                    yield held.popleft()
+                if (at := at + len(chunk)) >= stop and start > MOST_SKIPPED_BYTES:
+                    break
         while held:
             yield held.popleft()
 
@@ -190,6 +231,7 @@ class ObjectStore:
         except StoreError as error:
             self.failed(error, writing=True)
             return False
+        self._disputed.discard(blob)
         if not (sound := await self.is_sound(blob, advanced)) and not self.down:
             self.failed(BadAnswer("it does not return what it was given"), writing=True)
         return sound

@@ -8,6 +8,7 @@ from datetime import datetime
 from itertools import islice
 
 from keelmirror.authority.stores.answers import StoreError
+from keelmirror.authority.stores.bucket import PART_BYTES
 from keelmirror.authority.stores.contents import is_admitted, is_erasable
 from keelmirror.authority.stores.offloading import Offloader
 from keelmirror.authority.stores.store import ObjectStore
@@ -38,16 +39,18 @@ class StoreUpkeep:
         self._view, self._max_age = signed_catalog.view, signed_catalog.config.max_age
         self._erased = self._view().version  # the audit finds what is older
         self._audit_at, self._scrubbed = 0.0, time.time()
-        self._unaudited, self._erasing = True, False
+        self._unaudited, self._erasing, self._uploads_due = True, False, False
+        self._audited = b""  # the digest that the pass under way has reached
+        self._pass_began, self._pass_is_whole = 0.0, False  # whole if it has met no outage
         store.on_doubt, store.on_recovery = offloader.doubt, self._catch_up
 
     def backlog(self) -> int:
         """Blobs to erase, or 1 until the audit that follows an election or an outage is over."""
         behind = self._leading() and (self._unaudited or self._erased < self._view().version)
-        return len(self._store.revoked) + self._erasing or behind
+        return len(self._store.revoked) + self._erasing or self._uploads_due or behind
 
     def _catch_up(self) -> None:
-        self._audit_at, self._unaudited = 0, True
+        self._audit_at, self._unaudited, self._pass_is_whole = 0, True, False
         self._offloader.scan_due.set()
 
     async def keep_erasing(self) -> None:
@@ -56,7 +59,9 @@ class StoreUpkeep:
             await asyncio.sleep(LOOK_SECONDS)
             if self._leading():
                 await self._note_revoked()
-            if not store.down and not all(map(self._is_claimed, store.revoked)):
+            if not store.down and (
+                self._uploads_due or not all(map(self._is_claimed, store.revoked))
+            ):
                 await self._erase()
                 if store.unerased:
                     await asyncio.sleep(self._max_age / 6)
@@ -100,6 +105,8 @@ class StoreUpkeep:
                 try:
                     with or_later([digest]):
                         await bucket.erase(digest, has_versions)
+                        if self._may_have_parts(digest):
+                            await bucket.abort_uploads(self._is_unwanted, digest)
                 finally:
                     store.erasing.discard(digest)
 
@@ -109,8 +116,13 @@ class StoreUpkeep:
                 has_versions = await bucket.has_versions()
                 await each(revoked, erase, ERASERS)
                 await bucket.abort_uploads(self._is_unwanted)
+                self._uploads_due = False
         finally:
             self._erasing, store.unerased = False, min(failures, default="")
+
+    def _may_have_parts(self, digest: bytes) -> bool:
+        found = self._view().blob(digest)
+        return not (found and 0 < found[1] <= PART_BYTES)
 
     def _is_unwanted(self, digest: bytes, begun: datetime | None) -> bool:
         old = begun is not None and begun.timestamp() < time.time() - ABANDONED_SECONDS
@@ -125,12 +137,13 @@ class StoreUpkeep:
                 self._catch_up()
             if led and self._store.usable and (began := time.monotonic()) >= self._audit_at:
                 self._audit_at = float("inf")
+                if not self._audited:
+                    self._pass_began, self._pass_is_whole = time.time(), True
                 try:
-                    await self.audit(self._scrubbed, now := time.time())
-                    self._scrubbed, self._unaudited = (
-                        now,
-                        not (self._audit_at and self._store.usable),
-                    )
+                    if await self.audit(self._scrubbed, self._pass_began):
+                        self._scrubbed, self._unaudited = self._pass_began, not self._pass_is_whole
+                    if self._unaudited:
+                        self._audit_at = 0
                 except StoreError as error:
                     self._store.failed(error, writing=True)
                 finally:
@@ -139,32 +152,36 @@ class StoreUpkeep:
                     )
                     self._audit_at = min(self._audit_at, time.monotonic() + ages * self._max_age)
 
-    async def audit(self, since: float, now: float) -> None:
+    async def audit(self, since: float, now: float) -> bool:
         """Compare the listing with the catalog, and read the copies whose turn has come.
 
         A digest's turn goes by the clock, so that a new leader goes on where the last one was.
+        False if it is broken off. The next call goes on from there, since a long listing of a
+        store that fails now and then would never end otherwise.
         """
         store, cycle = self._store, self._max_age * SCRUB_AGES
 
-        async def compare(sizes: dict[bytes, int | None], after: bytes, until: bytes) -> None:
-            async for blob in self._named(after, until):
+        async def compare(sizes: dict[bytes, int | None], until: bytes) -> bool:
+            async for blob in self._named(self._audited, until):
                 if not (store.usable and self._leading()):
-                    return
+                    return False
                 turn = int.from_bytes(blob.digest[:4]) / 2**32 * cycle
                 due = (turn - since) % cycle < now - since
                 if sizes.get(blob.digest) != blob.size:
                     await self._offloader.restore(blob)
                 elif due and not await store.is_sound(blob):
                     self._offloader.doubt(blob)
+            if going_on := store.usable and self._leading():
+                self._audited = until
+            return going_on
 
-        after = b""
-        async for sizes in store.bucket.listing():
+        async for sizes in store.bucket.listing(self._audited):
             store.revoked.update(it for it in sizes if is_erasable(self._view(), it))
-            await compare(sizes, after, after := max([after, *sizes]))
-            if not (store.usable and self._leading()):
-                return
-        await compare({}, after, LAST)
-        await store.bucket.abort_uploads(self._is_unwanted)
+            if not await compare(sizes, max([self._audited, *sizes])):
+                return False
+        if done := await compare({}, LAST):
+            self._audited, self._uploads_due = b"", True
+        return done
 
     async def _named(self, after: bytes, until: bytes) -> AsyncGenerator[Blob]:
         """The blobs to be stored, in a range of digests. No version is kept open for long."""
