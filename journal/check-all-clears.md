@@ -22,8 +22,9 @@ keep two copies of every rule. So the archive is unpacked to a scratch folder an
   one, so a package that a later layer deletes is still reported.
 - One allowance of bytes and files covers an archive and all inside it. Archives are unpacked one at a
   time, so half of the free space is a real bound.
-- Python 3.11 has no Zstandard. Such a layer is unread, and a single compressed file such as
-  `log.zst` stays skipped.
+- Python 3.11 has no Zstandard. At first such a layer was unread, and `log.zst` was skipped by its name. That
+  called Zarr's chunks, which have no suffix, unread layers. Only a decompressor can tell the two apart, so `pyzstd`
+  is now one more opener beside gzip, and the special case is gone.
 
 ## Lists and POMs
 

@@ -7,6 +7,7 @@ import tarfile
 import tempfile
 
 import pytest
+import pyzstd
 
 from keelmirror.ecosystems import scratch
 from keelmirror.ecosystems.search import search
@@ -135,7 +136,15 @@ def test_very_deep_folders_are_unread_and_hide_nothing(tmp_path, by_links):
     assert found(survey) == [PY] and "folders deep" in survey.unread[0].cause
 
 
-@pytest.mark.parametrize("name", ["log.zst", "log.zstd", "layer.tar.zst", "layer.tar.zstd"])
-def test_zstandard_is_unread_unless_its_name_says_that_it_is_one_file(tmp_path, name):
-    files = {name: b"\x28\xb5\x2f\xfd" + bytes(20), "requirements.txt": "sound==1"}
-    assert bool(search([write(tmp_path, files)]).unread) == (".tar" in name)
+@pytest.mark.parametrize("name", ["log.zst", "log.zstd", "layer.tar.zst", "data.zarr/c/0/0"])
+def test_zstandard_is_told_by_what_is_in_it(tmp_path, name):
+    plain = layer(tmp_path / "plain", ("requirements.txt", tarfile.REGTYPE, "bad==1.0"))
+    packed = pyzstd.compress(plain.read_bytes())
+
+    def survey_of(kind, content):
+        return search([write(tmp_path / kind, {name: content, "requirements.txt": "sound==1"})])
+
+    data, whole = survey_of("data", pyzstd.compress(b"1,2\n" * 999)), survey_of("whole", packed)
+    assert not data.unread and not whole.unread
+    assert PY in found(whole) and PY not in found(data)
+    assert survey_of("cut", pyzstd.compress(plain.read_bytes()[:1024]) + packed[:-9]).unread

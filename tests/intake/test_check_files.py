@@ -2,6 +2,7 @@
 
 import json
 import zipfile
+from base64 import b64encode
 from hashlib import sha256
 from urllib.request import urlopen
 
@@ -72,3 +73,37 @@ def test_a_locked_tarball_that_nobody_has_fetched_is_not_called_clean(site, tmp_
         {"app/package-lock.json": json.dumps({"lockfileVersion": 3, "packages": packages})},
     )
     assert "bad@1.0.1" in site.keel("check", tmp_path / "app", code=code).stderr
+
+
+def locked(site, folder, name, **changes):
+    """A project that was locked without keel. Returns the SHA-256 of upstream's tarball."""
+    site.upstream.add_npm(name, "1.0.1")
+    with urlopen(f"{site.upstream.url}/npm/{name}") as answer:
+        dist = json.load(answer)["versions"]["1.0.1"]["dist"]
+    package = {"version": "1.0.1", "integrity": dist["integrity"], "resolved": dist["tarball"]}
+    packages = {f"node_modules/{name}": package | changes}
+    write(folder, {"package-lock.json": json.dumps({"lockfileVersion": 3, "packages": packages})})
+    with urlopen(dist["tarball"]) as answer:
+        return sha256(answer.read()).hexdigest()
+
+
+@pytest.mark.parametrize(("failing", "code"), [("none", 3), (r".*\.tgz", 1), (".*", 1)])
+def test_a_locked_tarball_that_is_not_listed_is_not_called_clean(site, tmp_path, failing, code):
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path / 'app', 'bad')}")
+    site.upstream.twists[failing] = lambda said: said._replace(status=503)
+    assert "bad@1.0.1" in site.keel("check", tmp_path / "app", code=code).stderr
+
+
+@pytest.mark.parametrize(
+    ("changes", "unasked"),
+    [
+        ({"resolved": "https://npm.team.test/own/-/own-1.0.1.tgz"}, ".*own.*"),
+        ({"integrity": f"sha512-{b64encode(bytes(64)).decode()}"}, r".*\.tgz"),
+    ],
+)
+def test_a_check_brings_in_no_namesake_of_a_private_package(site, tmp_path, changes, unasked):
+    locked(site, tmp_path / "app", "own", **changes)
+    asked = []
+    site.upstream.twists[unasked] = lambda said: asked.append(said) or said
+    site.keel("check", tmp_path / "app")
+    assert not asked

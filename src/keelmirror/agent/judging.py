@@ -12,6 +12,7 @@ from keelmirror.client.refusals import refusal_of
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin, Unread
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import integrity_hashes, is_contradicted
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
@@ -95,31 +96,65 @@ class Judge:
         return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
 
     async def learn_digests(self, holdings: Sequence[Holding]) -> list[Unread]:
-        """Has intake fetch the listed files that are locked by another hash than SHA-256.
+        """Has intake fetch the files that are locked by another hash than SHA-256.
 
         Until then, a stop of their bytes is not tied to their names. Gives those still unknown.
         """
-        locked = [(it.path, pin.release) for it in holdings for pin in it.pins if pin.integrity]
-        releases = list({release for _, release in locked if release and release.version})
-        if unknown := await self._without_digest(releases):
-            await self._client.list_upstream(unknown, again=())
-        lacking = set(await self._without_digest(unknown))
+        locked = [
+            (it.path, pin, pin.release)
+            for it in holdings
+            for pin in it.pins
+            if pin.integrity and pin.release and pin.release.version
+        ]
+        pins = {pin: release for _, pin, release in locked}
+        failed = await self._list_projects(pins)
+        if unknown := await self._without_digest(pins):
+            await self._client.list_upstream(list(set(unknown.values())), again=())
+        lacking = await self._without_digest(unknown)
         return [
             Unread(path, f"intake could not fetch {release}, so its SHA-256 was not checked")
-            for path, release in locked
-            if release in lacking
+            for path, pin, release in locked
+            if pin in lacking or release in failed
         ]
 
-    async def _without_digest(self, releases: list[Target]) -> list[Target]:
+    async def _list_projects(self, pins: Mapping[Pin, Target]) -> set[Target]:
+        """Has intake list the projects of unlisted releases. Gives those for which it could not.
+
+        A name that is locked at some other registry may be private, and is not sent upstream.
+        """
+        releases = list(set(pins.values()))
+        refusals = await self._client.verdicts(releases) if releases else []
+        if not (
+            unlisted := {releases[it.position] for it in refusals if it.cause is Cause.UNLISTED}
+        ):
+            return set()
+        hosts = {_host(it.url) for it in await self._client.upstream.proved_addresses()}
+        asked = {
+            release
+            for pin, release in pins.items()
+            if release in unlisted
+            and (hosts | {"", *ecosystem(release.ecosystem).public_hosts}).issuperset(
+                map(_host, pin.urls)
+            )
+        }
+        if not (wholes := list({it.whole for it in asked})):
+            return set()
+        failed = (await self._client.list_upstream(wholes, again=wholes)).troubles
+        return {it for it in asked if it.whole in failed}
+
+    async def _without_digest(self, pins: Mapping[Pin, Target]) -> dict[Pin, Target]:
+        """Not those whose hash shows that the listed file is only their namesake."""
+        releases = list(set(pins.values()))
         refusals = await self._client.verdicts(releases) if releases else []
         asked = [releases[it.position] for it in refusals if it.cause is not Cause.REVOKED]
-        found = await self._client.lookup(asked) if asked else []
-        return [
-            release
-            for release, leaves in zip(asked, found, strict=True)
-            for it in leaves
+        found = dict(zip(asked, await self._client.lookup(asked) if asked else [], strict=True))
+        return {
+            pin: release
+            for pin, release in pins.items()
+            for it in found.get(release, ())
             if type(it) is Entry and release.names(it) and not (it.digest or it.dropped)
-        ]
+            if not is_contradicted(it, integrity_hashes(pin.integrity))
+        }
 
     async def _carriers(self, targets: set[Target]) -> dict[Target, Refusal]:
         """The releases that bundle a stopped one, of which most lockfiles say nothing."""
@@ -161,6 +196,11 @@ class Judge:
         await self._learn_bundled([it for at, it in enumerate(asked) if at not in refused])
         clear.update(target for target in asked if target not in refusals)
         return refusals
+
+
+def _host(url: str) -> str:
+    """With its port, if it has one. Empty for a relative address."""
+    return url.partition("://")[2].partition("/")[0].rpartition("@")[2].lower()
 
 
 def _questions(pin: Pin) -> list[Target]:

@@ -20,9 +20,8 @@ from keelmirror.ecosystems.unpack import PACKAGE_ZIPS, UnsupportedArchive, membe
 
 _MAX_REREAD = 256 << 20  # of a damaged archive that nothing says is a package
 NO_METADATA = "it holds no package's metadata"
-SUFFIXES = (*PACKAGE_ZIPS, ".zip", ".tgz", ".tar.gz", ".tar", ".tar.bz2", ".tar.xz")
+SUFFIXES = (*PACKAGE_ZIPS, ".zip", ".tgz", ".tar.gz", ".tar", ".tar.bz2", ".tar.xz", ".tar.zst")
 _PACKAGES = (*PACKAGE_ZIPS, ".crate")
-_ONE_COMPRESSED_FILE = re.compile(r".+(?<!\.tar)\.zstd?")
 _VERSIONED = re.compile(r".+-\d+\.\d[^-]*(-[\w.]+)?\.(tgz|zip|tar\.gz)")
 
 # A user, a requirement or a lockfile names it; or it lies in a folder, and may as well be a backup,
@@ -56,7 +55,7 @@ def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Co
             for reader in readers:
                 reader.add(name, read)
     except UnsupportedArchive as error:
-        cause, is_unsupported = cause_of(error), not _ONE_COMPRESSED_FILE.fullmatch(filename)
+        cause, is_unsupported = cause_of(error), True
     except READ_ERRORS as error:
         if known == "content" and not tops:
             return Contents()  # other data that is compressed

@@ -12,6 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import IO, Any, Literal, NamedTuple, cast
 
+import pyzstd
+
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.archive_files import check_limits
 from keelmirror.ecosystems.manifest import MAX_METADATA
@@ -27,6 +29,7 @@ _COMPRESSED: dict[bytes, Opener] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
+    _ZSTANDARD: pyzstd.open,
 }
 
 # A member's path, and a function that reads it. That works only until the next member is taken.
@@ -44,7 +47,7 @@ class Item(NamedTuple):
 
 
 class UnsupportedArchive(KeelError):
-    """The archive is compressed by a method that keel cannot read."""
+    """The archive is compressed in a way that keel cannot read."""
 
 
 class NoMetadata(KeelError):
@@ -53,7 +56,7 @@ class NoMetadata(KeelError):
 
 def may_be_archive(start: bytes) -> bool:
     """Whether a file's first bytes are those of a zip archive, a tar archive or compressed data."""
-    return start.startswith((b"PK\3\4", _ZSTANDARD, *_COMPRESSED)) or start[257:262] == b"ustar"
+    return start.startswith((b"PK\3\4", *_COMPRESSED)) or start[257:262] == b"ustar"
 
 
 def members(path: Path) -> Iterator[Member]:
@@ -69,7 +72,11 @@ def items(path: Path) -> Iterator[Item]:
     if is_zip or start.startswith((b"PK\3\4", b"PK\5\6")):
         return _zip_items(path, check_all=False)
     if start.startswith(_ZSTANDARD):
-        raise UnsupportedArchive("it is compressed by Zstandard, which keel cannot read")
+        try:
+            with pyzstd.open(path) as unpacked:
+                unpacked.read(tarfile.BLOCKSIZE)
+        except (pyzstd.ZstdError, EOFError) as error:  # also for a dictionary, or a huge window
+            raise UnsupportedArchive(f"its Zstandard data cannot be read ({error})") from None
     return _tar_items(path, next((v for k, v in _COMPRESSED.items() if start.startswith(k)), open))
 
 
@@ -177,6 +184,7 @@ def _damage_reported() -> Iterator[None]:
         tarfile.TarError,
         zlib.error,
         lzma.LZMAError,
+        pyzstd.ZstdError,
         EOFError,
         ValueError,  # a name that is not text, or an offset before the start
         RuntimeError,  # encrypted, or needs a newer zip version
