@@ -82,7 +82,10 @@ a write. Reading the checks above gave four cases that random steps had missed:
 - **0.3.0's alarm** had the words of the new mark, but also lay on intact replicas. Telling them apart by the
   index, or by the presence of a log, would have been code for an old release. New words need none.
 - **A marker cannot tell whether its last entry was confirmed.** If the leader alone had it and loses its disk,
-  and the others have rebooted, signing stops until a repair. That stays: the same evidence can mean a lost revocation.
+  and the others have rebooted, signing stopped until a repair. We first thought that this had to stay, since the
+  same evidence can mean a lost revocation. But writes are now confirmed only once a majority has applied them, so
+  the marker also notes each entry before it is applied, and only those count. The note is a second sector, which
+  0.3.0 never reads. Without it, as just after an upgrade, the log's end counts as before.
 
 ## Not done
 

@@ -3,11 +3,15 @@
 import os
 import shutil
 import subprocess
+from contextlib import closing
 
+import msgspec
 import pytest
 
 from keelmirror.authority.alarm import Alarm
-from keelmirror.authority.member import marker_path
+from keelmirror.authority.member import log_path, marker_path
+from keelmirror.consensus.log import Save
+from keelmirror.consensus.store import LogStore
 from keelmirror.wire.writes import Describe
 from tests.support.authority import (
     blob,
@@ -255,6 +259,28 @@ def test_replicas_whose_markers_prove_a_loss_sign_nothing(make_cluster):
     alarmed(cluster)
 
 
+def test_an_unconfirmed_write_that_is_lost_with_its_leaders_disk_raises_no_alarm(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    names = cluster.names("authority")
+    publish(cluster, [BAD])
+    leader = cluster.leader()
+    cluster.cut_power(*(followers := [name for name in names if name != leader]))
+    cluster.kill(leader)
+    # What it logs of a write that comes between those two steps.
+    config = cluster.node_config(leader)
+    with closing(LogStore(log_path(config), marker_path(config))) as log:
+        header, (*_, last) = log.load(len(names))
+        entry = msgspec.structs.replace(last, index=last.index + 1)
+        log.write(Save(header, entry.index, [entry], last=entry.position, intact=True))
+    cluster.wipe(leader)
+    cluster.start(*followers, wait=False)
+    eventually(lambda: all(status(cluster, name) for name in followers))
+    cluster.start(leader, wait=False)
+    publish(cluster, [LATER])
+    fetch(cluster, "later")
+    assert not any("ALARM" in warnings(cluster, name) for name in names)
+
+
 def test_a_renewed_root_hides_no_mirrors_revocation(backed_up):
     cluster = backed_up()
     put_back = copy_disk(cluster, A)
@@ -340,11 +366,11 @@ def test_many_revocations_and_then_a_restore_hang_no_node(backed_up, backup):
 
 
 def break_off_a_restore(cluster, backup, *without):
-    """It fails at a named pipe among the files of the backup."""
-    os.mkfifo(pipe := backup / "blobs" / "pipe")
+    """It fails at a folder in the place of one of the backup's files."""
+    (unreadable := backup / "blobs/large/00" / ("0" * 64)).mkdir(parents=True)
     words = "restore", backup, *(f"--without={name}" for name in without)
     on_replica(cluster, *words, code=1)
-    pipe.unlink()
+    unreadable.rmdir()
 
 
 def test_a_restore_that_was_broken_off_is_finished_by_a_restore_only(backed_up, backup):

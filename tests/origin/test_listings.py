@@ -34,7 +34,7 @@ def test_an_audit_goes_on_where_a_failure_has_ended_it(server, cluster_with, ver
         return None
 
     with gateway_to(near) as gateway:
-        cluster = cluster_with([gateway, far], max_age=9)
+        cluster = cluster_with([gateway, far], max_age=10)
         settled(cluster, publish(cluster, items).version)
         offloaded(cluster, items[-1:])
         cluster.kill(NAME)

@@ -198,10 +198,12 @@ class ReplicatedLog:
         self._flush()
 
     def _check_recovery(self, replica: Replica) -> None:
-        """Stop if every replica has answered, and none has what this one's marker shows it had."""
+        """Stop if every replica has answered, and none has what this one's marker shows."""
         self._recovery, promised = replica.recovery or self._recovery, self._store.promised
         if self._recovery and (best := self._recovery.unproven) is not None and best < promised:
-            lost = f"its log ended at entry {promised.index}, and the best one left at {best.index}"
+            lost = (
+                f"it had applied entry {promised.index}, and the best log left ends at {best.index}"
+            )
             self._replica = None
             self._history_lost = HistoryLost(promised.index, f"it is on an older disk: {lost}")
 
@@ -274,6 +276,7 @@ class ReplicatedLog:
             replica = self._replica
             if replica and (work := replica.next_to_apply()):
                 async with self._catalog_at_rest:
+                    self._store.note_applying(work[0].position)
                     await application.apply(*work)
                     replica.state.entry_applied(work[0].index, application.position())
                 self._flush()

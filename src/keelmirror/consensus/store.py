@@ -9,7 +9,7 @@ import msgspec
 
 from keelmirror.consensus.log import Header, Save
 from keelmirror.consensus.marker import Disk, Marker
-from keelmirror.consensus.marker_file import read_marker, write_marker
+from keelmirror.consensus.marker_file import read_applied, read_marker, write_applied, write_marker
 from keelmirror.consensus.messages import START, LogEntry, Position
 from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import Damaged, KeelError
@@ -30,7 +30,10 @@ class LogStore:
         self._marker: Marker | None = None  # unless none can be kept during this start
         self._journal, self._journal_size = Path(f"{path}-wal"), 0
         self.disk = Disk.UNPROVEN  # as `load` found it
-        self.promised = START  # where the marker has the log's end, if this disk falls short
+        self.promised = (
+            START  # what may have been confirmed, if this disk falls short of its marker
+        )
+        self._applied: Position | None = None  # if the marker says
         self.warning: str | None = None
         self._db: sqlite3.Connection | None = None
 
@@ -60,6 +63,7 @@ class LogStore:
         try:
             if self._marker_path:
                 found = read_marker(self._marker_path).found(header, last)
+                self._applied = read_applied(self._marker_path)
                 self._mark(found)
                 marker = found
         except OSError as error:
@@ -69,9 +73,17 @@ class LogStore:
             )
         self.disk = marker.judge(header, last)
         if self.disk is not Disk.CURRENT and last < marker.last:
-            self.promised = marker.last
+            # A write is confirmed only once a majority has applied it, and each has noted that.
+            self.promised = min(marker.last, self._applied or marker.last)
             lost = f"its log ended at entry {marker.last.index}, and now ends at {last.index}"
             logger.warning("this is an older disk: %s", lost)
+
+    def note_applying(self, position: Position) -> None:
+        """It blocks for no disk, and may be called beside the other methods."""
+        if self._marker and self._marker_path and position > (self._applied or START):
+            self._applied = position
+            with suppress(OSError):  # the marker's own next write fails too, and is reported
+                write_applied(self._marker_path, position)
 
     def _warn(self, warning: str) -> None:
         self.warning = warning
