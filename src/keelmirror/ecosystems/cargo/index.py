@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from keelmirror.ecosystems import semver
-from keelmirror.ecosystems.cargo.names import filename_of, release_of
+from keelmirror.ecosystems.cargo.names import filename_of, release_of, whole_filename
 from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.listing import (
     FileRecord,
@@ -18,7 +18,6 @@ from keelmirror.ecosystems.listing import (
     UpstreamListing,
     encode_json,
 )
-from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import MALFORMED, usable_hashes
 
 LINES = "lines"  # the key under which a stored page has upstream's text
@@ -37,19 +36,19 @@ class IndexLine(msgspec.Struct):
 _decode = msgspec.json.Decoder(IndexLine).decode
 
 
-def usable_lines(project: str, lines: Iterable[str]) -> Iterator[tuple[Target, IndexLine, str]]:
-    """Like Cargo, it passes over the others. Of versions that differ only in their build metadata,
-    which no index should have, it gives the first.
-    """
-    seen = set()
+def usable_lines(project: str, lines: Iterable[str]) -> Iterator[tuple[str, IndexLine, str]]:
+    """Each with the name of its file. Like Cargo, it passes over the others."""
+    versions, names = set[str](), set[str]()
     for text in lines:
         with suppress(*MALFORMED):
             line = _decode(text)
             release = release_of(line.name, line.vers)
             is_usable = release and release.project == project and hashes_of(line)
-            if release and is_usable and filename_of(release) not in seen:
-                seen.add(filename_of(release))
-                yield release, line, text
+            if release and is_usable and line.vers not in versions:
+                usual = filename_of(release)
+                yield whole_filename(release) if usual in names else usual, line, text
+                versions.add(line.vers)
+                names.add(usual)
 
 
 def hashes_of(line: IndexLine) -> dict[str, str]:
@@ -58,8 +57,8 @@ def hashes_of(line: IndexLine) -> dict[str, str]:
 
 def read_listing(project: str, url: str, document: Table) -> UpstreamListing:
     records = {
-        filename_of(release): FileRecord(line.vers, "", hashes_of(line), {"text": text})
-        for release, line, text in usable_lines(project, document[LINES])
+        name: FileRecord(line.vers, "", hashes_of(line), {"text": text})
+        for name, line, text in usable_lines(project, document[LINES])
     }
     return UpstreamListing(url, {}, records)
 

@@ -28,6 +28,11 @@ def filename_of(release: Target) -> str:
     return f"{release.project}-{CARGO.release_id(release.version or '')}.crate"
 
 
+def whole_filename(release: Target) -> str:
+    """For a version that an upstream lists after one that differs only in its build metadata."""
+    return f"{release.project}-{release.version}{'' if '+' in str(release.version) else '+'}.crate"
+
+
 def file_of(release: Target) -> Target:
     return Target("cargo", release.project, release.version, filename_of(release))
 

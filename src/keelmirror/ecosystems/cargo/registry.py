@@ -1,10 +1,12 @@
 """Answering Cargo's requests."""
 
 import asyncio
+from contextlib import suppress
 
 from aiohttp import web
+from msgspec.structs import replace
 
-from keelmirror.ecosystems.cargo.names import file_of, release_of
+from keelmirror.ecosystems.cargo.names import file_of, filename_of, release_of, whole_filename
 from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.registry import (
     Exchange,
@@ -13,6 +15,7 @@ from keelmirror.ecosystems.registry import (
     json_answer,
 )
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Refused
 from keelmirror.wire.writes import MAX_FILE_BYTES, Notice
 
 MAX_DETAILS = 16 << 20  # the JSON before a published file, which has its whole README
@@ -53,7 +56,12 @@ def _release(exchange: Exchange) -> Target:
 
 async def download(exchange: Exchange) -> web.StreamResponse:
     digest = bytes.fromhex(exchange.parts.get("digest", ""))
-    return await exchange.serve_file([file_of(_release(exchange)).with_digest(digest)])
+    files, known = [file_of(release := _release(exchange))], []
+    with suppress(Refused):  # asking for the file will say why
+        known = await exchange.builds(release.whole)  # of a project, all its releases
+    if sum(filename_of(it) == files[0].filename for it in known) > 1:
+        files.insert(0, replace(files[0], filename=whole_filename(release)))
+    return await exchange.serve_file([it.with_digest(digest) for it in files])
 
 
 async def publish(exchange: Exchange) -> web.StreamResponse:

@@ -6,9 +6,8 @@ from pathlib import Path
 
 from keelmirror.ecosystems.archives import hash_file
 from keelmirror.ecosystems.cargo.index import LINES, IndexLine, hashes_of, usable_lines
-from keelmirror.ecosystems.cargo.names import filename_of, prefix_of
+from keelmirror.ecosystems.cargo.names import prefix_of
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, Manifest, decode_manifest, encode_manifest
-from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import (
     MALFORMED,
     IndexPage,
@@ -40,7 +39,7 @@ class SparseIndex(TemplatedUpstream):
             lines = json.loads(text)[LINES]
         else:
             lines = list(filter(None, map(str.strip, text.split("\n"))))
-        files = [_remote(*it) for it in usable_lines(project, lines)]
+        files = [_remote(project, *it) for it in usable_lines(project, lines)]
         if lines and not files:
             raise ValueError(f"it is no index file of {project}")
         named = {it.version for it in files}
@@ -69,13 +68,13 @@ class SparseIndex(TemplatedUpstream):
         return blob, Manifest(chunks=chunks), []
 
 
-def _remote(release: Target, line: IndexLine, text: str) -> Remote:
+def _remote(project: str, filename: str, line: IndexLine, text: str) -> Remote:
     # A yank changes no file, and an import has no stored page.
     stated = {key: it for key, it in json.loads(text).items() if key not in ("cksum", YANKED)}
     if len(manifest := encode_manifest(Manifest(document=stated))) > MAX_MANIFEST // 2:
         manifest = encode_manifest(Manifest())
     return Remote(
-        *("cargo", release.project, line.vers, filename_of(release), ""),
+        *("cargo", project, line.vers, filename, ""),
         hashes_of(line),
         0,
         seconds_of(line.pubtime),

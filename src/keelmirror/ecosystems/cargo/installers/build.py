@@ -14,7 +14,13 @@ from keelmirror.ecosystems.cargo.archive import listed_dependency
 from keelmirror.ecosystems.cargo.installers import unpacked, unserved, wrapper
 from keelmirror.ecosystems.cargo.installers.arguments import Arguments
 from keelmirror.ecosystems.cargo.installers.cache_files import SPARSE, folder_name
-from keelmirror.ecosystems.cargo.installers.home import HOME, is_linked, linked_home, own_home
+from keelmirror.ecosystems.cargo.installers.home import (
+    HOME,
+    is_linked,
+    linked_home,
+    lost_settings,
+    own_home,
+)
 from keelmirror.ecosystems.cargo.installers.prefetch import CargoPlan
 from keelmirror.ecosystems.cargo.installers.settings import CargoSettings
 from keelmirror.ecosystems.cargo.installers.workspace import registry_requirements, workspace_root
@@ -32,6 +38,7 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Unreadable, cause_of
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Refused
 
 # These build nothing, and are the way out of a lockfile that has a stopped release.
 _REPAIRS = ("update", "generate-lockfile", "add", "remove", "rm", "info")
@@ -49,7 +56,7 @@ _MAX_ALIASES = 10
 def _reading() -> Iterator[None]:
     try:
         yield
-    except Unreadable:
+    except (Unreadable, Refused):
         raise
     except READ_ERRORS as error:
         raise Unreadable("Cargo's project or settings", cause_of(error)) from None
@@ -73,7 +80,7 @@ class _Build:
 
 @_reading()
 def before_resolving(link: Path, call: Invocation) -> list[Holding]:
-    """For the rustc wrapper: what a Cargo with its own home may take without asking the agent."""
+    """For the rustc wrapper, which is also led to the user's own."""
     build = _Build(call, Path("/"))
     named = build.settings.program("build", "rustc-wrapper")
     for_members = build.settings.program("build", "rustc-workspace-wrapper")
@@ -82,6 +89,13 @@ def before_resolving(link: Path, call: Invocation) -> list[Holding]:
         raise unsafe("this cargo", why, "name that wrapper in RUSTC_WORKSPACE_WRAPPER")
     stated = wrapper.stated(call.env, call.cwd)
     wrapper.lead_to(link, named if stated is None else stated, for_members)
+    return in_own_home(call)
+
+
+@_reading()
+def in_own_home(call: Invocation) -> list[Holding]:
+    """What a Cargo with its own home may take without asking the agent."""
+    build = _Build(call, Path("/"))
     if is_linked(call.env) or not build.words.takes_crates or build.words.command in _REPAIRS:
         return []
     project = _for_project(build.words, build.cwd)
@@ -99,7 +113,9 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
     build = _Build(call, cache)
     given, words, settings, home = build.given, build.words, build.settings, build.home
     result = _for_project(words, build.cwd)
-    is_locked = words.has("--locked", "--frozen") or call.paused
+    # If it resolves after all, the checkpoint judges the lockfile that it has then written.
+    is_settled = result.settled and bool(access.checkpoint)
+    is_locked = words.has("--locked", "--frozen") or call.paused or is_settled
     # Anything else may choose further crates.
     locked = {pin.release for it in result.check for pin in it.pins}
     only = locked if result.check and is_locked and not build.installs_program else None
@@ -109,6 +125,9 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
             result.check += (it for it in local if only is None or _has_any(it, only))
             result.prefetch, result.needs = [], []
     if call.paused:
+        if words.takes_crates and (lost := lost_settings(call.env, call.cwd, build.start)):
+            why = f"it was started past the shim, outside {home.parent}, and would not read {lost}"
+            raise unsafe("this cargo", why, "put `keel run --` in front of it")
         if build.installs_program and not words.has("--root"):
             with suppress(OSError):  # its link may lead nowhere yet
                 (home / "bin").mkdir(parents=True, exist_ok=True)

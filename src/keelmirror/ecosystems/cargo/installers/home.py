@@ -46,6 +46,18 @@ def linked_home(
     return home
 
 
+def lost_settings(env: Mapping[str, str], cwd: Path, start: Path) -> Path | None:
+    """The user's, if this home was made without them for a Cargo that would find them by itself."""
+    own = own_home(env, cwd)
+    if not is_linked(env) or _config_in(Path(env[HOME])) or _is_inside(start, own.parent):
+        return None
+    return _config_in(own)
+
+
+def _config_in(home: Path) -> Path | None:
+    return next(filter(Path.exists, map(home.joinpath, CONFIGS)), None)
+
+
 def _is_inside(path: Path, folder: Path) -> bool:
     return path.resolve().is_relative_to(folder.resolve())
 
@@ -56,7 +68,7 @@ def _make(own: Path, is_above: bool, cache: Path, checkpoint: Path | None, *_sta
     text, names = "", {"bin"}
     with suppress(OSError):
         names.update(os.listdir(own), _RECORDS)
-        config = next(filter(Path.exists, map(own.joinpath, CONFIGS)), None)
+        config = _config_in(own)
         text = config.read_text(errors="replace") if config else ""
     # Lists that are read twice are joined.
     if twice := is_above and bool(re.search(r"=\s*\[", text)):
@@ -70,6 +82,9 @@ def _make(own: Path, is_above: bool, cache: Path, checkpoint: Path | None, *_sta
     links |= {home / "registry": cache, home / _DOWNLOAD_LOCK: homes / _DOWNLOAD_LOCK}
     links[home / _BUILD_LOCK] = checkpoint / CHECKPOINT if checkpoint else homes / _BUILD_LOCK
     home.mkdir(parents=True, exist_ok=True)
+    for link in home.iterdir():  # Cargo cannot make a folder again where a link leads nowhere
+        if link not in links and link.is_symlink() and not link.exists():
+            link.unlink(missing_ok=True)
     for link, target in links.items():
         with suppress(FileExistsError):
             link.symlink_to(target)

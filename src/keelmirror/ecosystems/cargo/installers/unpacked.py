@@ -1,4 +1,8 @@
-"""Undoing edits of the unpacked crates in the cache, which Cargo would build as they are."""
+"""Undoing edits of the unpacked crates in the cache, which Cargo would build as they are.
+
+Added files stay, since build scripts write them. Only the crate's own code can bring one into a
+build, but for a `build.rs`, which Cargo finds by its name.
+"""
 
 import os
 import shutil
@@ -46,6 +50,16 @@ def _unpack_again(cache: Path, folder: Path) -> None:
                 archive.extractall(new.parent, filter="data")
         except (OSError, tarfile.TarError):  # a local registry's files are not in the cache
             shutil.rmtree(new.parent, ignore_errors=True)
+        else:
+            _move_added(folder, new, but=("build.rs", UNPACKED))
         folder.rename(Path(scratch, "old"))
         new.rename(folder)
         (folder / UNPACKED).write_bytes(mark)
+
+
+def _move_added(old: Path, new: Path, but: Collection[str] = ()) -> None:
+    for path in [it for it in old.iterdir() if it.name not in but]:
+        if not os.path.lexists(place := new / path.name):
+            path.rename(place)
+        elif all(it.is_dir() and not it.is_symlink() for it in (path, place)):
+            _move_added(path, place)

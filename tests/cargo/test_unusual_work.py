@@ -1,0 +1,80 @@
+"""Crates, homes and scripts that are less usual, under `keel run`."""
+
+import shutil
+
+import pytest
+
+from tests.support import cargo
+from tests.support.cargo import write
+from tests.support.paths import REASON
+from tests.support.tools import CARGO
+
+pytestmark = pytest.mark.xdist_group("cargo-unusual")
+
+
+def test_versions_that_differ_only_in_build_metadata_are_both_served(site, trial, name):
+    old = site.index.add(name, "1.1.0+lib.7", line={"yanked": True})
+    files = [old, site.index.add(name, "1.1.0", line={"yanked": True})]
+    files.append(site.index.add(name, "1.1.0+lib.8"))
+    cargo.project(trial.project, {name: "1"}, [name])
+    assert trial.run("cargo", "run").stdout == f"got {name} 1.1.0+lib.8\n"
+    for file in files:
+        assert site.download(name, file.stem.removeprefix(f"{name}-")).body == file.read_bytes()
+    site.agent.revoke(f"sha256:{cargo.digest(old)}")
+    assert site.download(name, "1.1.0+lib.7").status == 403
+    trial.run("cargo", "run", "--locked")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.1.0", reason=REASON)
+    assert REASON in trial.run("cargo", "run", code=3).stderr
+
+
+def test_a_cargo_by_its_path_never_builds_without_the_users_settings(trial):
+    settings = trial.user / ".cargo/config.toml"
+    write(settings, 'build.rustflags = ["--cfg", "hardened"]\n' + settings.read_text())
+    cargo.project(trial.project, {})
+    write(trial.project / "src/main.rs", 'fn main() { print!("{}", cfg!(hardened)); }')
+
+    def run(program, code):
+        script, env = f"cd {trial.project} && {program} run", {"PWD": str(trial.user)}
+        return trial.run("sh", "-c", script, cwd=trial.user, env=env, code=code)
+
+    assert f"would not read {settings}" in run(CARGO, 3).stderr
+    assert run("cargo", 0).stdout == "true"
+
+
+def test_what_a_build_script_generates_in_its_crate_stays(site, trial, name):
+    script = 'fn main() { std::fs::write("src/made.rs", "pub const NAME: u8 = 1;").unwrap(); }'
+    site.index.add(name, files={"build.rs": script, "src/lib.rs": "mod made; pub use made::NAME;"})
+    site.index.add(plain := f"{name}plain")
+    cargo.project(trial.project, {name: "1", plain: "1"}, [name])
+    trial.run("cargo", "build")
+    (folder,) = trial.home.glob(f"run/caches/vetted/cargo/src/*/{plain}-1.0.0")
+    write(folder / "build.rs", "fn main() { panic!() }")
+    trial.run("cargo", "check")
+    assert not (folder / "build.rs").exists()
+
+
+def test_a_stopped_vendored_crate_refuses_only_the_build_that_takes_it(site, trial, name):
+    optional = {name: {"version": "=1.0.0", "optional": True}}
+    for file in (site.index.add(name), site.index.add(top := f"{name}top", needs=optional)):
+        cargo.vendor(trial.project / "vendor", file)
+    write(trial.project / ".cargo/config.toml", cargo.replacing("vendored", directory="vendor"))
+    cargo.project(trial.project, {top: "1"})
+    trial.run("cargo", "check")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    trial.run("cargo", "check")
+    # The lockfile still has every requirement, and yet Cargo resolves again.
+    cargo.project(trial.project, {top: {"version": "1", "features": [name]}})
+    result = trial.run("cargo", "check", code=3)
+    assert REASON in result.stderr and not [*trial.project.glob(f"target/*/deps/lib{name}-*")]
+
+
+def test_cargos_git_folder_may_be_cleaned(trial):
+    for path, text in cargo.sources("fromgit").items():
+        write(trial.dist / path, text)
+    commit = "git init -q && git add . && git -c user.name=a -c user.email=a@b commit -qm a"
+    trial.plain("sh", "-c", commit, cwd=trial.dist)
+    cargo.project(trial.project, {"fromgit": {"git": trial.dist.as_uri()}})
+    trial.plain("cargo", "fetch")
+    trial.run("cargo", "fetch")
+    shutil.rmtree(trial.user / ".cargo/git")
+    trial.run("cargo", "fetch")
