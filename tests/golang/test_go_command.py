@@ -73,7 +73,7 @@ def test_a_revoked_version_still_lends_its_go_mod_to_the_graph(site, source):
     agent = RunningAgent(cluster, site.trial.home)
     assert agent.get(f"/golang/{lib}/@v/list").body == b"v1.2.0\n"
     answers = [agent.get(f"/golang/{lib}/@v/v1.0.0.{it}") for it in ("mod", "info", "zip")]
-    assert [it.status for it in answers] == [200, 403, 403] and REASON in answers[2].reason
+    assert [it.status for it in answers] == [200, 200, 403] and REASON in answers[2].reason
     cluster.keel("fetch", "--to", site.trial.dist, f"pkg:golang/{old}", code=3)
 
     cluster.keel("hold", "--yes", "--reason", "suspect", f"pkg:golang/{lib}")
@@ -223,7 +223,9 @@ def test_a_go_that_is_started_by_its_path_asks_about_private_modules(site):
     site.proxy.asked.clear()  # the revocation has looked for it
     for name in ("GOPRIVATE", "GONOPROXY"):
         assert REASON in run(command, 1, **{name: private})
-    assert "its own GOPRIVATE" in run(f"GOPRIVATE={private} {command}", 3)
+    assert REASON in run(f"GOPRIVATE={private} {command}".replace("latest", "v1.0.0"), 1)
+    assert "its own GOPRIVATE" in run(f"GOPRIVATE={private} {command}", 1)
+    assert "its own GOPRIVATE" in run(f"GONOPROXY={private} {command}", 3)
     assert not site.heard_of("hidden")
 
 
@@ -277,4 +279,49 @@ def test_a_go_with_private_modules_of_its_own_names_the_main_module(site):
     listing = f"GOPRIVATE=own.test {site.trial.folder}/bin/go list -m"
     for options in ("", "-f {{.Path}}"):
         assert site.trial.run("sh", "-c", f"{listing} {options}").stdout == f"{HOST}/app\n"
-    site.trial.run("sh", "-c", f"{listing} all", code=3)
+    golang.project(site.project, [site.proxy.add(f"{HOST}/public")])
+    site.trial.run("sh", "-c", listing.replace("list -m", "mod tidy"))
+    assert f"{HOST}/public" in site.trial.run("sh", "-c", f"{listing} all").stdout
+    result = site.trial.run("sh", "-c", f"{listing} -versions own.test/lib", code=1)
+    assert "its own GOPRIVATE" in result.output and not site.heard_of("own.test")
+
+
+def test_a_stopped_versions_retractions_stay_in_force(site):
+    lib = f"{HOST}/lib"
+    for version in ("v1.0.0", "v1.1.0", "v1.1.1", "v1.2.0"):
+        site.proxy.add(lib, version)
+    last = site.proxy.add(lib, "v1.3.0", more="retract (\n[v1.1.0, v1.1.5]\nv1.2.0 // bad\n)\n")
+    site.go("mod", "download", last)
+    site.cluster.revoke(f"pkg:golang/{last}", reason=REASON)
+    assert site.go("list", "-m", f"{lib}@latest").split() == [lib, "v1.0.0"]
+    site.go("mod", "download", f"{lib}@v1.2.0")  # as without keel, for one who names it
+
+
+def test_a_stopped_version_that_is_not_built_is_still_listed_in_the_graph(site):
+    victim = site.proxy.add(f"{HOST}/victim")
+    golang.project(site.project, [site.proxy.add(f"{HOST}/top", requires=[victim])], site.proxy)
+    listed = site.go("list", "-m", "all")
+    site.cluster.revoke(f"pkg:golang/{victim}", reason=REASON)
+    assert site.go("list", "-m", "all") == listed
+    assert REASON in site.go("mod", "download", victim, code=3)
+
+
+def test_an_admitted_program_installs_while_upstream_is_down(site):
+    tool = site.proxy.add(f"{HOST}/tool")[:-7]
+    site.go("mod", "download", f"{tool}@latest")
+    site.proxy.status = 503
+    for version in ("v1.0.0", "latest"):
+        site.go("install", f"{tool}/cmd/say@{version}")
+    agent = RunningAgent(site.cluster, site.trial.home)
+    assert agent.get(f"/golang/{tool}/other/@v/v1.0.0.info").status == 503
+
+
+def test_go_is_sent_to_a_checksum_database_that_upstream_does_not_pass_on(site):
+    public, own = site.proxy.add(f"{HOST}/Public"), f"{HOST}/own"
+    site.cluster.publish(module_zip(site.trial.dist, own, "v1.0.0"))
+    agent = RunningAgent(site.cluster, site.trial.home)
+    for path in (f"lookup/{golang.escape(public)}", "tile/8/0/000.p/1"):
+        answer = agent.get(f"/golang/sumdb/sum.golang.org/{path}")
+        assert answer.headers["Location"] == f"https://sum.golang.org/{path}"
+    for private in (own, f"{HOST}/corp/secret"):
+        assert agent.get(f"/golang/sumdb/sum.golang.org/lookup/{private}@v1.0.0").status == 404

@@ -95,6 +95,7 @@ class Proxy:
 
     def __init__(self, folder):
         self.folder, self.asked, self.url, self.sums = Path(folder), [], None, {}
+        self.status = None  # of every answer, for an outage
         self.folder.mkdir(parents=True, exist_ok=True)
 
     def at(self, path):
@@ -131,10 +132,13 @@ class Proxy:
     @contextmanager
     def served(self):
         """Under a path whose parts could as well be a module's."""
-        asked = self.asked
+        proxy, asked = self, self.asked
 
         class Handler(SimpleHTTPRequestHandler):
             protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+            def send_head(self):
+                return self.send_error(proxy.status) if proxy.status else super().send_head()
 
             def translate_path(self, path):
                 asked.append(path := path.partition("/go.proxy/all")[2])

@@ -63,6 +63,13 @@ def parse_mod(text: str) -> ModFile:
     return said
 
 
+def retractions(text: str) -> list[tuple[str, str]]:
+    """The first and last version of each."""
+    named = (" ".join(words[1:]) for _, words in _directives(text) if words[0] == "retract")
+    found = (re.findall(r"v[^\s,\]]+", it) for it in named)
+    return [(it[0], it[-1]) for it in found if it]
+
+
 def _parse_sums(text: str) -> list[Target]:
     files = []
     for number, line in enumerate(text.split("\n"), 1):

@@ -1,14 +1,15 @@
 """The answers of a module proxy. Only a 404 sends the go command on to another source."""
 
 import asyncio
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from aiohttp import web
 
 from keelmirror.ecosystems.golang import GOLANG
 from keelmirror.ecosystems.golang.archive import info_of, version_in
+from keelmirror.ecosystems.golang.lookups import is_folder, precedence, without_retracted
 from keelmirror.ecosystems.golang.paths import (
     escape,
     file_named,
@@ -21,6 +22,7 @@ from keelmirror.ecosystems.golang.paths import (
 )
 from keelmirror.ecosystems.golang.proxies import Routing, folders_among
 from keelmirror.ecosystems.golang.upstream import PUBLIC_DATABASE
+from keelmirror.ecosystems.installer import unsafe
 from keelmirror.ecosystems.listing import Listing, Page
 from keelmirror.ecosystems.locating import subject_of
 from keelmirror.ecosystems.pins import digest_of
@@ -35,12 +37,7 @@ _NO_STORE = {"Cache-Control": "no-store"}
 def _ascending(files: Iterable[Entry]) -> list[Entry]:
     """Of their zips, with pseudo-versions before all tags."""
     zips = (it for it in files if it.filename.endswith(".zip") and GOLANG.is_exact(it.version))
-    return sorted(zips, key=_precedence)
-
-
-def _precedence(file: Entry) -> tuple[object, ...]:
-    commit = pseudo_time(file.version)
-    return not commit, commit, "-" not in file.version, GOLANG.version_order(file.version)
+    return sorted(zips, key=lambda it: precedence(it.version))
 
 
 def version_list(listing: Listing) -> Page:
@@ -75,6 +72,13 @@ async def _module(exchange: Exchange, name: str, version: str | None = None) -> 
         if exchange.can_pass_on and not is_direct:
             raise PassOn
         await _leave_to_folders(exchange, folders_among(await exchange.sources()), release, name)
+        if (
+            own.closed
+            and matches(own.direct, module.project)
+            and not matches(stated.direct, module.project)
+        ):
+            why = "the go command was started past the shim, with its own GOPRIVATE"
+            raise unsafe(module.project, why, "put `keel run --` in front of it")
         raise Problem(404, f"{module.project} is private, and is not published here")
     if stated.closed and not is_private:
         await _leave_to_folders(exchange, folders_among(await exchange.sources()), release, name)
@@ -99,10 +103,28 @@ async def _require_clear(exchange: Exchange, target: Target) -> None:
         raise Refused(stops)
 
 
+@asynccontextmanager
+async def _unless_folder(
+    exchange: Exchange, module: Target, version: str | None = None
+) -> AsyncIterator[None]:
+    """The go command asks for each start of a package's path, and fails on an outage."""
+    try:
+        yield
+    except Refused as error:
+        is_unknown = error.cause is Cause.UNAVAILABLE and any(
+            it.cause is Cause.UNLISTED for it in await exchange.verdicts([module])
+        )
+        if is_unknown and await is_folder(exchange, module, version):
+            raise Problem(404, f"{module.project} is a folder of another module") from None
+        raise
+
+
 async def serve_list(exchange: Exchange) -> web.StreamResponse:
     module = await _module(exchange, "@v/list")
     try:
-        return await exchange.serve_listing(module)
+        async with _unless_folder(exchange, module):
+            page = version_list(await without_retracted(exchange, await exchange.listing(module)))
+        return web.Response(body=page.body, content_type=page.content_type, headers=_NO_STORE)
     except Refused as error:
         # Upstream may have a module that has no tags.
         if error.cause is not Cause.UNLISTED or not await exchange.ask_upstream(
@@ -122,7 +144,8 @@ async def serve_latest(exchange: Exchange) -> web.StreamResponse:
     except Refused as error:
         trouble = error
     with suppress(*[Refused] if trouble else []):
-        if files := _ascending(it.entry for it in (await exchange.listing(module)).offers):
+        listing = await without_retracted(exchange, await exchange.listing(module))
+        if files := _ascending(it.entry for it in listing.offers):
             return _made_info(files[-1])
     raise trouble or Problem(404, f"{module} has no version")
 
@@ -148,8 +171,13 @@ async def serve_info(exchange: Exchange) -> web.StreamResponse:
         files = await exchange.require(release)
         if not any(map(info.names, files)):  # its zip was published alone
             return _made_info(files[0])
-    await _require_clear(exchange, release)
-    return await exchange.serve_file([info])
+    if stops := await exchange.stops([release]):
+        # Go reads it of each version in the graph, as it does the go.mod, which outlives a stop.
+        with suppress(Refused):
+            return _made_info((await exchange.require(file_of(release, ".mod")))[0])
+        raise Refused(stops)
+    async with _unless_folder(exchange, module, query):
+        return await exchange.serve_file([info])
 
 
 async def _revision(exchange: Exchange, query: Target) -> web.Response:
@@ -197,8 +225,16 @@ async def serve_database(exchange: Exchange) -> web.StreamResponse:
     if (name, path) == (PUBLIC_DATABASE, "supported"):  # or it would be asked for private names
         return web.Response(headers=_NO_STORE)
     if not (said := await exchange.ask_upstream("sumdb", [exchange.project(f"{name}/{path}")])):
+        if name == PUBLIC_DATABASE:
+            return _to_database(path)
         raise Problem(404, f"no upstream has {name}/{path}")
     return web.Response(body=said, headers=_NO_STORE)
+
+
+def _to_database(path: str) -> web.Response:
+    """No upstream passes it on, so the go command asks it, as it would without keel."""
+    place = {"Location": f"https://{PUBLIC_DATABASE}/{path}"}
+    return web.Response(status=302, headers=_NO_STORE | place)
 
 
 async def serve_lookup(exchange: Exchange) -> web.StreamResponse:
@@ -206,6 +242,8 @@ async def serve_lookup(exchange: Exchange) -> web.StreamResponse:
     release = release_of(path, unescape(exchange.parts["version"]))
     subjects = [exchange.project(f"{name}/lookup"), release] if release else None
     if not (said := subjects and await exchange.ask_upstream("sumdb", subjects)):
+        if release and name == PUBLIC_DATABASE and await exchange.ask_upstream("public", [release]):
+            return _to_database(escape(f"lookup/{path}@{release.version}"))
         step = "if it is private or published here, add it to GONOSUMDB"
         raise Problem(404, f"no upstream has a record of {path} from {name}; {step}")
     return web.Response(body=said, headers=_NO_STORE)

@@ -111,4 +111,10 @@ async def _database(upstreams: Upstreams, subjects: Sequence[Target]) -> bytes |
     return None
 
 
-QUERIES: dict[str, Query] = {"resolve": _resolve, "sumdb": _database}
+async def _is_public(upstreams: Upstreams, subjects: Sequence[Target]) -> bytes | None:
+    """Whether the checksum database may hear of a module: the default upstream is its source."""
+    base = await upstreams.base_of(subjects[0].whole)
+    return b"yes" if base and base == upstreams.default else None
+
+
+QUERIES: dict[str, Query] = {"resolve": _resolve, "sumdb": _database, "public": _is_public}

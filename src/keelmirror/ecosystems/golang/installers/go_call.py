@@ -88,13 +88,35 @@ class GoCall:
         """Whether the checkpoint can have it ask the agent about private modules."""
         settings = self._settings
         is_open = settings.reads_checkpoint and not settings.env.get("GONOPROXY")
-        return is_open and "" != settings.routing.direct == Routing.among(self._proxies).direct
+        return bool(is_open and settings.routing.direct) and (
+            self._is_routed or self._chooses_private
+        )
+
+    @property
+    def _is_routed(self) -> bool:
+        """Whether its GOPROXY was made for the private modules that it has."""
+        return self._settings.routing.direct == Routing.among(self._proxies).direct
+
+    @property
+    def _chooses(self) -> bool:
+        """Whether it may choose versions. `go list -m` alone names only the main module."""
+        is_main = self._words == ["list"] and "m" in self._flags
+        return (self._resolves or self._flag("mod") == "mod") and not is_main
+
+    @property
+    def _chooses_private(self) -> bool:
+        named = [it.partition("@")[0] for it in self._words if "@" in it]
+        private = any(matches(self._settings.routing.direct, it) for it in named)
+        with suppress(Unreadable):  # the plan says what is wrong with it
+            return self._chooses and (private or not named or self._project is not None)
+        return True
 
     @property
     def sources(self) -> list[str]:
         named = (*self._settings.own_proxies, *self._proxies)
         others = (it for it in named if is_anothers(it) or it.startswith("file:"))
-        return [self._settings.routing.address, *others]
+        closed = "closed" * (not self._is_routed and self._lifts_exemptions)
+        return [self._settings.routing._replace(closed=closed).address, *others]
 
     @cached_property
     def _has_versions(self) -> bool:
@@ -191,9 +213,7 @@ class GoCall:
         proxy, it may get only what its go.mod names, since that is checked.
         """
         settings = self._settings
-        if not (self._resolves or self._flag("mod") == "mod"):
-            return None
-        if self._words == ["list"] and "m" in self._flags:  # which names only the main module
+        if not self._chooses:
             return None
         web = filter(is_anothers, self._proxies)
         if any(map(is_unproxied, (*self._proxies[:1], *web))):
@@ -203,6 +223,4 @@ class GoCall:
         direct = settings.routing.direct
         if not direct or settings.get("GONOPROXY") == NONE or self._lifts_exemptions:
             return None
-        named = [it.partition("@")[0] for it in self._words if "@" in it]
-        is_public = self._project is None and named and not any(matches(direct, it) for it in named)
-        return None if is_public else "GOPRIVATE or GONOPROXY"
+        return "GOPRIVATE or GONOPROXY" if self._chooses_private else None
