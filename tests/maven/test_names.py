@@ -58,6 +58,12 @@ def test_what_is_no_one_version_of_an_artifact_is_an_error(text):
         ("org/x/a/1.0-rc1/a-1.0-rc1-linux-x86_64.tar.gz", "1.0-rc1"),
         ("x/a/1-SNAPSHOT/a-1-SNAPSHOT.pom", "1-SNAPSHOT"),
         ("x/a/1-SNAPSHOT/a-1-20240102.030405-12-tests.jar", "1-20240102.030405-12"),
+        ("x/c++/1.0 beta/c++-1.0 beta.3ds", "1.0 beta"),
+        ("x/a/1.0/a-1.0-dependencies.lock", "1.0"),
+        ("x/a/main-SNAPSHOT/a-main-4be1c07a93-1.jar", "main-SNAPSHOT"),
+        ("x/a/main-SNAPSHOT/a-main-v1.2-g4be1c07-12.pom", "main-SNAPSHOT"),
+        ("x/a/1.0/a-1.0.jar.lock", None),
+        ("x/a/1.0/a-1.0.1a.jar", None),
         ("x/a/1.0/a-1.0.1.jar", None),
         ("x/a/1.0/b-1.0.jar", None),
         ("org.x/a/1.0/a-1.0.jar", None),
@@ -68,6 +74,13 @@ def test_what_is_no_one_version_of_an_artifact_is_an_error(text):
 def test_a_path_names_one_file_and_a_file_one_path(path, version):
     file = file_at(path.split("/"))
     assert (file and (file.version, path_of(file))) == (version and (version, path))
+
+
+def test_xml_may_declare_plain_text():
+    assert parse_xml(b'<!DOCTYPE a [<!ENTITY o "&#248;">]><a>S&o;ren</a>').text == "S\xf8ren"
+    for value, uses in (("<b/>", 1), ("e" * 10_000, 10_000)):
+        with pytest.raises(ValueError, match="plain text"):
+            parse_xml(f'<!DOCTYPE a [<!ENTITY e "{value}">]><a>{"&e;" * uses}</a>')
 
 
 def test_xml_reads_no_other_file_and_expands_no_entity(tmp_path):

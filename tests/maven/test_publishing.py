@@ -118,7 +118,8 @@ def test_a_repositorys_folder_is_imported_with_its_snapshots(site, own, name):
 
     snapshot = f"pkg:maven/{GROUP}/{name}@2-SNAPSHOT"
     site.keel("hold", "--reason", "in doubt", snapshot)
-    assert "in doubt" in site.becomes(path, 403).reason
+    assert "in doubt" in site.becomes(f"{name}/2-SNAPSHOT/{name}-{builds[1]}.pom", 403).reason
+    assert listed(site.get(path), "snapshot/buildNumber") == ["10"]  # for the next deploy
     site.keel("release", "--reason", "cleared", snapshot)
     site.agent.revoke(f"{GROUP}:{name}:{builds[1]}")
     assert set(listed(site.get(path), values)) == {builds[0]}

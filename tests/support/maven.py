@@ -92,7 +92,7 @@ class Repository:
 
     def __init__(self, folder):
         self.folder, self.hits, self.url = Path(folder), Counter(), None
-        self.downloads = set()
+        self.downloads, self.failing = set(), {}  # the status for paths that have a word
         self.folder.mkdir(parents=True, exist_ok=True)
 
     def at(self, name, version="", group=GROUP):
@@ -128,10 +128,16 @@ class Repository:
     @contextmanager
     def served(self):
         """Under a path whose parts could as well be a group's."""
-        hits, downloads = self.hits, self.downloads
+        hits, downloads, failing = self.hits, self.downloads, self.failing
 
         class Handler(SimpleHTTPRequestHandler):
             protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+            def send_head(self):
+                for word, status in list(failing.items()):
+                    if word in self.path:
+                        return self.send_error(status)
+                return super().send_head()
 
             def translate_path(self, path):
                 hits[path := path.partition("/content/public")[2]] += 1

@@ -59,7 +59,7 @@ def yaml_documents(text: str) -> list[Table]:
 
 
 def parse_xml(data: bytes | str) -> "Element":
-    """Without namespaces in its tags. It may declare no entity, and may use those of HTML."""
+    """Without namespaces in its tags. It may use the entities of HTML, and declare plain text."""
     from html.entities import html5
     from xml.etree.ElementTree import TreeBuilder
     from xml.parsers import expat
@@ -77,13 +77,18 @@ def parse_xml(data: bytes | str) -> "Element":
         depth -= 1
         builder.end(tag.rpartition(":")[2])
 
-    def declared(*_: object) -> None:
-        raise ValueError("it declares an entity or an attribute, which keel does not expand")
+    def refuse(*_: object) -> None:
+        raise ValueError("it declares an attribute, or an entity that is no short and plain text")
 
+    def declared(_name: str, is_parameter: bool, text: str | None, *_: object) -> None:
+        if is_parameter or text is None or re.search("[&<]", text) or len(text) * uses > MAX_VALUES:
+            refuse()
+
+    uses = data.count(b"&") if isinstance(data, bytes) else data.count("&")
     check_values(data, b"<", b"=") if isinstance(data, bytes) else check_values(data, "<", "=")
     parser.StartElementHandler, parser.EndElementHandler = start, end
     parser.CharacterDataHandler, parser.buffer_text = builder.data, True
-    parser.EntityDeclHandler = parser.AttlistDeclHandler = declared
+    parser.EntityDeclHandler, parser.AttlistDeclHandler = declared, refuse
     parser.SkippedEntityHandler = lambda name, _: builder.data(html5.get(f"{name};", ""))
     parser.UseForeignDTD(True)  # which is never read. An unknown entity is then no error
     try:

@@ -153,13 +153,16 @@ class FileStatus(NamedTuple):
 
 
 class UpstreamFiles(Protocol):
-    """One upstream. Each call gives None for a 404, and raises KeelError for other trouble."""
+    """One upstream. Each call gives None for a 404, and raises KeelError for other trouble.
+
+    For an `optional` file a 403 is as good, since a bucket answers so for what it lacks.
+    """
 
     base: str
 
-    async def read(self, url: str) -> bytes | None: ...
+    async def read(self, url: str, *, optional: bool = False) -> bytes | None: ...
 
-    async def status(self, url: str) -> FileStatus | None: ...
+    async def status(self, url: str, *, optional: bool = False) -> FileStatus | None: ...
 
 
 class AddressedUpstream(UpstreamProtocol):

@@ -46,13 +46,13 @@ class AddressedRegistry(Registry):
         self._seen: dict[str, dict[str, Remote]] = {}
         self._checked: dict[str, dict[str, Remote]] = {}  # likewise admitted files, by their name
 
-    async def read(self, url: str) -> bytes | None:
-        with suppress(NotFound):
+    async def read(self, url: str, *, optional: bool = False) -> bytes | None:
+        with suppress(NotFound, *[Blocked] * optional):
             return (await self.web.page(url, source=self.base)).body
         return None
 
-    async def status(self, url: str) -> FileStatus | None:
-        with suppress(NotFound):
+    async def status(self, url: str, *, optional: bool = False) -> FileStatus | None:
+        with suppress(NotFound, *[Blocked] * optional):
             return await self.web.status(url, source=self.base)
         return None
 

@@ -20,8 +20,8 @@ if TYPE_CHECKING:
     from keelmirror.ecosystems.upstream import UpstreamProtocol
 
 # Patterns are compiled on first use, since every command loads this file.
-_NAME = r"(?a)(?=.{3,400}\Z)[\w-]+(\.[\w-]+)*[/:][\w-][\w.-]*"
-_VERSION = r"(?a)[\w+~-][\w.+~!@=-]{0,127}"
+_NAME = r"(?a)(?=.{3,400}\Z)[\w-]+(\.[\w-]+)*[/:][\w-][\w.+-]*"
+_VERSION = r"(?a)[\w+~-]([\w.+~!@=-]|(?<=\w) (?=\w)){0,127}"
 _BUILD = r"(.*-|)\d{8}\.\d{6}-\d+"
 MAX_PLACEHOLDER = 32 << 10  # a jar with only a manifest, a licence and its POM
 _NO_CODE = (".pom", ".module", ".asc", ".sigstore", ".sigstore.json", "-javadoc.jar")

@@ -3,6 +3,7 @@
 import hashlib
 import re
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from keelmirror.ecosystems.manifest import Description, Manifest
@@ -44,9 +45,19 @@ def describe(path: Path) -> Description:
 
 def describe_upload(path: Path, file: Target) -> Description:
     name = file.filename or ""
-    if name == f"{stem_of(file)}.pom" and _named(_own(path), name) != file.release:
-        raise KeelError(f"it is not the POM of {file.release}")
+    if name == f"{stem_of(file)}.pom":
+        own, (group, _, artifact) = _own(path), file.project.partition("/")
+        own = own._replace(
+            group=_filled(own.group, group), artifact=_filled(own.artifact, artifact)
+        )
+        if _named(own, name) != file.release:
+            raise KeelError(f"it is not the POM of {file.release}")
     return Description(file.project, file.version or "", name, manifest_of(path, name))
+
+
+def _filled(written: str, stated: str) -> str:
+    """A parent has the properties in a name, so its path is believed if the rest fits."""
+    return stated if fnmatchcase(stated, re.sub(r"\$\{[^}]*\}", "*", written)) else written
 
 
 def release_in(pom: Path) -> Target:

@@ -3,11 +3,12 @@
 import re
 import time
 from collections.abc import Iterable, Mapping, Sequence
+from functools import cmp_to_key
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
 
 from keelmirror.ecosystems.documents import parse_xml
 from keelmirror.ecosystems.listing import Listing, Page
-from keelmirror.ecosystems.maven.paths import TIMESTAMP, base_version, tail_of
+from keelmirror.ecosystems.maven.paths import TIMESTAMP, base_version, tails_of
 from keelmirror.ecosystems.maven.pom import texts
 from keelmirror.ecosystems.maven.versions import order
 from keelmirror.ecosystems.targets import Target
@@ -15,6 +16,8 @@ from keelmirror.verify.leaves import Entry
 
 XML = "application/xml"
 MAX_METADATA = 16 << 20
+
+_Build = tuple[list[str], Entry]  # a file, after its timestamp and number
 
 
 def read_metadata(data: bytes) -> Element:
@@ -44,20 +47,51 @@ def artifact_page(listing: Listing) -> Page:
     return Page(XML, _encoded(root))
 
 
+def with_plugins(page: bytes | None, uploaded: bytes) -> bytes:
+    """A group's path may be an artifact's too. An upload has that one's versions as they were."""
+    said = read_metadata(uploaded)
+    if page is None and said.find("versioning") is None:
+        return uploaded
+    root = read_metadata(page or b"<metadata/>")
+    root.extend(said.findall("plugins"))
+    return _encoded(root)
+
+
 def snapshot_page(snapshot: Target, entries: Sequence[Entry]) -> bytes | None:
     """Names the newest build of each file. None if these have no timestamps."""
     builds = [(stamp, it) for it in entries if (stamp := _stamp(it.version))]
-    builds.sort(key=lambda build: (build[0][0], int(build[0][1])))
-    if not builds:
-        return None
-    (timestamp, number), root = builds[-1][0], _document(snapshot.project)
+    builds.sort(key=cmp_to_key(_compare))
+    return _snapshot_page(snapshot, builds[-1][0], builds) if builds else None
+
+
+def stopped_page(snapshot: Target, builds: Iterable[Target]) -> bytes | None:
+    """A deploy needs the last number, and any other build is refused that one's files."""
+    stamps = [it for each in builds if (it := _stamp(each.version or ""))]
+    return _snapshot_page(snapshot, max(stamps, key=lambda it: int(it[1])), []) if stamps else None
+
+
+def _compare(one: _Build, other: _Build) -> int:
+    """A timestamp is when its machine began to build, and a number may start again. Where the two
+    disagree, the later upload is the newer.
+    """
+    (a, first), (b, second) = one, other
+    by_time, by_number = (a[0] > b[0]) - (a[0] < b[0]), int(a[1]) - int(b[1])
+    if by_time * by_number < 0:
+        return first.published - second.published or by_number
+    return by_time or by_number
+
+
+def _snapshot_page(snapshot: Target, last: list[str], builds: Sequence[_Build]) -> bytes:
+    (timestamp, number), root = last, _document(snapshot.project)
     root.set("modelVersion", "1.1.0")
     _add(root, {"version": snapshot.version or ""})
     versioning = SubElement(root, "versioning")
     _add(SubElement(versioning, "snapshot"), {"timestamp": timestamp, "buildNumber": number})
     _add(versioning, {"lastUpdated": timestamp.replace(".", "")})
     files = SubElement(versioning, "snapshotVersions")
-    newest = {tail_of(Target.of(it)): (stamp[0], it.version) for stamp, it in builds}
+    newest = {
+        tail: (stamp[0], it.version) for stamp, it in builds for tail in tails_of(Target.of(it))
+    }
     for (classifier, extension), (timestamp, version) in newest.items():
         fields = {"classifier": classifier, "extension": extension, "value": version}
         _add(SubElement(files, "snapshotVersion"), fields | {"updated": timestamp.replace(".", "")})

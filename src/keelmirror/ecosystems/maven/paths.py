@@ -14,9 +14,11 @@ METADATA = "maven-metadata.xml"
 CHECKSUMS = "md5", "sha1", "sha256", "sha512"
 TIMESTAMP = r"\d{8}\.\d{6}-\d+"
 # What follows the version in a file's name: a classifier, if any, and an extension.
-TAIL = re.compile(r"(?:-(?P<classifier>.+?))?\.(?P<extension>(?:[A-Za-z]|7z).*)")
+TAIL = re.compile(r"(?:-(?P<classifier>.+?))?\.(?P<extension>(?:[A-Za-z]|7z).*|\d+[A-Za-z]\w*)")
 # What Maven writes beside the files that it keeps.
-_NO_ARTIFACTS = tuple(f".{it}" for it in (*CHECKSUMS, "lastUpdated", "part", "lock", "tmp"))
+_NO_ARTIFACTS = re.compile(rf"(.*\.)?({'|'.join(CHECKSUMS)}|lastUpdated)|.*\.(part|lock|tmp)")
+# How JitPack names a snapshot's build. A release may be named so too, so it is no version here.
+_COMMIT = r"([\w.-]*-g)?[0-9a-f]{7,40}-\d+"
 
 
 def release_of(group: str, artifact: str, version: str) -> Target | None:
@@ -41,6 +43,14 @@ def tail_of(file: Target) -> tuple[str, str]:
     """Its classifier and extension."""
     tail = TAIL.fullmatch((file.filename or "").removeprefix(stem_of(file)))
     return (tail["classifier"] or "", tail["extension"]) if tail else ("", "")
+
+
+def tails_of(file: Target) -> Iterator[tuple[str, str]]:
+    """Each way to read its name, since both a classifier and an extension may have dots."""
+    classifier, extension = tail_of(file)
+    yield classifier, extension
+    for dot in re.finditer(r"\.", extension if classifier else ""):
+        yield f"{classifier}.{extension[: dot.start()]}", extension[dot.end() :]
 
 
 def base_version(version: str) -> str:
@@ -71,24 +81,24 @@ def file_at(parts: Sequence[str]) -> Target | None:
 def file_named(project: str, version: str, filename: str) -> Target | None:
     """In a version's folder. That of a snapshot also has its timestamped builds."""
     group, _, artifact = project.partition("/")
+    stem = ""
     if version.endswith("SNAPSHOT"):
         start = re.escape(version.removesuffix("SNAPSHOT"))
         if build := re.match(f"{re.escape(artifact)}-({start}{TIMESTAMP})", filename):
             version = build[1]
+        elif build := re.match(f"{re.escape(artifact)}-{start}{_COMMIT}", filename):
+            stem = build[0]
     release = release_of(group, artifact, version)
     with suppress(KeelError):
         MAVEN.check_filename(filename)
-        if release and _continues(stem_of(release), filename):
+        if release and _continues(stem or stem_of(release), filename):
             return Target("maven", release.project, version, filename)
     return None
 
 
 def _continues(stem: str, filename: str) -> bool:
-    return (
-        filename.startswith(stem)
-        and bool(TAIL.fullmatch(filename, len(stem)))
-        and not filename.endswith(_NO_ARTIFACTS)
-    )
+    tail = TAIL.fullmatch(filename, len(stem)) if filename.startswith(stem) else None
+    return bool(tail and not _NO_ARTIFACTS.fullmatch(tail["extension"]))
 
 
 def pom_beside(path: Path) -> Path | None:

@@ -73,6 +73,15 @@ def declared(path: Path, model: Model, but: Container[Target | None] = ()) -> Ho
     return Holding(path, tuple(dict[Pin, None].fromkeys(pins)), "name another version of {name}")
 
 
+def varies(model: Model, others: Sequence[Mapping[str, str]]) -> bool:
+    """Whether a profile may change the versions that it names. `others` are further profiles."""
+    profiles = [it for pom in model.chain for it in pom.document.iterfind("profiles/profile")]
+    named = (it for pom in model.chain for it in (*pom.dependencies, *pom.managed))
+    return bool(dependencies_in(profiles, ".//dependencies/dependency")) or any(
+        len(model.readings(":".join(it[:5]), others)) > 1 for it in named
+    )
+
+
 def exact_versions(path: Path, model: Model) -> Holding:
     """Also those of plug-ins, of extensions and of every profile, which a build may not use."""
     profiles = [it for pom in model.chain for it in pom.document.iterfind("profiles/profile")]

@@ -17,7 +17,10 @@ from keelmirror.ecosystems.maven.metadata import (
     XML,
     artifact_page,
     builds_in,
+    read_metadata,
     snapshot_page,
+    stopped_page,
+    with_plugins,
 )
 from keelmirror.ecosystems.maven.paths import (
     METADATA,
@@ -27,6 +30,7 @@ from keelmirror.ecosystems.maven.paths import (
     release_of,
 )
 from keelmirror.ecosystems.maven.versions import order
+from keelmirror.ecosystems.maven.whole_releases import has_no_code, whole
 from keelmirror.ecosystems.registry import (
     REVALIDATE,
     Exchange,
@@ -54,13 +58,15 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
     if algorithm := exchange.parts["checksum"]:
         return _checksum(await exchange.checksum(file, algorithm))
     gradle = exchange.request.headers.get("User-Agent", "").startswith("Gradle/")
-    if is_pom := file == file_of(file, "pom"):
+    if is_pom := str(file.filename).endswith(".pom"):
         exchange.in_background(partial(graph.follow, file.release, gradle))
     try:
         response = await exchange.serve_file([file])
     except Refused as error:
         if error.cause is Cause.UNLISTED and (refusal := set_aside.REFUSALS.get(file)):
             raise Refused([refusal]) from None
+        if error.cause is Cause.UNAVAILABLE and await _is_needless(exchange, file):
+            raise Problem(404, f"{file.release} has only a POM") from None
         if error.cause is Cause.REVOKED and is_pom and not gradle:
             step = _way_round(file)
             raise Refused(
@@ -73,6 +79,14 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
         if is_pom and not gradle and isinstance(pom := response.body, bytes):
             await _require_clear_files(exchange, pom)
     return response
+
+
+async def _is_needless(exchange: Exchange, file: Target) -> bool:
+    """Gradle asks for a jar also where an admitted POM promises none, and fails on an outage."""
+    if file != file_of(file, "jar"):
+        return False
+    lacking = {it.position for it in await exchange.verdicts([file, file_of(file, "pom")])}
+    return lacking == {0} and await has_no_code(exchange, file.release)
 
 
 async def _require_clear_files(exchange: Exchange, pom: bytes) -> None:
@@ -126,7 +140,7 @@ def _folder_at(parts: Sequence[str]) -> Target | None:
     if parts[-1].endswith("SNAPSHOT") and (project := project_at(parts[:-1])):
         group, _, artifact = project.project.partition("/")
         return release_of(group, artifact, parts[-1])
-    return project_at(parts)
+    return project_at(parts) or project_at([*parts, METADATA])  # a group of one part
 
 
 async def _is_the_repositorys(exchange: Exchange) -> bool:
@@ -158,34 +172,47 @@ async def serve_metadata(exchange: Exchange) -> web.StreamResponse:
 async def _versions(exchange: Exchange, project: Target) -> bytes | None:
     if not await exchange.verdicts([plugins := _plugins_of(project)]):
         entries = (it.entry for it in (await exchange.listing(plugins)).offers)
-        return await exchange.content(Target.of(max(entries, key=lambda it: order(it.version))))
+        said = await exchange.content(Target.of(max(entries, key=lambda it: order(it.version))))
+        unlisted = any(it.cause is Cause.UNLISTED for it in await exchange.verdicts([project]))
+        is_group = unlisted or project == plugins
+        return with_plugins(None if is_group else await _artifact_page(exchange, project), said)
     try:
-        return artifact_page(await exchange.listing(project)).body
+        if project != plugins:
+            return await _artifact_page(exchange, project)
     except Refused as error:
         if error.cause is not Cause.UNLISTED:
             raise
     return await exchange.ask_upstream("metadata", [project])
 
 
+async def _artifact_page(exchange: Exchange, project: Target) -> bytes:
+    listing = await exchange.listing(project)
+    if not listing.upstream and await exchange.is_published_here(project):
+        listing = listing._replace(offers=await whole(exchange, listing.offers))
+    return artifact_page(listing).body
+
+
 async def _snapshot(exchange: Exchange, snapshot: Target) -> bytes | None:
-    """Upstream's, unless that names a stopped build. Then the catalog's other builds remain."""
+    """Upstream's, unless that names a stopped build. Then the catalog's other builds remain.
+
+    With none left it names a stopped one, whose files are refused, so that a fix can be deployed.
+    """
     await _require_clear(exchange, snapshot)
-    known, trouble = [], None
+    known, said, trouble = [], None, None
     with suppress(Refused):  # asking upstream will say why
         known = await exchange.builds(snapshot)
     try:
         if said := await exchange.ask_upstream("metadata", [snapshot], optional=bool(known)):
             named = [Target("maven", snapshot.project, it) for it in builds_in(snapshot, said)]
-            if not (stops := await exchange.stops(named)):
+            if not await exchange.stops(named):
                 return said
-            trouble = Refused(stops)
     except Refused as error:
         trouble = error
     offers = (await exchange.listing(snapshot.whole)).offers if known else []
-    if entries := [it.entry for it in offers if Target.of(it.entry).release in known]:
-        return snapshot_page(snapshot, entries)
-    if stops := await exchange.stops(known):
-        raise Refused(stops)
+    if offers := [it for it in offers if Target.of(it.entry).release in known]:
+        return snapshot_page(snapshot, [it.entry for it in await whole(exchange, offers)])
+    if page := said or stopped_page(snapshot, known):
+        return page
     if trouble:
         raise trouble
     return None
@@ -193,7 +220,8 @@ async def _snapshot(exchange: Exchange, snapshot: Target) -> bytes | None:
 
 def _plugins_of(path: Target) -> Target:
     """The catalog has no groups, so each list of their plug-ins is a version of this project."""
-    return Target("maven", f"{path.project.replace('/', '.')}/{METADATA}")
+    group = path.project.removesuffix(f"/{METADATA}").replace("/", ".")
+    return Target("maven", f"{group}/{METADATA}")
 
 
 async def take_metadata(exchange: Exchange) -> web.StreamResponse:
@@ -202,9 +230,13 @@ async def take_metadata(exchange: Exchange) -> web.StreamResponse:
         raise PassOn
     async with exchange.publisher() as publisher:
         await _receive(exchange, publisher.path, MAX_METADATA)
-        group = project_at(exchange.parts["path"].split("/"))
-        if not group or b"<prefix>" not in publisher.path.read_bytes():
+        group, text = _folder_at(exchange.parts["path"].split("/")), publisher.path.read_bytes()
+        if not group or b"<prefix>" not in text:
             return json_answer({"ok": True})
+        try:
+            read_metadata(text)
+        except ValueError as error:
+            raise Problem(400, str(error)) from None
         version = str(time.time_ns() // 1_000_000)
         file = Target("maven", _plugins_of(group).project, version, METADATA)
         return await publisher.publish(METADATA, file)

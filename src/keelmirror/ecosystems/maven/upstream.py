@@ -68,12 +68,15 @@ class MavenUpstream(AddressedUpstream):
             said = await asyncio.to_thread(read_pom, text or b"")
             extensions = [extension_of(said.own.type), *["module"] * said.has_module]
         more = [it for each in extensions if (it := file_of(wanted, each)) not in first]
-        return found + await self._found(upstream, more)
+        return found + await self._found(upstream, more, optional=".module")
 
-    async def _found(self, upstream: UpstreamFiles, files: list[Target]) -> list[Remote]:
+    async def _found(
+        self, upstream: UpstreamFiles, files: list[Target], optional: str | tuple[()] = ()
+    ) -> list[Remote]:
         async def find(remote: Remote) -> Remote | None:
             status, text = await asyncio.gather(
-                upstream.status(remote.url), upstream.read(f"{remote.url}.{self.CHECKSUM}")
+                upstream.status(remote.url, optional=remote.filename.endswith(optional)),
+                upstream.read(f"{remote.url}.{self.CHECKSUM}", optional=True),
             )
             stated = stated_hash((text or b"")[:1000], self.CHECKSUM)
             hashes = {self.CHECKSUM: stated} if stated else {}
@@ -110,7 +113,8 @@ async def _metadata(upstreams: Upstreams, subjects: Sequence[Target]) -> bytes |
     (subject,) = subjects
     if not (base := await upstreams.base_of(subject.whole)):
         return None
-    if said := await upstreams.read(base, _url(base, f"{path_of(subject)}/{METADATA}")):
+    folder = path_of(subject).removesuffix(f"/{METADATA}")  # so is a group of one part named
+    if said := await upstreams.read(base, _url(base, f"{folder}/{METADATA}")):
         read_metadata(said)  # and no page that stands in for it
     return said
 

@@ -1,0 +1,129 @@
+"""The pages that the agent makes follow from the catalog, whatever deploys and upstream do."""
+
+import pytest
+
+from keelmirror.ecosystems.documents import parse_xml
+from keelmirror.ecosystems.maven.pom import texts
+from tests.support import maven
+from tests.support.maven import GROUP, Repository
+
+pytestmark = pytest.mark.xdist_group("maven-pages")
+
+PAGE = "maven-metadata.xml"
+AS_POM = "<packaging>pom</packaging>"
+
+
+@pytest.fixture
+def put(site):
+    def put(path, body, start="org/example/"):
+        login = f"Bearer {site.cluster.admin_config.token}"
+        return site.agent.request("PUT", f"/maven/{start}{path}", body, Authorization=login).status
+
+    return put
+
+
+@pytest.fixture
+def deploy(put, name, tmp_path):
+    def deploy(version, *ends, more=""):
+        pom = Repository(tmp_path).add(name, version, more)
+        for end in ends or (".pom", ".jar"):
+            body = (pom if end == ".pom" else pom.with_suffix(".jar")).read_bytes()
+            assert put(f"{name}/{pom.parent.name}/{pom.stem}{end}", body) == 200
+
+    return deploy
+
+
+def said(site, folder, path):
+    answer = site.get(f"{folder}/{PAGE}")
+    assert answer.status == 200, answer
+    return texts(parse_xml(answer.body), f".//{path}")
+
+
+def test_a_plugins_prefix_leaves_the_versions_at_its_path_to_the_catalog(site, name, put, deploy):
+    deploy("1.0")
+    plugins = "<plugins><plugin><prefix>p</prefix></plugin></plugins>"
+    page = site.get(f"{name}/{PAGE}").body.decode().replace("</metadata>", f"{plugins}</metadata>")
+    assert put(f"{name}/{PAGE}", page) == 200
+    deploy("1.1")
+    site.agent.revoke(f"{GROUP}:{name}:1.0")
+    assert said(site, name, "version") == ["1.1"] and said(site, name, "prefix") == ["p"]
+
+
+def test_a_group_of_one_part_has_plugins(site, name, put):
+    page = "<metadata><plugins><plugin><prefix>p</prefix></plugin></plugins></metadata>"
+    assert put(f"{name}/{PAGE}", page, start="") == 200
+    maven.write(site.central.folder / f"{name}x" / PAGE, page)
+    for group in (name, f"{name}x"):
+        assert site.agent.get(f"/maven/{group}/{PAGE}").body == page.encode()
+
+
+def test_the_snapshot_that_was_deployed_last_is_named(site, name, deploy):
+    deploy("2-20240102.030409-1")
+    deploy("2-20240102.030405-2")  # whose build began first
+    assert said(site, f"{name}/2-SNAPSHOT", "buildNumber") == ["2"]
+    assert set(said(site, f"{name}/2-SNAPSHOT", "value")) == {"2-20240102.030405-2"}
+
+
+def test_half_a_deploy_is_not_offered(site, name, deploy):
+    deploy("1.0")
+    deploy("1.1", ".pom")
+    deploy("1.2", ".jar")
+    deploy("1.3", ".pom", more=AS_POM)
+    deploy("2-20240102.030405-1")
+    deploy("2-20240102.030406-2", ".pom")
+    assert said(site, name, "version") == ["1.0", "1.3", "2-SNAPSHOT"]
+    assert said(site, f"{name}/2-SNAPSHOT", "buildNumber") == ["1"]
+    deploy("1.1", ".jar")
+    assert "1.1" in said(site, name, "version")
+
+
+def test_a_revoked_snapshot_gives_the_number_for_its_fix(site, name, deploy):
+    deploy(bad := "2-20240102.030405-1")
+    site.agent.revoke(f"{GROUP}:{name}:2-SNAPSHOT")
+    assert said(site, f"{name}/2-SNAPSHOT", "buildNumber") == ["1"]
+    deploy(fixed := "2-20240102.030406-2")
+    assert set(said(site, f"{name}/2-SNAPSHOT", "value")) == {fixed}
+    answers = (site.get(f"{name}/2-SNAPSHOT/{name}-{it}.jar") for it in (bad, fixed))
+    assert [it.status for it in answers] == [403, 200]
+
+
+def test_a_snapshots_classifier_may_have_dots(site, name, deploy):
+    deploy("2-20240102.030405-1", ".pom", "-gtk.linux.x86_64.jar", "-bin.tar.gz")
+    files = parse_xml(site.get(f"{name}/2-SNAPSHOT/{PAGE}").body).iterfind(".//snapshotVersion")
+    named = {tuple(texts(it, "classifier", "extension")) for it in files}
+    assert {("gtk.linux.x86_64", "jar"), ("bin", "tar.gz")} <= named
+
+
+def test_an_uploaded_poms_name_may_use_a_parents_property(name, put):
+    path = f"{name}_2.13/1/{name}_2.13-1.pom"
+    assert put(path, maven.pom("other_${scala}:1")) == 400
+    assert put(path, maven.pom(f"${{group}}:{name}_${{scala}}:1")) == 200
+
+
+def test_upstreams_files_are_served_under_unusual_names(site, name):
+    for path in (
+        f"{name}++/1/{name}++-1.jar",
+        f"{name}/1 beta/{name}-1 beta.jar",
+        f"{name}/1/{name}-1-dependencies.lock",
+        f"{name}/1/{name}-1.3ds",
+        f"{name}/main-SNAPSHOT/{name}-main-4be1c07a93-1.jar",
+    ):
+        file = maven.jar(site.central.at(path), {"path": path})
+        assert site.get(path.replace(" ", "%20")).body == file.read_bytes()
+    site.agent.revoke(f"{GROUP}:{name}:main-SNAPSHOT")
+    assert site.get(path).status == 403
+
+
+def test_an_admitted_pom_that_promises_no_jar_needs_no_upstream(site, name):
+    site.central.add(name, "1", AS_POM)
+    assert site.get(f"{name}/1/{name}-1.pom").status == 200
+    site.central.failing[name] = 503
+    assert site.get(f"{name}/1/{name}-1.jar").status == 404
+    assert site.get(f"{name}/1/{name}-1-linux.jar").status == 503
+
+
+def test_upstream_may_answer_403_for_what_nobody_asked_for(site, name):
+    site.central.add(name, "1", "<!-- do_not_remove: published-with-gradle-metadata -->")
+    site.central.failing |= {f"{name}-1.{it}": 403 for it in ("module", "pom.sha1", "jar.sha1")}
+    answers = (site.get(f"{name}/1/{name}-1.{it}") for it in ("pom", "jar", "module"))
+    assert [it.status for it in answers] == [200, 200, 503]
