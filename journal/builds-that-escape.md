@@ -89,8 +89,8 @@ arguments. Behind a script's own wrapper, it finds Cargo among its ancestors.
 dependencies would refuse less, but a parent often names the repository and its child the dependency, and the project may choose other versions.
 A folder that holds the working folder is left to the check at the end, or `file:///` in a stranger's POM would have the whole disk read.
 
-**Gradle has no third hook.** maven-gradle-script-sets-all-its-variables stays open: a script that sets `JAVA_OPTS`, `GRADLE_OPTS` and
-`GRADLE_USER_HOME` and starts Gradle by its path gets a revoked jar. With Gradle 9.3.1 and Java 21:
+**The first search for a third hook of Gradle's failed.** A script that sets `JAVA_OPTS`, `GRADLE_OPTS` and
+`GRADLE_USER_HOME` and starts Gradle by its path got a revoked jar. With Gradle 9.3.1 and Java 21:
 
 | Candidate | Result |
 |---|---|
@@ -100,3 +100,17 @@ A folder that holds the working folder is left to the check at the end, or `file
 
 Adding to `JAVA_TOOL_OPTIONS` only where the user has set it would print no new line. It was not done: it would close the leak on the tester's
 machine, which sets that variable, and on few others. `--isolate` closes the network for such a script, but not its own cache.
+
+## A last hook for Gradle, and for clippy
+
+**Gradle: a shim of `uname`.** The search above looked only at variables. The start script also runs programs from `PATH`, before Java.
+
+| Program | Result |
+|---|---|
+| `xargs` | It prints the JVM's options, so a shim could add the checkpoint. But a shim in `sh` drops exported functions, which `xargs bash -c` needs, and older scripts do not run it. Not tried |
+| `tr`, `sed` | Scripts call them in loops. Not tried |
+| `uname` | Chosen. It is called rarely, and starts nothing. It cannot change the options, so it asks the agent and kills its parent if the home is not vetted |
+
+It asks only if neither variable has the checkpoint and its parent's command line names `gradle` or `gradlew`. `JAVA_OPTS` keeps its hook,
+since a script that sets `GRADLE_OPTS` and its home may also put `/usr/bin` first. Dropping it would trade that leak for
+maven-java-opts-drop-script-defaults, which so stays open: no value is empty for `${JAVA_OPTS:-...}` and also carries an option.

@@ -20,7 +20,7 @@ from keelmirror.ecosystems.installer import (
     authority,
     own_value,
 )
-from keelmirror.ecosystems.maven.installers import gradle_cache, jvm
+from keelmirror.ecosystems.maven.installers import gradle_cache, jvm, start_script
 from keelmirror.ecosystems.maven.installers.gradle_cache import HOMES
 
 HOME = "GRADLE_USER_HOME"
@@ -31,7 +31,8 @@ _PROPERTY = "gradle.user.home"
 _OWNERS = "gradle-homes"  # beside all caches: for the name of each home, a link to the user's own
 _INIT_SCRIPT = Path(__file__).with_name("keel.init.gradle")
 _PLUGIN_PORTAL = "https://plugins.gradle.org/m2"
-_KEPT = "gradle.properties", "init.gradle", "init.gradle.kts", "wrapper", "jdks", "develocity"
+# What Gradle makes for itself. Of `init.d`, each file is linked.
+_NOT_KEPT = "caches", "daemon", "native", "notifications", "workers", ".tmp", "init.d"
 
 
 class Gradle(jvm.JvmInstaller):
@@ -44,7 +45,7 @@ class Gradle(jvm.JvmInstaller):
         a file, it finds only by way of that file.
         """
         for home in cache.glob(f"{HOMES}*"):
-            yield from home.glob("caches/modules-*/metadata-*/module-versions.bin")
+            yield from home.glob(gradle_cache.VERSION_LISTS)
             stored = [
                 at for it in files for at in gradle_cache.stored(home, it.project, it.version)
             ]
@@ -57,7 +58,8 @@ class Gradle(jvm.JvmInstaller):
             _furnish(cache / link.name, link.readlink()) if link.exists() else link.unlink()
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
-        return _settings(env, access, Path(env[jvm.CACHE]), _own_home(env))
+        settings = _settings(env, access, Path(env[jvm.CACHE]), _own_home(env))
+        return settings | start_script.with_shim(env, access)
 
     def installs(self, call: Invocation) -> bool:
         return {"--version", "-v", "--help", "-h", "--stop", "--status"}.isdisjoint(call.arguments)
@@ -77,22 +79,14 @@ class Gradle(jvm.JvmInstaller):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.gradle_build import read_build
-        from keelmirror.ecosystems.maven.installers.wrappers import distribution, property_in
+        from keelmirror.ecosystems.maven.installers.wrappers import distribution
 
-        named, arguments = jvm.take_option(call.arguments, "-g", "--gradle-user-home")
-        wrapper = _wrapped_project(call)
-        if wrapper and not named:  # it puts this before any other property
-            named = property_in(wrapper / "gradle.properties", f"systemProp.{_PROPERTY}")
-        words = [*arguments, *call.env.get(jvm.LAST_OPTIONS, "").split()]
-        stated = (it[1] for word in words if (it := re.match(f"\\W*D{_PROPERTY}=(.*)", word)))
-        named = named or "".join([*stated][-1:]).strip("\"'")
-        if call.paused and not _is_vetted(named or call.env.get(HOME, "")):
-            raise jvm.past_the_shim("Gradle", "home")
+        named, arguments = take_home(call)
         own = call.cwd / named if named and not _is_vetted(named) else _own_home(call.env)
         start = call.cwd / jvm.take_option(arguments, "-p", "--project-dir")[0]
         relocks = any(it.startswith(("--write-locks", "--update-locks")) for it in arguments)
         check, wanted = read_build(start, relocks)
-        if wrapper:
+        if wrapper := _wrapped_project(call):
             check += distribution(wrapper / "gradle/wrapper/gradle-wrapper.properties")
         env = {} if call.paused else _settings(call.env, access, cache, own)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
@@ -100,6 +94,21 @@ class Gradle(jvm.JvmInstaller):
         first = ["--gradle-user-home", env.get(HOME) or "", "--init-script", str(_INIT_SCRIPT)]
         plan = jvm.JvmPlan(wanted, env=env, arguments=[*first, *arguments], check=check)
         return plan.watching(cache, gradle_cache.unserved)
+
+
+def take_home(call: Invocation) -> tuple[str, list[str]]:
+    """The one that a call names, and its other arguments. A paused one's must be vetted."""
+    from keelmirror.ecosystems.maven.installers.wrappers import property_in
+
+    named, arguments = jvm.take_option(call.arguments, "-g", "--gradle-user-home")
+    if not named and (wrapper := _wrapped_project(call)):  # it puts this before any other property
+        named = property_in(wrapper / "gradle.properties", f"systemProp.{_PROPERTY}")
+    words = [*arguments, *call.env.get(jvm.LAST_OPTIONS, "").split()]
+    stated = (it[1] for word in words if (it := re.match(f"\\W*D{_PROPERTY}=(.*)", word)))
+    named = named or "".join([*stated][-1:]).strip("\"'")
+    if call.paused and not _is_vetted(named or call.env.get(HOME, "")):
+        raise jvm.past_the_shim("Gradle", "home")
+    return named, arguments
 
 
 def _wrapped_project(call: Invocation) -> Path | None:
@@ -143,7 +152,7 @@ def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Pat
 
 
 def _kept_in(own: Path) -> list[Path]:
-    return [*filter(os.path.exists, (own / it for it in _KEPT)), *own.glob("init.d/*")]
+    return [*(it for it in own.glob("*") if it.name not in _NOT_KEPT), *own.glob("init.d/*")]
 
 
 def _furnish(home: Path, own: Path | None) -> None:
@@ -151,8 +160,8 @@ def _furnish(home: Path, own: Path | None) -> None:
     links = {home / it.relative_to(own): it for it in _kept_in(own)} if own else {}
     for link, target in (links | {home / "init.d/0-keel.gradle": _INIT_SCRIPT}).items():
         _link(link, target)
-    for link in (home / "init.d").iterdir():
-        if not link.exists():
+    for link in (*home.iterdir(), *(home / "init.d").iterdir()):
+        if link.is_symlink() and not link.exists():
             link.unlink(missing_ok=True)
 
 

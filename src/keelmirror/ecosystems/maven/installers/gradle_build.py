@@ -5,9 +5,11 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from urllib.parse import unquote
+from urllib.parse import unquote, urlsplit
+from urllib.request import proxy_bypass_environment  # type: ignore[attr-defined]
 
 from keelmirror.ecosystems.documents import parse_toml
+from keelmirror.ecosystems.installer import authority, own_value
 from keelmirror.ecosystems.maven.graph import Wanted, dependency_on
 from keelmirror.ecosystems.maven.holdings import (
     local_file,
@@ -106,6 +108,20 @@ def read_question(question: HookQuestion) -> tuple[list[Holding], Files, Wanted 
         elif kind == "files":
             holdings += local_files([Path(place)])
     return holdings, optional, wanted
+
+
+def route_to(host: str, env: Mapping[str, str]) -> str | None:
+    """For a build cache: the user's own proxy, or nothing. None if only the agent can reach it."""
+    proxy, exempt = (
+        own_value(env, it) or own_value(env, it.upper()) or "" for it in ("https_proxy", "no_proxy")
+    )
+    if "KEEL_ISOLATED" in env:
+        return None
+    if not proxy or proxy_bypass_environment(host, {"no": exempt}):
+        return ""
+    parts = urlsplit(proxy if "://" in proxy else f"http://{proxy}")
+    is_plain = parts.scheme == "http" and not parts.username
+    return f"http://{authority(parts.geturl())}" if is_plain else None
 
 
 def _borrowed(paths: Iterable[Path]) -> set[str]:

@@ -13,6 +13,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 
 HOMES = "gradle-home-"  # how their names start
+VERSION_LISTS = "caches/modules-*/metadata-*/module-versions.bin"
 _DESCRIPTORS = ".pom", ".module", ".xml"
 
 

@@ -1,20 +1,16 @@
 """What Maven and Gradle share: Java reads no variable for proxies or certificates."""
 
-import base64
 import os
 import pwd
 import re
-import struct
+import shutil
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from functools import lru_cache
-from hashlib import sha1, sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 from urllib.parse import unquote, urlsplit
 
-from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import (
     CHECKPOINT,
     AgentAccess,
@@ -23,6 +19,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
     unsafe,
 )
+from keelmirror.ecosystems.maven.installers import trust_store
 from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
@@ -36,7 +33,7 @@ REPOSITORY = "repository"  # Maven's local one, in that folder
 LAST_OPTIONS = "_JAVA_OPTIONS"  # which count after those of the command line
 _START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
 _SECURITY = "java.security.properties"
-_PASSWORD = "changeit"  # Java's usual one. The file holds no secret
+STORE = "javax.net.ssl.trustStore"
 _CLOCK_TICK = 0.02  # by which the times of files lag
 
 Unserved = Callable[[Path, Callable[[Target], bool], float], list[Holding]]
@@ -107,16 +104,32 @@ def past_the_shim(installer: str, setting: str) -> Refused:
 
 def properties(env: Mapping[str, str], access: AgentAccess, cache: Path) -> dict[str, str]:
     host, _, port = access.url.removeprefix("http://").partition(":")
-    bundle = env["SSL_CERT_FILE"]
     return {
         **{f"{scheme}.proxyHost": host for scheme in ("http", "https")},
         **{f"{scheme}.proxyPort": port for scheme in ("http", "https")},
         **{f"{scheme}.nonProxyHosts": "" for scheme in ("http", "https")},  # nor loopback
-        "javax.net.ssl.trustStore": _trust_store(bundle, os.stat(bundle).st_mtime_ns, access.ca),
-        "javax.net.ssl.trustStoreType": "JKS",
-        "javax.net.ssl.trustStorePassword": _PASSWORD,
+        STORE: trust_store.joined(Path(env["SSL_CERT_FILE"]), *_own_store(env), access.ca.parent),
+        f"{STORE}Type": "JKS",
+        f"{STORE}Password": trust_store.PASSWORD,
         "maven.repo.local": str(cache / REPOSITORY),
     }
+
+
+def _own_store(env: Mapping[str, str]) -> tuple[Path | None, str]:
+    """The one that Java would trust without keel, and its password."""
+    names = "JAVA_TOOL_OPTIONS", "JAVA_OPTS", "MAVEN_OPTS", "GRADLE_OPTS"
+    options = " ".join(with_options(env.get(it, ""), []) for it in names)
+    found = re.findall(rf"""-D{STORE}(Password)?=(?:"([^"]*)|'([^']*)|([^\s"']*))""", options)
+    stated = {name: "".join(value) for name, *value in found}
+    paths = [Path(env.get("PWD", "/"), stated[""])] if stated.get("") else []
+    if not paths and (java := shutil.which("java", path=_java_path(env))):
+        home, stores = Path(java).resolve().parents[1], ("jssecacerts", "cacerts")
+        paths = [home / lib / "security" / it for lib in ("lib", "jre/lib") for it in stores]
+    return next(filter(os.path.isfile, paths), None), stated.get("Password", trust_store.PASSWORD)
+
+
+def _java_path(env: Mapping[str, str]) -> str:
+    return f"{env['JAVA_HOME']}/bin" if env.get("JAVA_HOME") else env.get("PATH", "")
 
 
 def with_options(own: str, options: Sequence[str]) -> str:
@@ -149,22 +162,3 @@ def take_option(arguments: Sequence[str], short: str, long: str) -> tuple[str, l
         else:
             others.append(word)
     return "".join(values[:1]), others
-
-
-@lru_cache(maxsize=16)
-def _trust_store(bundle: str, _modified: int, ca: Path) -> str:
-    """The same certificates in the JKS format, which every Java reads."""
-    blocks = Path(bundle).read_bytes().split(b"-----BEGIN CERTIFICATE-----")[1:]
-    parts = [struct.pack(">III", 0xFEEDFEED, 2, len(blocks))]
-    for number, block in enumerate(blocks):
-        der = base64.b64decode(block.partition(b"-----")[0])
-        parts.append(
-            struct.pack(">IH8sQH5sI", 2, 8, b"%08d" % number, 0, 5, b"X.509", len(der)) + der
-        )
-    store = b"".join(parts)
-    seal = sha1(_PASSWORD.encode("utf-16-be") + b"Mighty Aphrodite" + store, usedforsecurity=False)
-    # A new name for each content, since Gradle's daemon remembers a store by its path.
-    path = ca.with_name(f"{sha256(store).hexdigest()[:16]}.jks")
-    if not path.exists():
-        replace_file(path, store + seal.digest(), sync=False)
-    return str(path)

@@ -21,6 +21,7 @@ from keelmirror.ecosystems.maven.projects import (
     local_folder,
     read_reactor,
     system_files,
+    varies,
 )
 from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes, read_text
 
@@ -125,7 +126,9 @@ class Build:
         # These goals change the versions that a project names, and so are the way out.
         if not any(it.startswith("versions:") or ":versions-" in it for it in self._words):
             modules = {it.own.release for it in self._models}
-            yield from (declared(*each, but=modules) for each in self.projects.items())
+            # Only Maven knows which profiles are active, and the agent refuses what it then takes.
+            sure = (it for it in self.projects.items() if not varies(it[1], self._profiles))
+            yield from (declared(*each, but=modules) for each in sure)
         folders = (local_folder(it, self._call.cwd) for it in self.repositories)
         for folder in {it.resolve() for it in folders if it}:
             yield from local_repository(folder)
@@ -173,6 +176,8 @@ def plan(
             env["MAVEN_ARGS"] = " ".join(rest)
     for name, value in properties.items() if call.paused else ():
         stated = build.given.get(name, "")
+        if name == jvm.STORE and Path(stated).parent == Path(value).parent:
+            continue  # keel made it for another Java, or for other options
         if value != stated and os.path.realpath(value) != os.path.realpath(stated):
             raise jvm.past_the_shim("Maven", name)
     # An argument counts before MAVEN_OPTS. Tests are given those too, so there are no more of them.

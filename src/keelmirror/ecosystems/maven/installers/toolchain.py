@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Mapping
 
 from keelmirror.ecosystems.installer import Invocation, Plan
-from keelmirror.ecosystems.maven.installers import gradle_cache
-from keelmirror.ecosystems.maven.installers.gradle import Gradle
+from keelmirror.ecosystems.maven.installers import gradle_cache, start_script
+from keelmirror.ecosystems.maven.installers.gradle import Gradle, take_home
 from keelmirror.ecosystems.maven.installers.jvm import JvmPlan, own_security_settings
 from keelmirror.ecosystems.maven.installers.mvn import Mvn
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
@@ -13,7 +13,7 @@ from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolcha
 
 class MavenToolchain(Toolchain):
     installers = (Mvn(), Gradle())
-    questions = ("gradle",)
+    questions = ("gradle", start_script.QUESTION)
     plain_not_found = "Apache-Maven"
     unreported_sources = "Gradle/"  # an init script hears of no script's own repositories
     interim_answer = r"Apache-Maven/|Gradle/", b"102 Processing"
@@ -28,8 +28,19 @@ class MavenToolchain(Toolchain):
             await prefetch(agent, plan.wanted)
 
     async def answer(self, agent: AgentServices, question: HookQuestion) -> Mapping[str, object]:
-        from keelmirror.ecosystems.maven.installers.gradle_build import leave_out, read_question
+        from keelmirror.ecosystems.maven.installers.gradle_build import (
+            leave_out,
+            read_question,
+            route_to,
+        )
 
+        if question.kind == start_script.QUESTION:
+            call = start_script.started_by(question, Gradle.mark)
+            if call and Gradle().installs(call):
+                take_home(call)  # in a vetted one, the init script does the rest
+            return {}
+        if question.words[0].startswith("cache:"):
+            return {"route": route_to(question.words[0].removeprefix("cache:"), question.env)}
         holdings, optional, wanted = await asyncio.to_thread(read_question, question)
         if wanted:
             agent.in_background(self.prefetch(agent, JvmPlan(wanted)))
@@ -41,7 +52,9 @@ class MavenToolchain(Toolchain):
         return leave_out(optional, await agent.stopped([it for _, it in optional]))
 
     async def before_install(self, agent: AgentServices) -> None:
+        from keelmirror.ecosystems.maven.installers import version_lists
         from keelmirror.ecosystems.maven.set_aside import review
 
         await review(agent)
         await gradle_cache.review(agent)
+        await version_lists.review(agent)

@@ -1,0 +1,8 @@
+# maven-jitpack-snapshot-not-found
+
+- **Found by:** a trial of other registries' public bug reports and specifications.
+- **How it showed:** Gradle got 404 for the build that upstream's own metadata named.
+- **Cause:** Only a timestamp was taken for a build's name.
+- **Fix:** A file that is named by a commit is a file of the snapshot itself. See [the design](../valid-builds.md).
+- **Test:** tests/maven/test_pages.py::test_upstreams_files_are_served_under_unusual_names
+- **Cost:** A stop of one such build's file refuses the whole snapshot.
