@@ -33,6 +33,10 @@ The price of 4 is that the members of an uncompressed `.tar` inside a package co
 own, so a fixture with a `node_modules` in it is judged too. The package's name comes only from headers
 that the usual framing reaches.
 
+That price refused valid packages, so it is now paid only from the first unusual header on. Installers' framings can part only at a header that they read
+differently. While every header so far is a ustar file, folder or simple pax record, with plain octal numbers, no link's name and one size, all are at the same
+block, and a file's content is skipped. A fixture that follows a link or a GNU long name still counts, and manifests that are already admitted stay as they are.
+
 The tar is decompressed once into a temporary file. That replaced one more pass through the archive
 for each level of `file:` dependencies, and lets links and duplicates be looked up.
 

@@ -87,14 +87,19 @@ HOSTILE_TARBALLS = {
         tarball(tarfile.TarInfo.create_pax_global_header({"path": "package/b"}), A),
         "disagree on the name",
     ),
+    # After an unusual header, such as a link, an installer may look into a file.
     "pax-inside-a-file": (
         tarball(
-            member("package/t", member("x", pax_headers={"size": "1"})[:-512]), member("package/a")
+            link("l", "a"),
+            member("package/t", member("x", pax_headers={"size": "1"})[:-512]),
+            member("package/a"),
         ),
         "size",
     ),
     "pax-zero-inside-a-file": (
-        tarball(member("package/t", member("x", pax_headers={"size": "0"})[:-512]), A),
+        tarball(
+            link("l", "a"), member("package/t", member("x", pax_headers={"size": "0"})[:-512]), A
+        ),
         "bad tar header",
     ),
     "after-the-end": (tarball(A, END, member("package/b", "2")), "after the archive's end"),

@@ -2,6 +2,7 @@
 
 They disagree on where the next header is after a bad one, a folder with a size, or the end marker.
 But it is always at a multiple of 512 bytes, so every such block with a right checksum is taken.
+Only while all headers have been plain do they agree, and so none looks into a file's content.
 """
 
 import gzip
@@ -30,6 +31,13 @@ _UNSUPPORTED = {b"\x28\xb5\x2f\xfd": "Zstandard", b"1AY&SY": "bzip2"}
 _CHECKSUM = re.compile(rb"[\s\0]{0,7}\+?[0-7]")
 _NUMBER = re.compile(rb"[\s\0]*\+?([0-7]*)")
 _PAX = re.compile(rb"(?:^|\n)\d+ (path|linkpath|size)=([^\n\0]*)")
+# Numbers in plain octal and no link's name. A high bit would make a later field a binary number.
+_PLAIN = re.compile(
+    rb"[^\0].{99}(?:[0-7]{6}[0-7 ][ \0]|\0{8}){3}(?:[0-7]{10}[0-7 ][ \0]){2}[0-7]{6}[\0 ]{2}"
+    rb"[05x]\0{100}ustar(?:\x0000|  \0).{64}[\0 0-7]{16}.{131}[\0 0-7]{36}",
+    re.DOTALL,
+)
+_PLAIN_PAX = re.compile(rb"(?:\d+ (?:path=[^\n\0=]+|(?:size|[amc]time|[ug]id)=[\d.]+)\n)*")
 _EXTENDED = b"LNKxXg"
 _LINKS = b"12"
 _NO_FILES = b"23456"
@@ -118,7 +126,11 @@ class Tarball:
     def _scan(self) -> None:
         length, expected = self._tar.seek(0, 2), 0
         pending: list[_Extension] = []
+        is_agreed = True
         for at, header in self._headers(length):
+            if is_agreed and at < expected:
+                continue
+            is_agreed &= at == expected and bool(_PLAIN.fullmatch(header))
             self.budget.spend(members=1)
             self.is_tar = True
             if at > expected and not self._ended:
@@ -132,6 +144,7 @@ class Tarball:
                 if member.regular or member.size <= MAX_METADATA:
                     end = member.offset + member.size
                     text = self.read(member, "a tar header")
+                    is_agreed &= bool(_PLAIN_PAX.fullmatch(text)) and not pending
                     is_global = kind == tarfile.XGLTYPE[0]
                     pending += (
                         _Extension(end, *each, is_global, member.regular and not is_global)
@@ -145,6 +158,7 @@ class Tarball:
                     pending = [each for each in pending if each.end > at or each.is_global]
                 self.budget.spend(members=len(pending))
                 sizes = self._add(header, member, stated)
+                is_agreed = is_agreed and _has_one_length(self.headers[-1], _text(header[:100]))
             if member.regular:
                 expected = member.offset + sizes[-1] + -sizes[-1] % BLOCK
         if expected > length or not length:
@@ -197,7 +211,9 @@ class Tarball:
 
 
 @contextmanager
-def open_tarball(chunks: Iterable[bytes], budget: ScanLimits) -> Iterator[Tarball]:
+def open_tarball(
+    chunks: Iterable[bytes], budget: ScanLimits, scratch: str | None = None
+) -> Iterator[Tarball]:
     """Raises KeelError if it is compressed and cannot be decompressed."""
     stream, damage = _Stream(chunks), ""
     layers: list[tuple[bool, _Stream]] = []
@@ -210,7 +226,7 @@ def open_tarball(chunks: Iterable[bytes], budget: ScanLimits) -> Iterator[Tarbal
         for magic, method in _UNSUPPORTED.items():
             if start.startswith(magic) or start[4:] == magic:
                 raise KeelError(f"it is compressed by {method}, which keel cannot read")
-        with SpooledTemporaryFile(_IN_MEMORY) as tar:
+        with SpooledTemporaryFile(_IN_MEMORY, dir=scratch) as tar:
             while chunk := stream.read():
                 tar.write(chunk)
             if [is_gzip for is_gzip, _ in layers] != [True]:
@@ -256,6 +272,13 @@ def _inflate(stream: _Stream, budget: ScanLimits) -> Iterator[bytes]:
             stream.ahead = stream.ahead.lstrip(b"\0")
         if stream.peek(2) != _GZIP:
             return
+
+
+def _has_one_length(header: TarHeader, own_name: str) -> bool:
+    """Some installers pass over a folder's size, and some take a name with a slash for a folder."""
+    names = (own_name, *header.names)
+    is_folder = header.kind == tarfile.DIRTYPE[0] or any(it.endswith(("/", "\\")) for it in names)
+    return len({*header.sizes, *[0] * is_folder}) == 1
 
 
 def _is_header(block: bytes) -> bool:
