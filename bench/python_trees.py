@@ -40,8 +40,10 @@ def normalized(root: Path, path: str, content: bytes) -> bytes | None:
     source = root / f"{folder}{name.rsplit('.', 2)[0]}.py"
     if path == ".lock":  # uv's, which it makes whenever it runs
         return None
-    if not (cached and source.exists()) or content[4:8] != bytes(4):
+    if not cached or content[4:8] != bytes(4):
         return content[:16] if cached else content
+    if not source.exists():  # the time in it is that of an earlier install
+        return content[:8] + content[12:16]
     stamp = (int(source.stat().st_mtime), source.stat().st_size)
     is_valid = content[8:16] == b"".join(it.to_bytes(4, "little") for it in stamp)
     code = _plain(marshal.loads(content[16:])) if content[:4] == MAGIC_NUMBER else content[:4]

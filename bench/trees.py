@@ -28,7 +28,7 @@ Normalizer = Callable[[str, bytes], bytes | None]
 def snapshot(root: Path, normalize: Normalizer = lambda _, content: content) -> Snapshot:
     """A line on everything under a folder, by its relative path.
 
-    A file is executable or not: keel does not tell an archive's 754 from its 755.
+    A file is executable or not: only under npm does keel tell an archive's 754 from its 755.
     """
     found = {}
     for folder, folders, files in os.walk(root):

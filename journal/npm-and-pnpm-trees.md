@@ -35,7 +35,7 @@ and 12 whole. pnpm 12 itself refuses h3 and pinia, and npm 12 failed on the MCP 
 socket.io and marked (git and URL dependencies), vite (patches, local packages), and three whose packages we could not all get.
 
 One difference is defined away. npm keeps an archive's mode 754, where the store knows only "executable" and gives
-755. That is 18 files of one package in bootstrap.
+755. That is 18 files of one package in bootstrap. (It has [since been fixed](sequences-of-installs.md#times-and-modes).)
 
 What the first attempt got wrong, and only real projects showed:
 

@@ -26,7 +26,7 @@ ctime had been rejected because a new link changes it. That errs on the safe sid
 A power cut can keep a file's size and times and lose its bytes. Syncing the tree would put a flush of the whole file system into each cold
 install, which was not measured. Instead a receipt's name includes the boot's id, so the first run after a restart lays all again from the store, which
 checks every byte. A cut can also empty a RECORD. If the same release is wanted, its wheel replaces the files. Otherwise the install
-goes to uv or pip, which cannot know that package's files either: that gap is open. The tests imitate a cut by emptying files; no machine was restarted.
+goes to uv or pip, which cannot know that package's files either, unless keel has [kept that RECORD](sequences-of-installs.md#power-cuts-and-built-packages). The tests imitate a cut by emptying files; no machine was restarted.
 
 Two wheels can share a file. Laying one would spoil the other's stamp, and each run would lay one of them again. So a package that stays is
 stamped anew if a new wheel has written one of its paths. A wrong first version also let a release that was only laid again win
@@ -86,9 +86,6 @@ Seconds for `keel install --no-agent` over loopback, on four cores of a busy mac
 Not measured: installs from spare folders, which now end with the stamps; scripts that run again on every install; the second download of a package
 with scripts, which keel now verifies itself; and laying all again after a restart.
 
-## Still open
+## What was left open
 
-A stop that only the installer meets, in a local tarball or in a file that goes to pip whole, comes after the other packages have changed.
-
-`--ignore-scripts` uninstalls a built package that has no receipt, as after a restart, and one from a local archive. Either may be a namesake or revoked, and
-neither can be put back without the installer. In a hand-over, `--no-install-local` makes uv uninstall the project itself. A run without the option repairs all three.
+Refusals that only an installer meets, emptied RECORDs, and built packages under `--ignore-scripts` are in [sequences-of-installs.md](sequences-of-installs.md).

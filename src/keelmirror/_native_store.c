@@ -539,6 +539,7 @@ static int read_members(const byte *tar, Py_ssize_t length, PyObject **lists) {
         }
         const char *path = below_top(name);
         if (!path || (header[156] && header[156] != '0')) return 0;
+        if (mode & 0111 && (mode & 0111) != 0111) return 0;
         if (append(lists[0], PyUnicode_FromString(path)) || append(lists[1], PyLong_FromSsize_t(at)) ||
             append(lists[2], PyLong_FromLongLong(size)) || append(lists[3], PyBool_FromLong(mode & 0111)))
             return -1;

@@ -325,7 +325,7 @@ def test_a_kill_at_any_step_never_leaves_a_tree_that_looks_whole(cluster, publis
 
 @pytest.mark.mounts
 @pytest.mark.parametrize("full", ["project", "home"])
-def test_a_full_disk_is_named_and_leaves_nothing_in_place(cluster, publish, tmp_path, full):
+def test_only_the_projects_full_disk_stops_an_install(cluster, publish, tmp_path, full):
     tarball, disk = (
         publish("large", files={"zeros": bytes(6 << 20)}),
         SmallDisk(tmp_path / full, 16),
@@ -335,11 +335,13 @@ def test_a_full_disk_is_named_and_leaves_nothing_in_place(cluster, publish, tmp_
         (ballast := disk.path / "ballast").write_bytes(bytes(12 << 20))
         cluster.prefixes[home := tmp_path / "home"] = disk.prefix
         words = "install", "--no-agent", tmp_path / "project"
-        said = cluster.keel(*words, home=home, code=1).stderr
-        assert "No space left" in said and str(tmp_path / full) in said and "Traceback" not in said
-        ballast.unlink()
-        assert is_untouched(project)
+        if full == "project":
+            said = cluster.keel(*words, home=home, code=1).stderr
+            assert "No space left" in said and str(tmp_path / full) in said
+            ballast.unlink()
+            assert is_untouched(project) and "Traceback" not in said
         cluster.keel(*words, home=home)
+        assert not list(project.rglob(".keel*"))
         assert (project / "node_modules" / name_of(tarball) / "zeros").stat().st_size == 6 << 20
     finally:
         del cluster.prefixes[home]

@@ -205,7 +205,8 @@ def test_bytecode_is_compiled_once_and_stays_valid(it):
     for _ in range(2):
         it.keel("install", *PIP)
         [compiled] = it.site.glob("leaf/__pycache__/*.pyc")
-        stamps.append(compiled.stat().st_mtime_ns)
+        [stored] = it.home.glob("store/*/attached-pyc-*/0")
+        stamps.append(stored.stat().st_mtime_ns)
         source = it.python("import leaf; print(leaf.main.__code__.co_filename)")
         assert source == str(it.site / "leaf/__init__.py")
         said = it.plain(it.venv / "bin/python", "-vc", "import leaf").stderr

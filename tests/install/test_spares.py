@@ -7,6 +7,7 @@ from hashlib import sha256
 
 import pytest
 
+from bench.python_trees import environment_snapshot
 from keelmirror.agent import control
 from keelmirror.errors import Cause
 from tests.support.cluster import eventually
@@ -103,9 +104,27 @@ def test_wheels_and_their_bytecode_come_out_the_same_from_spares(shared_cluster,
     (project / "requirements.txt").write_text(f"{name}==1.0")
     words = "--python", os.path.realpath(sys.executable)
     keel_install(shared_cluster, project, *words)
-    whole = tree(project / ".venv/lib") | tree(project / ".venv/share")
+    whole = environment_snapshot(project / ".venv")
     assert any(path.endswith(".pyc") for path in whole)
     shutil.rmtree(project / ".venv")
     await_spares([archive], tmp_path)
     assert not keel_install(shared_cluster, project, *words).stderr
-    assert tree(project / ".venv/lib") | tree(project / ".venv/share") == whole
+    assert environment_snapshot(project / ".venv") == whole
+
+
+def test_a_spare_that_changes_while_an_install_waits_is_not_used(
+    shared_cluster, tarballs, tmp_path
+):
+    keel_install(shared_cluster, project := lock(tmp_path / "project", *tarballs))
+    whole = tree(project)
+    eventually(lambda: not (tmp_path / "home/store/last-install").exists())
+    shutil.rmtree(project / "node_modules")
+    await_spares(tarballs, tmp_path)
+    # With two lockfiles, planning asks for npm's version, which is the moment for a cleaner.
+    victim, npm = spare_of(tarballs[0], tmp_path) / "code", tmp_path / "bin/npm"
+    npm.parent.mkdir()
+    npm.write_text(f"#!/bin/sh\nrm -f {victim}\necho 12.0.0\n")
+    npm.chmod(0o755)
+    (project / "npm-shrinkwrap.json").write_bytes(whole["package-lock.json"])
+    keel_install(shared_cluster, project, env={"PATH": f"{npm.parent}:{os.defpath}"})
+    assert whole.items() <= tree(project).items()

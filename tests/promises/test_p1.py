@@ -9,6 +9,7 @@ import tempfile
 import time
 import tomllib
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import tomli_w
@@ -92,7 +93,7 @@ async def test_keel_install_lays_out_nothing_that_is_revoked_while_it_unpacks(
     monkeypatch.setattr(Store, "add", add_slowly)
     async with Client(shared_cluster.client_config, home := tmp_path / "home") as client:
         with pytest.raises(Refused, match="revoked"):
-            await pipeline.install(client, InstallRequest(project, {}, home))
+            await pipeline.install(client, InstallRequest(project, {}, home), Mock(), Mock())
     assert is_untouched(project)
 
 

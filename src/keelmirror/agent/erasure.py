@@ -5,9 +5,12 @@ import logging
 import random
 from pathlib import Path
 
+from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError
 from keelmirror.install.store import Store
+from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES
 
 RETRY_SECONDS = 0.1
@@ -18,6 +21,7 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
     store, beat = Store(home), asyncio.Event()
     client.listeners.append(lambda *_: beat.set())
     allowed: set[bytes] = set()
+    bundled: dict[bytes, list[Target]] = {}  # what the stored packages carry, if anything
     judged_at = b""
     while True:
         await beat.wait()
@@ -30,7 +34,12 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
             cleared = {
                 it for it in allowed if doubts is not None and it[:DOUBT_BYTES] not in doubts
             }
-            await _erase_stopped(client, store, stored - cleared)
+            others = await _erase_stopped(client, store, stored - cleared)
+            for entry, inside in (await _bundled(client, others)).items():
+                bundled[entry.digest] = inside
+            bundled = {it: bundled[it] for it in bundled.keys() & stored}
+            if doubts is None or doubts or others:
+                await _erase_carriers(client, store, bundled)
             allowed, judged_at = stored, head.record
         except (KeelError, OSError) as error:
             logging.warning("cannot look for stopped packages in the store: %s", error)
@@ -38,9 +47,28 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
             await asyncio.sleep(max_age * random.uniform(0.1, 0.5))
 
 
-async def _erase_stopped(client: Client, store: Store, digests: set[bytes]) -> None:
-    if targets := await asyncio.to_thread(store.targets, digests):
-        refusals, places = await client.verdicts([*targets.values()]), [*targets]
-        stopped = [places[it.position] for it in refusals if it.cause is Cause.REVOKED]
-        while stopped and not await asyncio.to_thread(store.erase, stopped):
-            await asyncio.sleep(RETRY_SECONDS)
+async def _erase_stopped(client: Client, store: Store, digests: set[bytes]) -> list[Target]:
+    """Gives those that are allowed."""
+    if not (targets := await asyncio.to_thread(store.targets, digests)):
+        return []
+    refusals, places = await client.verdicts([*targets.values()]), [*targets]
+    await _erase(store, [places[it.position] for it in refusals if it.cause is Cause.REVOKED])
+    refused = {places[it.position] for it in refusals}
+    return [target for digest, target in targets.items() if digest not in refused]
+
+
+async def _bundled(client: Client, allowed: list[Target]) -> dict[Entry, list[Target]]:
+    files = await client.allowed(allowed) if allowed else []
+    return await bundled_in(client, (entry for each in files for entry in each))
+
+
+async def _erase_carriers(client: Client, store: Store, bundled: dict[bytes, list[Target]]) -> None:
+    if inside := [*{it for each in bundled.values() for it in each}]:
+        refusals = await client.verdicts(inside)
+        stopped = {inside[it.position] for it in refusals if it.cause is Cause.REVOKED}
+        await _erase(store, [it for it in bundled if not stopped.isdisjoint(bundled[it])])
+
+
+async def _erase(store: Store, digests: list[bytes]) -> None:
+    while digests and not await asyncio.to_thread(store.erase, digests):
+        await asyncio.sleep(RETRY_SECONDS)

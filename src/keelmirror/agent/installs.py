@@ -4,6 +4,7 @@ import asyncio
 import gc
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from keelmirror.agent.service import Service
@@ -11,10 +12,12 @@ from keelmirror.agent.spare_making import spares_in
 from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install import messages, pipeline
+from keelmirror.install.locks import TreeLocks
 from keelmirror.install.planning import request_of
 from keelmirror.install.store.package import StoreChanged
 
 Message = dict[str, Any]
+_BEAT_SECONDS = 1
 
 
 async def serve_install(
@@ -24,44 +27,56 @@ async def serve_install(
     hear: Callable[[], Awaitable[Message]],
 ) -> None:
     """`hear` gives the command's next message, which is empty once the command has gone."""
-    options, show = request["options"], None
+    options, locks, show = request["options"], TreeLocks(request["env"]), None
     if request["shows_progress"]:
 
         def show(*figures: int) -> None:
             say({"progress": figures})
 
-    heard = asyncio.ensure_future(hear())
+    heard, beating = asyncio.ensure_future(hear()), asyncio.create_task(_keep_beating(say))
     try:
         wanted = request_of(options, request["cwd"], request["env"], service.home)
-        work = asyncio.create_task(_install(service, wanted, show))
+        work = asyncio.create_task(_install(service, wanted, locks, show))
         heard.add_done_callback(lambda _: work.cancel())
         installed = await work
-        say(messages.report_of(installed, wanted, options.get("as_json", False)))
-        if await heard:
-            await asyncio.to_thread(messages.finish, installed)
-            say({"finished": True})
-            await asyncio.to_thread(messages.leave_uses, installed, service.home)
+        await pipeline.in_thread(messages.finish_unless_commands, installed)
+        beating.cancel()
+        if not (report := messages.report_of(installed, wanted, options))["commands"]:
+            locks.release()
+        say(report | {"locks": locks.roots})
+        await heard  # by when the command has the locks too
+        locks.release()
+        await asyncio.to_thread(messages.leave_uses, installed, service.home)
     except Refused as error:
         refusals = [tuple(it._replace(cause=int(it.cause))) for it in error.refusals]  # type: ignore[arg-type]
         say({"refusals": refusals, "version": error.version})
     except KeelError as error:
         say({"error": str(error), "usage": isinstance(error, UsageError)})
     finally:
+        locks.release()
         heard.cancel()
+        beating.cancel()
         await service.client.save()
 
 
+async def _keep_beating(say: Callable[[Message], None]) -> None:
+    """So that the command can tell a long install from an agent that is paused."""
+    while True:
+        await asyncio.sleep(_BEAT_SECONDS)
+        say({"progress": ()})
+
+
 async def _install(
-    service: Service, request: InstallRequest, show: pipeline.ShowProgress | None
+    service: Service, request: InstallRequest, locks: TreeLocks, show: pipeline.ShowProgress | None
 ) -> pipeline.Installed:
     spares = spares_in(service.home)
     spares.installs += 1
     gc.disable()  # an install makes little garbage, and many objects to search for it
+    install = partial(pipeline.install, service.client, request, locks, service.require_clear, show)
     try:
-        spares.look_ahead()
         with suppress(StoreChanged):  # and then it checks every byte, and downloads what is unsound
-            return await pipeline.install(service.client, request, show, spares=spares)
-        return await pipeline.install(service.client, request, show)
+            return await install(spares=spares)
+        return await install()
     finally:
         spares.installs -= 1
         asyncio.get_running_loop().call_later(0.1, gc.enable)  # once the command has ended

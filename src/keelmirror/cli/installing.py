@@ -16,10 +16,13 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from keelmirror.install.locks import TreeLocks
+
     Options = dict[str, Any]
-    Report = tuple[dict[str, Any], Callable[[], object]]  # with what to do after its commands
+    Report = dict[str, Any]
     ShowProgress = Callable[[int, int, int], None]
 
+_SILENCE_SECONDS = 10
 _FLAGS = {"--ignore-scripts": "ignore_scripts", "--json": "as_json", "--no-dev": "no_dev"}
 
 
@@ -38,45 +41,69 @@ def usual_options(arguments: list[str]) -> Options | None:
 
 
 def install(options: Options) -> int:
-    began, bar = time.monotonic(), _ProgressLine() if sys.stderr.isatty() else None
-    env = dict(os.environ)
+    began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
+    leaves_agent = not options.get("no_agent")
     try:
-        found = None if options.get("timeout") else _in_agent(options, env, bar)
-        report, finish = found or _here(options, env, bar)
+        while True:
+            report = _lay_trees(options, env, held)
+            for line in report["notes"]:
+                print(line, file=sys.stderr)
+            if report["commands"]:
+                env |= held[-1].variables()
+                _run_commands(report, env)
+            leaves_agent &= not (report["commands"] or "locks" in report)
+            if not report["postponed"]:
+                break
+            options = options | {"only": report["postponed"], "earlier": report}
     finally:
-        if bar:
-            bar.clear()
-    for line in report["notes"]:
-        print(line, file=sys.stderr)
-    for command in report["commands"]:
-        _run(*command)
-    finish()
+        for locks in held:
+            locks.release()
     lines = report["summary"]
     if lines and not options.get("as_json"):
         lines[-1] += f", in {time.monotonic() - began:.2f} s"
     print(*lines, sep="\n", end="\n" * bool(lines), flush=True)
-    if not (found or report["commands"] or options.get("no_agent")):
+    if leaves_agent:
         _leave_agent()
     return 0
 
 
-def _in_agent(options: Options, env: dict[str, str], show: ShowProgress | None) -> Report | None:
-    """None if there is no agent that would write the same files as this process."""
+def _lay_trees(options: Options, env: dict[str, str], held: list[TreeLocks]) -> Report:
+    """If there are commands to run, it adds the locks to `held`."""
+    bar = _ProgressLine() if sys.stderr.isatty() else None
+    try:
+        found = None if options.get("timeout") else _in_agent(options, env, held, bar)
+        return found or _here(options, env, held, bar)
+    finally:
+        if bar:
+            bar.clear()
+
+
+def _in_agent(
+    options: Options, env: dict[str, str], held: list[TreeLocks], show: ShowProgress | None
+) -> Report | None:
+    """None if there is no agent that would write the same files as this process.
+
+    Likewise if it falls silent. Should it wake, it has the trees' locks, or changes nothing.
+    """
     request = {"how": "install", "options": options, "shows_progress": bool(show)}
     request |= {"format": launcher.FORMAT, "cwd": os.getcwd(), "env": env}
     request |= {"place": launcher.place(), "writer": launcher.writer()}
     agent = launcher.Line()
-    if options.get("no_agent") or not agent.connect(env, None):
+    if options.get("no_agent") or not agent.connect(env, _SILENCE_SECONDS):
         return None
     answer = agent.say(request)
-    while show and "progress" in answer:
-        show(*answer["progress"])
+    while "progress" in answer:
+        if show and answer["progress"]:
+            show(*answer["progress"])
         answer = agent.hear()
-    if "summary" in answer:
-        return answer, lambda: _check(agent.say({"code": 0}) or {"error": "the agent has ended"})
+    if answer.get("commands"):
+        from keelmirror.install.locks import TreeLocks
+
+        held.append(TreeLocks(env))
+        held[-1].share(answer["locks"])
     agent.close()
     _check(answer)
-    return None
+    return answer if "summary" in answer else None
 
 
 def _check(answer: dict[str, Any]) -> None:
@@ -89,25 +116,29 @@ def _check(answer: dict[str, Any]) -> None:
         raise Refused(refusals, answer["version"])
 
 
-def _here(options: Options, env: dict[str, str], show: ShowProgress | None) -> Report:
+def _here(
+    options: Options, env: dict[str, str], held: list[TreeLocks], show: ShowProgress | None
+) -> Report:
     import gc
 
     gc.disable()  # an install makes little garbage, and many objects to search for it
     from keelmirror.client.early import connect_early
     from keelmirror.config import home_path
     from keelmirror.install import planning
+    from keelmirror.install.locks import TreeLocks
     from keelmirror.install.tuning import tune_process
     from keelmirror.install.unpackers import Unpackers
 
     tune_process()
     request = planning.request_of(options, os.getcwd(), env, home_path())
+    held.append(locks := TreeLocks(env))
     unpackers, is_fresh = Unpackers(request.home), not os.path.exists(request.home / "store")
     if is_fresh:  # plans are kept, so another process can make this one while the client loads
         unpackers.start(lambda: planning.plan(request))
     connect_early(2 + 16 * is_fresh)  # two are for the time and a beat
     from keelmirror.cli.connecting import run_with_client
 
-    async def run(client: Any, home: Any) -> Report:
+    async def run(client: Any, home: Any) -> tuple[Report, int]:
         import asyncio
 
         def load() -> None:
@@ -115,22 +146,28 @@ def _here(options: Options, env: dict[str, str], show: ShowProgress | None) -> R
 
             unpackers.await_first()
 
+        async def require_clear(holdings: Any) -> None:
+            from keelmirror.agent.judging import Judge
+            from keelmirror.errors import Refused
+
+            if found := await Judge(client).stopped(holdings, every_digest=False):
+                raise Refused([it.located for it in found])
+
         begun = client.begin()
         await asyncio.to_thread(load)
         from keelmirror.install import messages, pipeline
 
-        installed = await pipeline.install(client, request, show, begun, unpackers=unpackers)
-        report = messages.report_of(installed, request, options.get("as_json", False))
+        installed = await pipeline.install(
+            client, request, locks, require_clear, show, begun, unpackers=unpackers
+        )
+        messages.finish_unless_commands(installed)
+        if not options.get("no_agent"):
+            messages.leave_uses(installed, home)
+        return messages.report_of(installed, request, options), client.cache_bytes
 
-        def finish() -> None:
-            messages.finish(installed)
-            if not options.get("no_agent"):
-                messages.leave_uses(installed, home)
-            _keep_to_budget(home, client.cache_bytes)
-
-        return report, finish
-
-    return run_with_client(run, options.get("timeout") or 30)
+    report, cache_bytes = run_with_client(run, options.get("timeout") or 30)
+    _keep_to_budget(request.home, cache_bytes)
+    return report
 
 
 def _keep_to_budget(home: Any, cache_bytes: int) -> None:
@@ -144,6 +181,15 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
         try_pruning(home, cache_bytes)
 
 
+def _run_commands(report: Report, env: dict[str, str]) -> None:
+    import pickle
+
+    for argv, reason, own, folder in report["commands"]:
+        _run(argv, reason, env | own, folder)
+    for step in report["after"]:
+        pickle.loads(step)()
+
+
 def _run(argv: list[str], reason: str, env: dict[str, str], folder: str) -> None:
     import shlex
     import subprocess
@@ -152,7 +198,7 @@ def _run(argv: list[str], reason: str, env: dict[str, str], folder: str) -> None
 
     note(f"keel: {reason}, so running `{shlex.join(argv)}`")
     command = [sys.executable, "-m", "keelmirror", "run", "--", *argv]
-    variables = os.environ | env | _absolute_settings()
+    variables = env | _absolute_settings()
     if code := subprocess.call(command, cwd=folder, env=variables, stdout=sys.stderr):
         raise Failure(f"`{shlex.join(argv)}` failed", code if code > 0 else 128 - code)
 

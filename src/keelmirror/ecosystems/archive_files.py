@@ -19,7 +19,7 @@ class ArchiveFiles(NamedTuple):
 
     paths: Sequence[str]
     sizes: Sequence[int]
-    executable: Sequence[bool]
+    executable: Sequence[int]  # true or false, or an `executable_code`
     read: Callable[[Sequence[int]], list[Content]]  # by their places, from any thread
     empty_folders: Sequence[str] = ()  # where an installer makes them
 
@@ -36,6 +36,11 @@ class ArchiveFiles(NamedTuple):
             ):
                 raise KeelError(f"it holds {path!r} twice, with different contents")
         return list(places.values())
+
+
+def executable_code(mode: int) -> int:
+    """0 if nobody may execute a file, 1 if everybody may, and otherwise its x bits with a 2."""
+    return {0: 0, 0o111: 1}.get(bits := mode & 0o111, bits | 2)
 
 
 def folders_of(paths: Iterable[str]) -> set[str]:

@@ -21,8 +21,14 @@ from keelmirror.errors import KeelError
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Offer
+    from keelmirror.ecosystems.pins import Holding
+    from keelmirror.verify.leaves import Entry
 
 STAGING = ".keel-staging"  # the folder in a tree's root in which its changes are prepared
+
+
+def _no_lock(root: Path) -> None:
+    pass
 
 
 class InstallRequest(NamedTuple):
@@ -43,6 +49,10 @@ class InstallRequest(NamedTuple):
         frozenset()
     )  # optional releases that the catalog lacks, as package URLs
     afresh: bool = False  # no receipt counts, so every package is laid again
+    is_home_full: bool = False  # so packages are unpacked beside the tree, and not kept
+    only: tuple[str, ...] = ()  # the ecosystems to install, if not all
+    # Planning calls it with a tree's root before it looks into that, or hands the install over.
+    lock: Callable[[Path], None] = _no_lock
 
 
 class InstallerCommand(NamedTuple):
@@ -118,6 +128,9 @@ class StoredPackage(Protocol):
     def empty_folders(self) -> Sequence[str]:
         """Those that a wheel lists. They are not linked."""
 
+    def partial_modes(self) -> Mapping[str, int]:
+        """Of the files that only some may execute, by path. Linking lets everybody."""
+
     def named(self, name: str) -> list[str]:
         """The paths of the files with this name, in any folder. It is quick if there are none."""
 
@@ -127,7 +140,7 @@ class StoredPackage(Protocol):
         """Raises KeyError if it has no such file."""
 
     def path(self, path: str) -> str:
-        """Where a file is stored, to read. What is linked or copied from it has the same mtime."""
+        """Where a file is stored, to read."""
 
     def locations(self) -> Mapping[str, str]:
         """`path` of every file."""
@@ -154,6 +167,10 @@ class StagedTree(Protocol):
     Missing folders are made. Of two files with one path, either may stay.
     """
 
+    @property
+    def mtime_ns(self) -> int:
+        """The time that all its files will have. Only `finish` may ask."""
+
     def link(self, package: StoredPackage, placement: Placement) -> None:
         """It may still be under way when this returns. It is done when `finish` is called."""
 
@@ -162,6 +179,9 @@ class StagedTree(Protocol):
 
     def write(self, path: str, content: bytes, executable: bool = False) -> None:
         """Likewise later, but before `path` returns. It replaces a linked file."""
+
+    def write_with_mode(self, path: str, content: bytes, mode: int) -> None:
+        """As `write`. The umask applies."""
 
     def symlink(self, path: str, target: str) -> None: ...
 
@@ -178,7 +198,8 @@ class TreeChanges(NamedTuple):
     markers: Sequence[str] = ()  # say that the tree is whole: removed first, and put in place last
     removed: Sequence[str] = ()  # the packages that go, as the summary names them
     commands: Sequence[InstallerCommand] = ()  # afterwards, in order, until one fails
-    after_commands: Callable[[], None] | None = None  # if they all succeed
+    # If they all succeed. It is pickled for the process that runs them.
+    after_commands: Callable[[], None] | None = None
     warnings: Sequence[str] = ()
     committing: Callable[[], AbstractContextManager[None]] = nullcontext  # while the tree changes
 
@@ -186,6 +207,7 @@ class TreeChanges(NamedTuple):
 class Layout(ABC):
     """One install of one lockfile. Its methods are never called at the same time."""
 
+    ecosystem: str
     lockfile: Path
     root: Path  # such as node_modules. It need not exist
     base: Path  # the root, or a folder above it
@@ -194,6 +216,13 @@ class Layout(ABC):
     @abstractmethod
     def hand_over(self, reason: str) -> Unsupported:
         """What to raise to leave the whole install to the installer."""
+
+    def local_archives(self) -> Sequence["Holding"]:
+        """The files of this machine that the commands will install, to be judged beforehand."""
+        return ()
+
+    def check(self, entry: "Entry") -> None:  # noqa: B027 (most take any)
+        """It gets the catalog's entry of each archive, also of those that stay."""
 
     @abstractmethod
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:

@@ -32,11 +32,11 @@ def load_record(path: Path, kind: type[R]) -> R | None:
     return None
 
 
-def save_record(path: Path, record: object, most: int) -> None:
+def save_record(path: Path, record: object, most: int, *, sync: bool = False) -> None:
     """The oldest in its folder makes room. Without it, the next install only takes longer."""
     with suppress(OSError):
         path.parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, seal(FORMAT, msgspec.msgpack.encode(record)), sync=False)
+        replace_file(path, seal(FORMAT, msgspec.msgpack.encode(record)), sync=sync)
         if len(others := list(os.scandir(path.parent))) > most:
             for old in sorted(others, key=lambda it: it.stat().st_mtime)[:-most]:
                 os.unlink(old)
@@ -48,6 +48,11 @@ def load_receipt(request: InstallRequest, root: Path, kind: type[R]) -> R | None
 
 def save_receipt(request: InstallRequest, root: Path, receipt: object) -> None:
     save_record(_receipt_path(request, root), receipt, RECEIPTS_KEPT)
+
+
+def lasting_path(request: InstallRequest, root: Path) -> Path:
+    """Of what is known of a tree and is synced, so that it counts after a restart too."""
+    return request.home / "records" / fingerprint(os.fsencode(os.path.realpath(root))).hex()
 
 
 def _receipt_path(request: InstallRequest, root: Path) -> Path:

@@ -1,6 +1,8 @@
 """What the command asks of an install and is told of it, as values that a socket can carry."""
 
 import json
+import pickle
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -14,11 +16,19 @@ from keelmirror.install.store import spares
 LISTED = 30  # changed packages, beyond which the summary only counts them
 
 
-def report_of(installed: Installed, request: InstallRequest, as_json: bool) -> dict[str, Any]:
-    """`summary` is the JSON object, or else the lines. `notes` are for standard error."""
-    trees, head = installed.trees, installed.head
+def report_of(
+    installed: Installed, request: InstallRequest, options: Mapping[str, Any]
+) -> dict[str, Any]:
+    """`summary` is the JSON object, or else the lines. `notes` are for standard error.
+
+    What the command is to do once `commands` have succeeded is in `after` and `postponed`. For the
+    latter it asks again, with this report as the option `earlier`.
+    """
+    trees, head, earlier = installed.trees, installed.head, options.get("earlier", {})
+    installed = installed.counting(Installed([], [], None, *earlier.get("downloaded", ())))
     commands = [*(it for tree in trees for it in tree.changes.commands), *installed.instead]
-    notes = [f"left out {it}: it is optional, and unlisted" for it in sorted(installed.absent)]
+    absent = () if installed.postponed else sorted(installed.absent)
+    notes = [f"left out {it}: it is optional, and unlisted" for it in absent]
     notes += (line for tree in trees for line in tree.changes.warnings)
     report: dict[str, Any] = {
         "notes": [inert(f"keel: {line}") for line in notes],
@@ -26,9 +36,13 @@ def report_of(installed: Installed, request: InstallRequest, as_json: bool) -> d
             (list(it.argv), it.reason, dict(it.env), str(it.folder or request.folder))
             for it in commands
         ],
+        "after": [pickle.dumps(it) for it in _last_steps(installed) if commands],
+        "postponed": installed.postponed,
+        "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }
-    if not as_json:
+    if not options.get("as_json"):
         return report | {"summary": [inert(line) for line in _lines(installed)]}
+    commands = [*earlier.get("commands", ()), *commands]
     fields = {
         "ok": True,
         "version": head and head.version,
@@ -37,18 +51,21 @@ def report_of(installed: Installed, request: InstallRequest, as_json: bool) -> d
         "packages": sum(len(tree.archives) for tree in trees),
         "added": sorted(str(Target.of(it).release) for tree in trees for it in tree.added.values()),
         "removed": sorted(name for tree in trees for name in tree.changes.removed),
-        "absent": sorted(installed.absent),
+        "absent": list(absent),
         "downloaded": {"files": installed.downloaded_files, "bytes": installed.downloaded_bytes},
-        "commands": [{"argv": it.argv, "reason": it.reason} for it in commands],
+        "commands": [{"argv": it[0], "reason": it[1]} for it in commands],
     }
     return report | {"summary": [json.dumps(fields)]}
 
 
-def finish(installed: Installed) -> None:
-    """After the commands have succeeded."""
-    for tree in installed.trees:
-        if tree.changes.after_commands:
-            tree.changes.after_commands()
+def _last_steps(installed: Installed) -> list[Callable[[], None]]:
+    return [step for tree in installed.trees if (step := tree.changes.after_commands)]
+
+
+def finish_unless_commands(installed: Installed) -> None:
+    if not any(tree.changes.commands for tree in installed.trees):
+        for step in _last_steps(installed):
+            step()
 
 
 def leave_uses(installed: Installed, home: Path) -> None:

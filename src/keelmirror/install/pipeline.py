@@ -1,13 +1,15 @@
 """One install: planning, staging what arrives, and committing after the verdict."""
 
 import asyncio
-import fcntl
 import os
-from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack, ExitStack
+import random
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack, ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Beginning, Client
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.layout import (
@@ -17,21 +19,26 @@ from keelmirror.ecosystems.layout import (
     Layout,
     LockedArchive,
 )
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
+from keelmirror.install.locks import Busy, TreeLocks
 from keelmirror.install.planning import plan
 from keelmirror.install.stager import Stager, Tree
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
+from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
 from keelmirror.install.unpackers import Unpackers
 from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Entry
 
 T = TypeVar("T")
 ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, bytes downloaded
+RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
 
 PROGRESS_SECONDS = 0.2
 _WORTH_FORKING = 100  # archives
-_LOCK_SECONDS = 0.05
+_LOCK_SECONDS = 0.1
 
 
 class Installed(NamedTuple):
@@ -41,6 +48,7 @@ class Installed(NamedTuple):
     downloaded_files: int = 0
     downloaded_bytes: int = 0
     absent: frozenset[str] = frozenset()  # optional releases that the catalog lacks
+    postponed: tuple[str, ...] = ()  # the ecosystems to install once `instead` has succeeded
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -52,6 +60,8 @@ class Installed(NamedTuple):
 async def install(
     client: Client,
     request: InstallRequest,
+    locks: TreeLocks,
+    require_clear: RequireClear,
     show: ShowProgress | None = None,
     begun: Beginning | None = None,
     spares: Spares | None = None,
@@ -59,15 +69,28 @@ async def install(
 ) -> Installed:
     """Whatever it raises before the verdict, such as Refused, the trees are as they were.
 
+    It takes the `locks`, which the caller releases when the commands have run.
     With `unpackers` that are not started yet, the caller has no threads at work.
     """
     begun, earlier = begun or client.begin(), Installed([], [])
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
     while True:
         try:
-            done = await _attempt(client, request, show, begun, spares, unpackers)
+            done = await _attempt(
+                client, request, locks, require_clear, show, begun, spares, unpackers
+            )
         except CannotStay:
+            if request.afresh:  # only what --ignore-scripts could not build again has stayed
+                raise KeelError(
+                    "an installed package was built from other bytes than the catalog's"
+                    "\nnext: install once without --ignore-scripts"
+                ) from None
             request, unpackers = request._replace(afresh=True), None
+            continue
+        except StoreFull:
+            if request.is_home_full:
+                raise
+            request, spares, unpackers = request._replace(is_home_full=True), None, None
             continue
         if not done.absent:
             return done.counting(earlier)._replace(absent=request.absent)
@@ -78,6 +101,8 @@ async def install(
 async def _attempt(
     client: Client,
     request: InstallRequest,
+    locks: TreeLocks,
+    require_clear: RequireClear,
     show: ShowProgress | None,
     begun: Beginning,
     spares: Spares | None,
@@ -86,22 +111,27 @@ async def _attempt(
     """It installs nothing if it finds that optional packages are absent."""
     try:
         async with AsyncExitStack() as stack:
-            layouts, instead = await _plan_alone(request, stack.enter_context(ExitStack()))
+            layouts, instead = await _plan_alone(request, locks, client.timeout)
             if not layouts:
                 return Installed([], instead)
             # Leaving these can take long, or wait for threads, so the loop does not do it.
             stack.push_async_callback(in_thread, (slow := ExitStack()).close)
-            store, trees = slow.enter_context(Store(request.home)), []
+            closing, trees = slow.enter_context(ExitStack()), []
             for layout in layouts:
-                slow.callback(layout.close)
+                closing.callback(layout.close)
             await begun.located
             for layout in layouts:
+                if holdings := await in_thread(layout.local_archives):
+                    await require_clear(holdings)
                 staging = await in_thread(slow.enter_context, Staging(layout.base, layout.root))
                 trees.append(Tree(layout, staging, await _chosen(client, layout.archives)))
-            for tree in trees:
+            home = Path(trees[0].staging.scratch) if request.is_home_full else request.home
+            store = await in_thread(slow.enter_context, Store(home, timeout=client.timeout))
+            slow.callback(closing.close)  # a layout may be writing to the store
+            for tree in () if request.is_home_full else trees:
                 tree.takes_spares = store.can_move_to(tree.staging.path(""))
             if all(tree.takes_spares for tree in trees):
-                store.spares = spares
+                store.spares, store.spares_go_to = spares, trees[0].staging.scratch
             slow.callback((stager := Stager(trees, store)).close)
             stager.unpackers = unpackers
             if unpackers and not unpackers.running and _is_much_to_unpack(stager, store):
@@ -111,6 +141,7 @@ async def _attempt(
             try:
                 head = await client.deliver(stager.targets, stager, begun)
             except Refused as refused:
+                store.to_erase += await _stopped_in(store, client, refused, stager.entries)
                 if not (absent := _absent_optionals(refused, trees) - request.absent):
                     raise
                 return Installed(
@@ -118,9 +149,12 @@ async def _attempt(
                 )
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
+            done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)
+            if instead:  # an installer may yet be refused, so the other trees wait for it
+                return done._replace(postponed=tuple(it.layout.ecosystem for it in trees))
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
-            return Installed(trees, instead, head, stager.downloaded_files, stager.downloaded_bytes)
+            return done._replace(trees=trees)
     except OSError as error:
         where = os.fsdecode(error.filename or request.folder).partition("/.keel-staging")[0]
         raise KeelError(f"cannot install into {where}: {error.strerror}") from None
@@ -132,6 +166,20 @@ def _absent_optionals(refused: Refused, trees: Sequence[Tree]) -> frozenset[str]
         return frozenset()
     optional = (str(it.target.release) for tree in trees for it in tree.archives if it.optional)
     return frozenset(optional) & {no.package for no in refused.refusals}
+
+
+async def _stopped_in(
+    store: Store, client: Client, refused: Refused, allowed: Sequence[Entry]
+) -> list[bytes]:
+    """The stored packages that a refusal names, and those that bundle one of them."""
+    if not (stopped := {no.package for no in refused.refusals if no.cause is Cause.REVOKED}):
+        return []
+    stored = await in_thread(store.targets, store.digests())
+    found = [digest for digest, it in stored.items() if str(it.release) in stopped]
+    with suppress(Refused):  # the verdict has read these already
+        for entry, inside in (await bundled_in(client, allowed)).items():
+            found += [entry.digest] * any(str(it.release) in stopped for it in inside)
+    return found
 
 
 def _is_much_to_unpack(stager: Stager, store: Store) -> bool:
@@ -151,31 +199,29 @@ async def in_thread(work: Callable[..., T], *arguments: object) -> T:
 
 
 async def _plan_alone(
-    request: InstallRequest, locks: ExitStack
+    request: InstallRequest, locks: TreeLocks, timeout: float
 ) -> tuple[list[Layout], list[InstallerCommand]]:
     """Plan while no other install can change the trees, and keep it so."""
-    locked: set[str] = set()
-    folders = {os.path.realpath(request.folder)}
-    while folders - locked:
-        for folder in sorted(folders - locked):
-            await _lock(folder, locks)
-        locked |= folders
-        layouts, instead = await in_thread(plan, request)
-        folders = {os.path.realpath(layout.root.parent) for layout in layouts}
+    deadline, awaited = time.monotonic() + timeout, None
+    while True:
+        try:
+            if awaited:
+                locks.take(awaited)
+            layouts, instead = await in_thread(plan, request._replace(lock=locks.take))
+            break
+        except Busy as busy:
+            locks.release()
+            awaited = busy.root
+        if time.monotonic() > deadline:
+            raise KeelError(
+                f"another `keel install` has been at work in {awaited} for {timeout:g} s"
+                "\nnext: try again when it has ended, or wait longer with --timeout"
+            )
+        await asyncio.sleep(random.uniform(0, _LOCK_SECONDS))  # two may have met each other
     if not (layouts or instead):
         names = ", ".join(name for each in ECOSYSTEMS.values() for name in each.lockfiles)
         raise UsageError(f"{request.folder} has no lockfile: expected one of {names}, or -r FILE")
     return layouts, instead
-
-
-async def _lock(folder: str, locks: ExitStack) -> None:
-    Path(folder).mkdir(parents=True, exist_ok=True)
-    locks.callback(os.close, fd := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
-    while True:
-        try:
-            return fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            await asyncio.sleep(_LOCK_SECONDS)
 
 
 async def _chosen(client: Client, archives: Sequence[LockedArchive]) -> list[LockedArchive]:

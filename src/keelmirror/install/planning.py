@@ -27,12 +27,16 @@ def plan(request: InstallRequest) -> tuple[list[Layout], list[InstallerCommand]]
     """For each ecosystem that the project has a lockfile of, a layout or else commands."""
     layouts: list[Layout] = []
     instead: list[InstallerCommand] = []
-    for ecosystem in ECOSYSTEMS.values():
+    for name in request.only or ECOSYSTEMS:
         try:
-            if layout := ecosystem.plan_install(request):
+            if layout := ECOSYSTEMS[name].plan_install(request):
                 layouts.append(layout)
         except Unsupported as unsupported:
             instead += unsupported.commands
+        except BaseException:
+            for layout in layouts:
+                layout.close()
+            raise
     return layouts, instead
 
 

@@ -68,6 +68,7 @@ class Stager:
         self._to_lay: deque[tuple[Entry, Package]] = deque()
         self._is_store_empty = store.is_empty()
         self.unpackers: Unpackers | None = None
+        self.entries: list[Entry] = []  # of all archives, once none of them is refused
         self.downloaded_files = self.downloaded_bytes = 0
 
     def close(self) -> None:
@@ -106,6 +107,7 @@ class Stager:
                 raise KeelError(
                     f"the lockfile does not say which file of {archive.target} it means"
                 )
+            self.entries.append(entries[0])
             if archive.laid_from and archive.laid_from != entries[0].digest:
                 raise CannotStay
             if archive.only_judged and all(name == "sha256" for name, _ in archive.hashes):
@@ -202,9 +204,13 @@ class Stager:
                 if len(tree.added) != sum(not it.only_judged for it in tree.archives):
                     raise KeelError("the catalog changed during the install: try again")
                 try:
+                    for (owner, _), entry in zip(self._archives, self.entries, strict=True):
+                        if owner is tree:
+                            tree.layout.check(entry)
                     tree.changes = tree.layout.finish(tree.staging)
                     self._store.link(tree.staging.take_links())
                     self._store.add_entries(tree.staging.take_entries())
+                    tree.staging.set_times()
                     if path := tree.staging.obstacle(tree.changes):
                         raise tree.layout.hand_over(f"{path} is in a package's way")
                 except Unsupported as unsupported:

@@ -7,6 +7,7 @@ import stat
 import sys
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import Self
 
@@ -19,7 +20,7 @@ _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsen
 
 
 class Staging:
-    """A hidden folder on the tree's file system. Its user must have locked the root's parent."""
+    """A hidden folder on the tree's file system. Its user must have locked the root."""
 
     def __init__(self, base: Path, root: Path) -> None:
         self._base, self._root = str(base), root
@@ -40,6 +41,26 @@ class Staging:
     def __exit__(self, *_: object) -> None:
         with suppress(OSError):
             _remove(self._folder)
+
+    @property
+    def scratch(self) -> str:
+        """A folder beside the staged tree, which goes with it."""
+        return self._folder
+
+    @cached_property
+    def mtime_ns(self) -> int:
+        os.utime(self._folder)  # the file system may have a clock of its own
+        return os.stat(self._folder).st_mtime_ns
+
+    def set_times(self) -> None:
+        """A file with the store's older time would look unchanged to tools such as make."""
+        times, folders = (self.mtime_ns, self.mtime_ns), [self._tree]
+        for folder in folders:
+            for entry in os.scandir(folder):
+                if entry.is_dir(follow_symlinks=False):
+                    folders.append(entry.path)
+                else:
+                    os.utime(entry, ns=times, follow_symlinks=False)
 
     def path(self, path: str) -> str:
         files.add_entries(tuple(self.take_entries()))
@@ -65,12 +86,12 @@ class Staging:
         return [*entries.values()]
 
     def write(self, path: str, content: bytes, executable: bool = False) -> None:
-        self._add(path, content, 0o777 if executable else 0o666)
+        self.write_with_mode(path, content, 0o777 if executable else 0o666)
 
     def symlink(self, path: str, target: str) -> None:
-        self._add(path, target.encode(*_NAMES), files.SYMLINK)
+        self.write_with_mode(path, target.encode(*_NAMES), files.SYMLINK)
 
-    def _add(self, path: str, content: bytes, mode: int) -> None:
+    def write_with_mode(self, path: str, content: bytes, mode: int) -> None:
         self._entries[path] = NewEntry(
             f"{self._tree}/{_inside(path)}".encode(*_NAMES), content, mode
         )

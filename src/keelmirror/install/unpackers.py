@@ -56,13 +56,13 @@ class Unpackers:
         try:
             channel.write(pickle.dumps(archives))
             channel.flush()
-            answer: list[Package] | str = pickle.load(channel)
+            answer: list[Package] | KeelError = pickle.load(channel)
         except (OSError, EOFError, pickle.UnpicklingError):
-            answer = "a process that unpacks archives has died"
+            answer = KeelError("a process that unpacks archives has died")
         finally:
             self._idle.put(channel)
-        if isinstance(answer, str):
-            raise KeelError(answer)
+        if isinstance(answer, KeelError):
+            raise answer
         return answer
 
     def dismiss(self) -> None:
@@ -96,7 +96,7 @@ def _serve(sock: socket.socket, home: Path, first: Callable[[], object] | None) 
                 try:
                     answer: object = [store.add(*archive) for archive in archives]
                 except KeelError as error:
-                    answer = str(error)
+                    answer = error
                 channel.write(pickle.dumps(answer))
                 channel.flush()
                 archives = pickle.load(channel)

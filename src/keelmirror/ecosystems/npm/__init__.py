@@ -102,7 +102,7 @@ class Npm(Ecosystem):
     def unpack(self, content: memoryview, scratch: str) -> "ArchiveFiles":
         from keelmirror.ecosystems.npm.unpacking import unpack_tarball
 
-        return unpack_tarball(content)
+        return unpack_tarball(content, scratch)
 
     def toolchain(self) -> "Toolchain":
         from keelmirror.ecosystems.npm.installers.toolchain import NpmToolchain

@@ -15,6 +15,7 @@ from keelmirror.ecosystems.archive_files import (
     MAX_IN_MEMORY,
     ArchiveFiles,
     Content,
+    executable_code,
     tidy_path,
 )
 from keelmirror.errors import KeelError
@@ -26,12 +27,12 @@ if TYPE_CHECKING:
 _FILES, _HARD_LINK, _LINKS, _FOLDER = b"0\0007", ord("1"), b"12", ord("5")
 _STEP = 1 << 16
 
-Columns = tuple[list[str], list[int], list[int], list[bool]]  # paths, offsets, sizes, executable
+Columns = tuple[list[str], list[int], list[int], list[int]]  # paths, offsets, sizes, executable
 
 
-def unpack_tarball(content: memoryview) -> ArchiveFiles:
+def unpack_tarball(content: memoryview, scratch: str) -> ArchiveFiles:
     if not (columns := plain_tar(tar := _inflated(content))):
-        tar, columns = scanned(content)
+        tar, columns = scanned(content, scratch)
     paths, offsets, sizes, executable = columns
 
     def read(places: Sequence[int]) -> list[Content]:
@@ -60,11 +61,11 @@ def plain_tar(tar: memoryview) -> Columns | None:
     return None
 
 
-def scanned(content: memoryview) -> tuple[memoryview, Columns]:
+def scanned(content: memoryview, scratch: str | None = None) -> tuple[memoryview, Columns]:
     from keelmirror.ecosystems.npm.tarball import ScanLimits, open_tarball
 
     chunks = (bytes(content[at : at + _STEP]) for at in range(0, len(content), _STEP))
-    with open_tarball(chunks, ScanLimits(len(content))) as tarball:
+    with open_tarball(chunks, ScanLimits(len(content)), scratch) as tarball:
         if not tarball.is_whole or not tarball.is_tar:
             raise KeelError(f"the archive is damaged or cut short ({tarball.damage})")
         tar = tarball.view()
@@ -80,7 +81,7 @@ def scanned(content: memoryview) -> tuple[memoryview, Columns]:
         [path for path, _ in files],
         [it.offset for _, it in files],
         [it.sizes[0] for _, it in files],
-        [bool(it.mode & 0o111) for _, it in files],
+        [executable_code(it.mode) for _, it in files],
     )
 
 

@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import os
 import re
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -31,6 +32,7 @@ from keelmirror.install.store.package import (
     Table,
     discard,
     remove,
+    store_error,
     unfinished,
 )
 from keelmirror.install.store.spares import SPARES, PackageUse, SparePackage, Spares, stamps_of
@@ -53,25 +55,41 @@ Job = TypeVar("Job", files.Check, files.Placing, files.NewEntry, files.Move)
 class Store:
     """To add, find or link, enter it. Many processes may, and nothing is erased meanwhile."""
 
-    def __init__(self, home: Path, spares: Spares | None = None, threads: int = 0) -> None:
+    def __init__(
+        self, home: Path, spares: Spares | None = None, threads: int = 0, timeout: float = 30
+    ) -> None:
+        self._timeout = timeout
         self._folder, self.spares = str(home / "store"), spares
+        self.spares_go_to = ""  # a folder of the install's own, in which they are checked
         self._thread_count = threads or len(os.sched_getaffinity(0))
         self.to_erase: list[bytes] = []  # on leaving, unless another install is in it then
         self.unpacked: list[Package] = []  # which count towards the estimate on leaving
 
     def __enter__(self) -> Self:
-        os.makedirs(self._folder, exist_ok=True)
-        self._lock = os.open(f"{self._folder}/{IN_USE}", os.O_RDONLY | os.O_CREAT, 0o666)
-        fcntl.flock(self._lock, fcntl.LOCK_SH)
         try:
+            os.makedirs(self._folder, exist_ok=True)
+            self._lock = os.open(f"{self._folder}/{IN_USE}", os.O_RDONLY | os.O_CREAT, 0o666)
+        except OSError as error:
+            raise store_error(f"write to {self._folder}", error) from None
+        try:
+            self._share_lock()
             os.mkdir(probe := unfinished(self._folder))
             self._mode = os.stat(probe).st_mode & 0o777  # os.umask would change it for every thread
             os.rmdir(probe)
         except OSError as error:
             os.close(self._lock)
-            raise KeelError(f"cannot write to {self._folder}: {error.strerror}") from None
+            raise store_error(f"write to {self._folder}", error) from None
         self._threads = ThreadPoolExecutor(self._thread_count)
         return self
+
+    def _share_lock(self) -> None:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            with suppress(BlockingIOError):
+                return fcntl.flock(self._lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            if time.monotonic() > deadline:
+                raise TimeoutError(0, f"another process has been erasing for {self._timeout:g} s")
+            time.sleep(0.01)
 
     def __exit__(self, *_: object) -> None:
         self._threads.shutdown()
@@ -109,9 +127,8 @@ class Store:
 
     def find(self, digests: Collection[bytes]) -> dict[bytes, Package]:
         """Those that are here, and just as they were unpacked."""
-        found: dict[bytes, Package] = (
-            {it.digest: it for it in self.spares.take(digests)} if self.spares else {}
-        )
+        spares = self.spares.take(digests, self.spares_go_to) if self.spares else []
+        found: dict[bytes, Package] = {it.digest: it for it in spares}
         packages = [it for digest in digests if digest not in found and (it := self._load(digest))]
         checks = [(it.digest, check) for it in packages for check in it.checks()]
         results = self._in_batches(files.check_files, [check for _, check in checks])
@@ -162,9 +179,7 @@ class Store:
         except KeelError as error:
             raise KeelError(f"{entry.filename} cannot be installed: {error}") from None
         except OSError as error:
-            raise KeelError(
-                f"cannot store {entry.filename} in {self._folder}: {error.strerror}"
-            ) from None
+            raise store_error(f"store {entry.filename} in {self._folder}", error) from None
 
     def link(self, jobs: Sequence[tuple[Package, Placement, str]]) -> None:
         """Put each package's files in a folder, which is made if need be."""

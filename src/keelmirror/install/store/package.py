@@ -24,6 +24,7 @@ from keelmirror.install.store.files import FILE_COST, Check, Placing
 FORMAT = 1
 TABLE, UNFINISHED = "table", "."
 PART_BYTES = 8 << 20
+_LOCK_SECONDS = 30
 _TOP = re.compile(rb"\0([^/\0]+)")
 
 Map = Callable[[Callable[[Any], Any], Sequence[Any]], Any]
@@ -55,6 +56,15 @@ class StoreChanged(KeelError):
     def __init__(self, package: "Package | None" = None) -> None:
         what = f"the stored {package.table.archive}" if package else "the store"
         super().__init__(f"{what} changed during the install: try again")
+
+
+class StoreFull(KeelError):
+    """Its disk has no room."""
+
+
+def store_error(what: str, error: OSError) -> KeelError:
+    is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return (StoreFull if is_full else KeelError)(f"cannot {what}: {error.strerror}")
 
 
 class Package:
@@ -118,7 +128,8 @@ class Package:
         except OSError as error:
             if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
                 raise
-            with locked(Path(os.path.dirname(folder), "replacing.lock")):
+            deadline = time.monotonic() + _LOCK_SECONDS
+            with locked(Path(os.path.dirname(folder), "replacing.lock"), deadline=deadline):
                 # Another run may be placing a sound one, which therefore stays.
                 if (other := self.load(folder, self.digest)) and other.is_sound():
                     other.hashes.update(self.hashes)
@@ -196,6 +207,15 @@ class Package:
     def empty_folders(self) -> Sequence[str]:
         return self.table.empty_folders
 
+    def partial_modes(self) -> Mapping[str, int]:
+        return {
+            path: 0o666 | code
+            for part in self.table.parts
+            if max(part.executable, default=0) > 1
+            for path, code in zip(part.paths.decode().split("\0"), part.executable, strict=True)
+            if code > 1
+        }
+
     def named(self, name: str) -> list[str]:
         if not any(name.encode() in part.paths for part in self.table.parts):
             return []
@@ -231,7 +251,10 @@ class Package:
             lambda places: [contents[it] for it in places],
         )
         table = Table(self.table.archive, {})
-        return Package.write(self._attached(name), self.digest, table, archive)
+        try:
+            return Package.write(self._attached(name), self.digest, table, archive)
+        except OSError as error:
+            raise store_error(f"write to {self.folder}", error) from None
 
 
 def _parts(places: Sequence[int], sizes: Sequence[int]) -> Iterator[Sequence[int]]:

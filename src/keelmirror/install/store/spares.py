@@ -6,7 +6,6 @@ Only the process that made a spare knows those times. So none outlives a power c
 
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from threading import Lock
@@ -22,7 +21,6 @@ from keelmirror.install.store.package import Package, StoreChanged
 
 SPARES, LAST_INSTALL = "spares", "last-install"  # in the store's folder
 FEWEST_FILES = 1000  # in a tree that is worth them
-CHECKING_THREADS, CHECKED_AHEAD = 3, 2000
 KEPT_READ_BYTES = 1 << 20
 
 
@@ -83,11 +81,12 @@ class SparePackage(Package):
     def __init__(self, package: Package, use: PackageUse, folder: str, mode: int) -> None:
         super().__init__(package.folder, package.digest, package.table)
         self.stamp, self._is_checked = list[int](), False
+        self._place = os.fsencode(folder)
         self._folders: dict[Selection, list[bytes]] = {}
         self.filled: list[Placing] = []
         for number, selection in enumerate(use.selections):
-            self._folders.setdefault(selection, []).append(os.fsencode(to := f"{folder}/{number}"))
-            self.filled += self.placings(Placement("", *selection), to, mode)
+            self._folders.setdefault(selection, []).append(b"/%d" % number)
+            self.filled += self.placings(Placement("", *selection), f"{folder}/{number}", mode)
         _ = self.top_names  # which takes an install a while
         self._contents = {
             path: package.read(path)
@@ -95,9 +94,19 @@ class SparePackage(Package):
             if path in package and os.path.getsize(package.path(path)) <= KEPT_READ_BYTES
         }
 
+    def move(self, to: str) -> bool:
+        """The folder around its spares, so their ctimes stay. False if that has gone."""
+        old, self._place = self._place, os.fsencode(to)
+        self.filled = [it._replace(to=self._place + it.to[len(old) :]) for it in self.filled]
+        try:
+            os.rename(old, to)
+        except OSError:
+            return False
+        return True
+
     def take_spare(self, placement: Placement) -> bytes | None:
         if folders := self._folders.get(Selection.of(placement)):
-            return folders.pop()
+            return self._place + folders.pop()
         self._check()
         return None
 
@@ -132,23 +141,11 @@ class Spares:
         self.ready: dict[bytes, SparePackage] = {}
         self.installs = 0  # under way. None is made meanwhile
         self.making = Lock()
-        self._unchanged: list[Future[set[SparePackage]]] = []  # when an install last began
-        self._threads = ThreadPoolExecutor(CHECKING_THREADS)
 
-    def look_ahead(self) -> None:
-        """As an install begins, so that other cores check the newest while it plans."""
-        spares = [*self.ready.values()][-CHECKED_AHEAD:]
-        parts = (spares[at::CHECKING_THREADS] for at in range(CHECKING_THREADS))
-        self._unchanged = [self._threads.submit(_unchanged, part) for part in parts if part]
-
-    def take(self, digests: Iterable[bytes]) -> list[SparePackage]:
-        """Those that nothing has changed."""
+    def take(self, digests: Iterable[bytes], to: str = "") -> list[SparePackage]:
+        """Those that nothing has changed. They first go `to` where no cleaner of a home looks."""
         with self.making:
-            spares = {self.ready.pop(it) for it in digests if it in self.ready}
-        found = {it for each in self._unchanged if spares for it in spares & each.result()}
-        return [*found, *_unchanged([*spares - found])]
-
-
-def _unchanged(spares: Sequence[SparePackage]) -> set[SparePackage]:
-    stamps = zip(spares, stamps_of(spares) if spares else (), strict=True)
-    return {it for it, stamp in stamps if it.stamp == stamp}
+            spares = [self.ready.pop(it) for it in digests if it in self.ready]
+        spares = [it for it in spares if not to or it.move(f"{to}/{it.digest.hex()}")]
+        stamps = zip(spares, stamps_of(spares) if spares else (), strict=True)
+        return [it for it, stamp in stamps if it.stamp == stamp]

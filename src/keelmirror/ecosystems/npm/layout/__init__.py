@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 from keelmirror.ecosystems.layout import InstallRequest, Layout
 from keelmirror.ecosystems.npm.layout.project import JsProject, NotUnderstood
+from keelmirror.ecosystems.npm.project import NpmProject
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.npm.layout.npm_tree import NpmLayout
@@ -19,6 +20,9 @@ def plan_install(request: InstallRequest) -> Layout | None:
             break
     else:
         return None
+    if root != request.folder and NpmProject(request.folder).root != root:
+        return None  # that lockfile is another project's
+    request.lock(root / "node_modules")
     project = JsProject(request, root)
     kind: type[NpmLayout | PnpmLayout]
     if PNPM_LOCK in found and (found == [PNPM_LOCK] or project.manager[0] != "npm"):

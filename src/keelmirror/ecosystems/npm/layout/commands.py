@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Protocol
 
@@ -60,9 +60,10 @@ def with_unix_shebang(script: bytes) -> bytes | None:
     return line[1] + script[line.end() - 1 :] if line else None
 
 
-def make_runnable(path: Path) -> None:
-    """What installers do to a command in one of the project's own folders."""
-    if (mode := path.stat().st_mode) & 0o111 != 0o111:
-        path.chmod(mode | 0o111)
-    if fixed := with_unix_shebang(path.read_bytes()):
-        path.write_bytes(fixed)
+def make_runnable(paths: Iterable[Path]) -> None:
+    """What installers do to the commands in the project's own folders."""
+    for path in paths:
+        if (mode := path.stat().st_mode) & 0o111 != 0o111:
+            path.chmod(mode | 0o111)
+        if fixed := with_unix_shebang(path.read_bytes()):
+            path.write_bytes(fixed)

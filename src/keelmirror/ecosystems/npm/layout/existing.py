@@ -56,6 +56,7 @@ class ExistingTree:
         }
         self.scripted = self._new.scripted = self._old.scripted & self.kept  # a layout adds others
         self._left: set[str] = set()
+        self.strays: list[str] = []  # what `update` has found that only the installer may touch
 
     def leave(self, units: Iterable[str]) -> None:
         """The installer fills these, wholly or in part. So they stay neither now nor next time."""
@@ -97,7 +98,7 @@ class ExistingTree:
 
         All else goes from the folders that the installer has `emptied`, but for its `state` files.
         Elsewhere what keel has not laid stays if it is hidden or below a `shared` folder, and
-        otherwise only the installer knows what becomes of it.
+        otherwise it is a stray, in whose place nothing is staged.
         """
         stay, remove = set(self.kept), []
         pending = [it for it in self._modules if os.path.isdir(f"{self._base}/{it}")]
@@ -121,15 +122,20 @@ class ExistingTree:
                     continue
                 elif is_emptied or self._is_installed(entry, path, planned):
                     remove.append(path)
-                elif path in planned or path in parents:
-                    raise NotUnderstood(f"keel did not lay {path}, which is in a package's way")
-                elif not (_is_hidden(entry) or path.startswith(shared)):
-                    raise NotUnderstood(f"keel did not lay {path}")
+                elif (
+                    path in planned
+                    or path in parents
+                    or not (_is_hidden(entry) or path.startswith(shared))
+                ):
+                    self.strays.append(path)
+        if taken := tuple(f"{it}/" for it in self.strays):
+            stay.update(it for it in (*links, *programs) if f"{it}/".startswith(taken))
         tree.add(
             {path: it for path, it in links.items() if path not in stay},
             {path: it for path, it in programs.items() if path not in stay},
         )
-        self._is_changed = bool(remove) or len(stay) < len(self._units) + len(links) + len(programs)
+        wanted = len(self._units) + len(links) + len(programs)
+        self._is_changed = bool(remove or self.strays) or len(stay) < wanted
         return remove
 
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:

@@ -26,6 +26,7 @@ from keelmirror.ecosystems.semver_ranges import intersect, intervals, satisfies
 DEV, OPTIONAL, PEER, DEV_OPTIONAL, EXTRANEOUS = 1, 2, 4, 8, 16
 _OPTIONAL = OPTIONAL | DEV_OPTIONAL
 _OPTIONAL_PEER = PEER | _OPTIONAL | EXTRANEOUS
+_PRUNES_PEERS = ">=11.17.0"  # the oldest that the trees were compared with
 _OVERRIDE_KEY = re.compile(rf"({NAME})(?:@(.*))?")
 _IS_NAME = re.compile(NAME).fullmatch
 
@@ -94,6 +95,11 @@ class NpmGraph:
         for place in [it for it, own in flags.items() if not own & EXTRANEOUS]:
             if (parent := self.parents[place]) and flags.get(parent, -1) & EXTRANEOUS:
                 raise NotUnderstood(f"the lockfile needs {place}, but not the package around it")
+        # Whether npm installs what is only an optional peer has changed within version 11.
+        if peers := [place for place, own in flags.items() if own & EXTRANEOUS]:
+            version = self._project.machine.version("npm")
+            if version and not satisfies(version, _PRUNES_PEERS, True):
+                raise NotUnderstood(f"npm {version} may install the optional peer {min(peers)}")
         return {place: own for place, own in flags.items() if not own & EXTRANEOUS}
 
     def _edges(self, place: str) -> list[Edge]:

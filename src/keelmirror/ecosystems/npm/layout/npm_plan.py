@@ -35,10 +35,12 @@ class NpmPlan(msgspec.Struct):
     bundled: dict[str, list[str]] = {}  # places that a place's archive fills too
     scripted: set[str] = set()  # places with install scripts, and those within them
     foreign: set[str] = set()  # likewise, those whose packages come from no registry
+    sources: list[str] = []  # where those come from
     folders: list[str] = []  # the project's own
     members: list[str] = []  # those of them that are workspaces
     links: dict[str, str] = {}  # from places to such folders
     commands: dict[str, dict[str, str]] = {}  # of each place. The first with a name gets it
+    contested: set[str] = set()  # the places that have a command's name in common with another
     hidden: bytes = b""  # the hidden lockfile's `packages`
 
 
@@ -95,12 +97,19 @@ class NpmPlanner:
                 plan.nested.setdefault(parent, []).append(f"{place[len(parent) + 1 :]}/")
             if self._graph.is_foreign(place):
                 plan.foreign.add(place)
+                plan.sources.append(str(package.resolved))
             elif not package.link:
                 archives.add(*self._source(place), place, bool(self._graph.flags[place] & OPTIONAL))
         for place, outer in product(plan.inner, (plan.scripted, plan.foreign)):
             if parents[place] in outer:
                 outer.add(place)
         plan.archives, plan.members = archives.all(), [*self._graph.workspaces.values()]
+        for rivals in _rivals(commands):  # which of them wins decides whose file is executable
+            for place in rivals:
+                plan.contested.add(place)
+                if unit := units[place]:
+                    hashes = [(it, self._packages[it].integrity) for it in rivals]
+                    contents[unit].append((place, None, None, hashes))
         plan.units = {unit: fingerprint(each) for unit, each in contents.items()}
         in_order = sorted(commands, key=lambda it: (it in plan.links, collated(it)))
         plan.commands = {place: commands[place] for place in in_order}
@@ -171,6 +180,18 @@ class NpmPlanner:
                     key: True for key, flag in _FLAGS.items() if flags & flag
                 }
         return msgspec.json.format(msgspec.json.encode(entries)).replace(b"\n", b"\n  ")
+
+
+def command_link(place: str, command: str) -> str:
+    return f"{place.removesuffix(split_place(place)[1])}.bin/{command}"
+
+
+def _rivals(commands: dict[str, dict[str, str]]) -> list[list[str]]:
+    claims = defaultdict(list)
+    for place, stated in commands.items():
+        for command in stated:
+            claims[command_link(place, command)].append(place)
+    return [places for places in claims.values() if len(places) > 1]
 
 
 def _parse(name: str, text: str) -> PackageLock:

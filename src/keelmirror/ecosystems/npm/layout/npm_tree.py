@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections import Counter
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +26,12 @@ from keelmirror.ecosystems.npm.layout.commands import (
 )
 from keelmirror.ecosystems.npm.layout.existing import ExistingTree
 from keelmirror.ecosystems.npm.layout.npm_graph import split_place
-from keelmirror.ecosystems.npm.layout.npm_plan import NpmPlan, NpmPlanner, omitted_flags
+from keelmirror.ecosystems.npm.layout.npm_plan import (
+    NpmPlan,
+    NpmPlanner,
+    command_link,
+    omitted_flags,
+)
 from keelmirror.ecosystems.npm.layout.plans import kept_plan
 from keelmirror.ecosystems.npm.layout.project import (
     JsProject,
@@ -35,7 +40,7 @@ from keelmirror.ecosystems.npm.layout.project import (
     table,
     why_installer_runs,
 )
-from keelmirror.ecosystems.pins import as_node_decodes, read_bytes
+from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 
 HIDDEN_LOCKFILE = "node_modules/.package-lock.json"
 _DEFAULTS: dict[str, Any] = {
@@ -53,6 +58,8 @@ _COMPLETE = ("npm", "install", "--no-save", "--no-audit", "--no-fund", "--packag
 
 
 class NpmLayout(Layout):
+    ecosystem = "npm"
+
     def __init__(self, project: JsProject, lockfile: Path) -> None:
         self.lockfile, self.base, self.root = lockfile, project.root, project.root / "node_modules"
         self._project, request, settings = project, project.request, project.npm_settings()
@@ -85,6 +92,7 @@ class NpmLayout(Layout):
         self._places = existing.places_to_fill(plan.archives, self._kept, self._left_to_npm)
         self.archives = list(self._places)
         self._commands: dict[str, dict[str, str]] = {}  # of the packages that were staged
+        self._contestants: dict[str, tuple[StoredPackage, str]] = {}  # with the folder in it
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
@@ -93,16 +101,13 @@ class NpmLayout(Layout):
     def hand_over(self, reason: str) -> Unsupported:
         return self.unsupported(self._project.request, reason)
 
+    def local_archives(self) -> list[Holding]:
+        return self._project.local_archives(self._plan.sources)
+
     def _check_commands(self) -> None:
         """npm links the commands of what it adds last, so they would win any name."""
-        links = {
-            place: [_command_link(place, it) for it in commands]
-            for place, commands in self._plan.commands.items()
-        }
-        claims = Counter(link for each in links.values() for link in each)
-        for place in sorted(self._left_to_npm & links.keys()):
-            if any(claims[link] > 1 for link in links[place]):
-                raise NotUnderstood(f"another package has a command of {place}")
+        for place in sorted(self._left_to_npm & self._plan.contested):
+            raise NotUnderstood(f"another package has a command of {place}")
 
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         plan, name, ignores = self._plan, archive.target.project, package.named(".gitignore")
@@ -125,20 +130,29 @@ class NpmLayout(Layout):
                 if stated := plan.commands.get(inner):
                     found = {key: it for key, it in stated.items() if start + it in package}
                     self._commands[inner] = found
+                    if inner in plan.contested:
+                        self._contestants[inner] = package, start
+                        continue
                     for path in (start + it for it in found.values()):
                         executable.append(path)
                         if fixed := with_unix_shebang(package.read(path)):
                             skip.append(path)
                             tree.write(f"{place}/{path}", fixed, executable=True)
+            for path, mode in package.partial_modes().items():
+                is_skipped = path in skip or path.startswith(
+                    tuple(it for it in skip if it[-1] == "/")
+                )
+                if not (is_skipped or path in executable):
+                    skip.append(path)
+                    tree.write_with_mode(f"{place}/{path}", package.read(path), mode)
             tree.link(package, Placement(place, "", skip, executable))
 
     def finish(self, tree: StagedTree) -> TreeChanges:
-        folders, (links, own_commands) = self._plan.folders, self._links()
+        folders, (links, own_commands) = self._plan.folders, self._links(tree)
         emptied = tuple(f"{_modules_of(it)}/" for it in ("", *self._plan.members))
-        try:
-            remove = self._existing.update(tree, links, {}, [HIDDEN_LOCKFILE], emptied)
-        except NotUnderstood as doubt:
-            raise self.hand_over(str(doubt)) from None
+        remove = self._existing.update(tree, links, {}, [HIDDEN_LOCKFILE], emptied)
+        if strays := self._existing.strays:
+            raise self.hand_over(f"keel did not lay {min(strays)}")
         if self._plan.units or self._plan.links:
             tree.write(HIDDEN_LOCKFILE, self._hidden_lockfile())
         scripted, commands = [split_place(it)[1] for it in self._unbuilt], []
@@ -150,16 +164,12 @@ class NpmLayout(Layout):
             commands.append(
                 InstallerCommand((*_COMPLETE, *_options(self._project.request)), reason)
             )
-
-        def settle() -> None:
-            for path in own_commands:
-                make_runnable(path)
-
+        settle = partial(make_runnable, own_commands)
         dropped = [split_place(it)[1] for it in self._existing.dropped()]
         committing = self._existing.committing
         return TreeChanges(remove, [HIDDEN_LOCKFILE], dropped, commands, settle, (), committing)
 
-    def _links(self) -> tuple[dict[str, str], list[Path]]:
+    def _links(self, tree: StagedTree) -> tuple[dict[str, str], list[Path]]:
         """To folders and to commands. With them, the commands in the project's own folders."""
         plan, own_commands = self._plan, []
         settled = (self._kept & plan.inner.keys()) | self._left_to_npm
@@ -177,7 +187,13 @@ class NpmLayout(Layout):
                 own_commands += [files.folder / it for it in commands.values() if place in links]
             name = split_place(place)[1]
             for command, path in commands.items():
-                links.setdefault(_command_link(place, command), f"../{name}/{path}")
+                if (link := command_link(place, command)) in links:
+                    continue
+                links[link] = f"../{name}/{path}"
+                if place in self._contestants:
+                    package, start = self._contestants[place]
+                    script = package.read(start + path)
+                    tree.write(f"{place}/{path}", with_unix_shebang(script) or script, True)
         return links, own_commands
 
     def _hidden_lockfile(self) -> bytes:
@@ -196,10 +212,6 @@ class NpmLayout(Layout):
 
 def _modules_of(folder: str) -> str:
     return os.path.join(folder, "node_modules")
-
-
-def _command_link(place: str, command: str) -> str:
-    return f"{place.removesuffix(split_place(place)[1])}.bin/{command}"
 
 
 def _check_project(project: JsProject) -> None:

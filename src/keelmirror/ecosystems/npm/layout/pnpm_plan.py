@@ -73,6 +73,7 @@ class PnpmPlan(msgspec.Struct):
     foreign: set[str]  # the keys that only pnpm can fill: patched, or from no registry
     bound: set[str]  # with those whose links or commands depend on them
     current: bytes  # the lockfile, less what is left out. Empty if that is nothing
+    sources: list[str]  # where the foreign ones come from
 
 
 class PnpmPlanner:
@@ -120,6 +121,7 @@ class PnpmPlanner:
             b""
             if is_whole
             else current_lockfile(self._lock.document, graph.reached, self._pnpm.kinds),
+            [str(graph.slots[key].package.resolution.get("tarball", "")) for key in foreign],
         )
 
     def _is_skipped(self, package: PnpmPackage, is_optional: bool) -> bool:

@@ -79,6 +79,8 @@ class PnpmProject:
                 check_defaults(self.settings, _POLICIES)
             except NotUnderstood as reason:
                 raise NotUnderstood(f"{reason}, and trust-lockfile is not set") from None
+        self.has_default_age = self.major > 10 and not self.settings.get("trust-lockfile")
+        self.has_default_age &= self.settings.get("minimum-release-age") is None
         if any((project.root / f".pnpmfile.{it}").exists() for it in ("cjs", "mjs")):
             raise NotUnderstood("the project has a .pnpmfile")
         project.check_dev_engines("pnpm")

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -39,23 +40,26 @@ from keelmirror.ecosystems.npm.layout.project import (
     INSTALL_SCRIPTS,
     JsProject,
     Manifest,
-    NotUnderstood,
     table,
     why_installer_runs,
 )
 from keelmirror.ecosystems.npm.layout.shims import PackageCommand, read_commands, shim
 from keelmirror.ecosystems.npm.pnpm_lock import NEEDS
-from keelmirror.ecosystems.pins import as_node_decodes, read_bytes
+from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
+from keelmirror.verify.leaves import Entry
 
 MODULES_STATE, CURRENT_LOCKFILE = "node_modules/.modules.yaml", f"{VIRTUAL_STORE}/lock.yaml"
 _WORKSPACE_STATE = "node_modules/.pnpm-workspace-state-v1.json"
 _HOISTED = f"{VIRTUAL_STORE}/node_modules"
+_DEFAULT_AGE_SECONDS = 24 * 3600
 
 # Commands, each with the folder of its package.
 Offered = list[tuple[str, PackageCommand]]
 
 
 class PnpmLayout(Layout):
+    ecosystem = "npm"
+
     def __init__(self, project: JsProject, lockfile: Path) -> None:
         self.lockfile, self.base, self.root = lockfile, project.root, project.root / "node_modules"
         self._project, self._lock, request = project, read_bytes(lockfile), project.request
@@ -92,6 +96,14 @@ class PnpmLayout(Layout):
 
     def hand_over(self, reason: str) -> Unsupported:
         return self.unsupported(self._project.request, reason)
+
+    def local_archives(self) -> list[Holding]:
+        return self._project.local_archives(self._plan.sources)
+
+    def check(self, entry: Entry) -> None:
+        """pnpm knows the exceptions to its minimum age, so it is asked about a young release."""
+        if self._pnpm.has_default_age and entry.published > time.time() - _DEFAULT_AGE_SECONDS:
+            raise self.hand_over(f"{entry.project}@{entry.version} is under a day old")
 
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         def listing() -> list[str]:
@@ -225,12 +237,13 @@ class PnpmLayout(Layout):
             links |= self._links(modules, (public if folder == "." else {}) | needs)
         files |= self._shared_shims()
         members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
-        try:
-            remove = self._existing.update(
-                tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
-            )
-        except NotUnderstood as doubt:
-            raise self.hand_over(str(doubt)) from None
+        remove = self._existing.update(
+            tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
+        )
+        # pnpm takes the packages that it finds on trust, so it gets only the strays if it can.
+        strays = self._existing.strays
+        if VIRTUAL_STORE in strays:
+            raise self.hand_over(f"keel did not lay {VIRTUAL_STORE}")
         scripted = [
             it for it in plan.importers if self._project.has_scripts(it, self._pnpm.major < 12)
         ]
@@ -249,19 +262,13 @@ class PnpmLayout(Layout):
         names += ["the project" if it == "." else it for it in scripted if self._runs_scripts]
         commands = []
         # pnpm adds what is missing, and runs its scripts and the project's.
-        if reason := why_installer_runs(names, (self._slots[key].name for key in plan.foreign)):
+        reason = why_installer_runs(names, (self._slots[key].name for key in plan.foreign))
+        if reason := reason or (f"keel did not lay {min(strays)}" if strays else ""):
             # Its cache of builds lacks what a script has written outside of its own package.
             argv = (*_frozen_install(self._project.request), "--config.side-effects-cache=false")
             commands.append(InstallerCommand(argv, reason, {"pnpm_config_trust_lockfile": "true"}))
-
-        def settle() -> None:
-            if commands:  # `keel run` has a store of its own, and a plain pnpm would start afresh
-                from keelmirror.ecosystems.npm.installers.pnpm import name_store
-
-                name_store(self.base / MODULES_STATE, os.path.dirname(state["storeDir"]))
-            for path in self._own_commands:
-                make_runnable(path)
-
+        store = os.path.dirname(state["storeDir"]) if commands else ""
+        settle = partial(_settle, self.base / MODULES_STATE, store, self._own_commands)
         dropped = [it.rpartition("/")[2].replace("+", "/", 1) for it in self._existing.dropped()]
         committing = self._existing.committing
         return TreeChanges(remove, markers, dropped, commands, settle, (), committing)
@@ -302,6 +309,14 @@ class PnpmLayout(Layout):
             "allowBuilds": self._pnpm.settings.get("allow-builds") if major > 10 else None,
         }
         return {key: value for key, value in state.items() if value is not None}
+
+
+def _settle(state: Path, store: str, own_commands: list[Path]) -> None:
+    if store:  # `keel run` has a store of its own, and a plain pnpm would start afresh
+        from keelmirror.ecosystems.npm.installers.pnpm import name_store
+
+        name_store(state, store)
+    make_runnable(own_commands)
 
 
 def _manifest(text: bytes) -> Manifest:

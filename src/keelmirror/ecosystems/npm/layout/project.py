@@ -11,7 +11,8 @@ import msgspec
 from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.npm.layout.machine import NodePlatform
 from keelmirror.ecosystems.npm.project import members_of
-from keelmirror.ecosystems.pins import as_node_decodes, read_bytes
+from keelmirror.ecosystems.npm.specs import local_tarball
+from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.ecosystems.semver_ranges import satisfies
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
@@ -72,6 +73,14 @@ class JsProject:
         """Those that an installer runs before it changes the tree, or because it did."""
         for name in filter(table(self.manifest().get("scripts")).get, names):
             raise NotUnderstood(f"the project has a {name} script")
+
+    def local_archives(self, specs: Iterable[str]) -> list[Holding]:
+        """The tarballs among the places that a lockfile names."""
+        if not (paths := [self.root / it for it in map(local_tarball, specs) if it]):
+            return []
+        from keelmirror.ecosystems.npm.holdings import local_files
+
+        return local_files(paths)
 
     def is_absent(self, name: str, version: str) -> bool:
         absent = self.request.absent

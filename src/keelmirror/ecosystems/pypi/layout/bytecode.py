@@ -3,7 +3,7 @@
 import marshal
 import os
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import local
@@ -15,9 +15,17 @@ from keelmirror.errors import KeelError
 BATCH = 16  # files
 
 
+def dated(bytecode: bytes, mtime_ns: int) -> bytes:
+    """Valid for a source file with this time, unless it goes by the source's hash."""
+    if any(bytecode[4:8]):
+        return bytecode
+    return bytecode[:8] + (mtime_ns // 10**9 & 0xFFFFFFFF).to_bytes(4, "little") + bytecode[12:]
+
+
 class Compiler:
-    def __init__(self, interpreter: Interpreter, installer: str, by_hash: bool) -> None:
-        self._interpreter, self._installer, self._by_hash = interpreter, installer, by_hash
+    def __init__(self, interpreter: Interpreter, installer: str, env: Mapping[str, str]) -> None:
+        self._interpreter, self._installer, self._env = interpreter, installer, env
+        self._by_hash = by_hash = bool(env.get("SOURCE_DATE_EPOCH"))
         self._name = (
             f"pyc-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"
         )
@@ -62,7 +70,9 @@ class Compiler:
     def _run(self, batch: Sequence[tuple[str, str, bool]]) -> list[bytes]:
         if not (process := getattr(self._own, "process", None)):
             argv = [self._interpreter.executable, *IN_TARGET_PYTHON, "compile", self._installer]
-            process = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            process = subprocess.Popen(
+                argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=self._env
+            )
             self._processes.append(process)
             self._own.process = process
         assert process.stdin and process.stdout

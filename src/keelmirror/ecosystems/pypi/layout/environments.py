@@ -45,9 +45,9 @@ class Distribution(NamedTuple):
         is_direct = os.path.exists(f"{self.folder}/direct_url.json")
         return not is_direct and PyPI().release_id(self.version) == PyPI().release_id(version)
 
-    def files(self, site: str) -> set[str]:
+    def files(self, site: str, record: str | None = None) -> set[str]:
         """Those of its RECORD, from the environment's root."""
-        rows = RecordFile(self.read("RECORD")).rows
+        rows = RecordFile(self.read("RECORD") if record is None else record).rows
         return {os.path.normpath(f"{site}/{it}") if it[:1] != "/" else it for it in rows}
 
 
@@ -128,7 +128,11 @@ class VirtualEnvironment:
         import tempfile
 
         skeleton: Skeleton = []
-        with tempfile.TemporaryDirectory() as scratch:
+        # The agent's own TMPDIR is that of an earlier command, and may be gone.
+        places = self._request.env.get("TMPDIR") or "/tmp", "/tmp", "."
+        folders = (self._request.folder / it for it in places)
+        parent = next((it for it in folders if os.access(it, os.W_OK)), self._request.home)
+        with tempfile.TemporaryDirectory(dir=parent) as scratch:
             output_of(self._request, *self._maker, root := f"{scratch}/{_PLACE}")
             if not os.path.isdir(f"{root}/{self.site}"):
                 raise NeedsInstaller(f"{self._maker[0]} makes no environment with {self.site}")

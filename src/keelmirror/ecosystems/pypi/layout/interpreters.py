@@ -4,7 +4,7 @@ import marshal
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property
 
@@ -96,17 +96,28 @@ class Interpreter:
         pairs += [(f"py3{minor}", "none") for minor in (self.minor, "", *older)]
         return {pair: rank for rank, pair in enumerate(pairs)}
 
+    def pips_wheel(self, filenames: Collection[str]) -> str | None:
+        """Newer pips rank a wheel for plain Linux above manylinux, and older ones below it."""
+        best, platforms = self.best_wheel(filenames), self._platforms
+        other = self._best(filenames, platforms | {f"linux_{os.uname().machine}": -1})
+        if other != best:
+            raise NeedsInstaller(f"it depends on pip's version whether it takes {other}")
+        return best
+
     def best_wheel(self, filenames: Iterable[str]) -> str | None:
         """By its tags, and then by its build number."""
+        return self._best(filenames, self._platforms)
+
+    def _best(self, filenames: Iterable[str], platforms: Mapping[str, int]) -> str | None:
         best, best_rank = None, None
         for filename in filenames:
             parts = filename.removesuffix(".whl").split("-")
             if len(parts) not in (5, 6) or not filename.endswith(".whl"):
                 continue
             ranks = [
-                (platform != "any", -self._abis[python, abi], -self._platforms[platform])
+                (platform != "any", -self._abis[python, abi], -platforms[platform])
                 for platform in parts[-1].split(".")
-                if platform in self._platforms
+                if platform in platforms
                 for python in parts[-3].split(".")
                 for abi in parts[-2].split(".")
                 if (python, abi) in self._abis and (platform != "any" or abi == "none")

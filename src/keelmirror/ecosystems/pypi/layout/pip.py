@@ -46,6 +46,7 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     arguments += ["--only-binary=:all:"] * request.ignore_scripts
     builds = partial(unavoidable_build, request, files, root, interpreter)
     fallback = Fallback([*commands, (*pip, *arguments)], builds if request.ignore_scripts else None)
+    request.lock(root)
     finish_removal(root)
     with fallback.on_doubt():
         maker = (interpreter.executable, "-Im", "venv", "--without-pip", "--prompt", PROMPT)
@@ -78,7 +79,9 @@ def _choose_environment(request: InstallRequest) -> tuple[Path, Interpreter, boo
             return Path(named.executable).parents[1], named, False
     active = request.env.get("VIRTUAL_ENV")
     root = Path(os.path.abspath(request.folder / active)) if active else local
-    finish_removal(root)
+    if root.is_dir():
+        request.lock(root)
+        finish_removal(root)
     if existing := interpreter_in(request, root):
         is_named = not named or os.path.samefile(named.executable, existing.executable)
         if not is_named or not allows(specifiers or "", existing.release):
@@ -120,6 +123,7 @@ class PipLayout(PythonLayout):
         compiles = inputs.compiles if request.bytecode is None else request.bytecode
         super().__init__(request, files[0], environment, style, fallback, compiles)
         self.left_to_installer.update(inputs.others)
+        self.places, self._doubts = inputs.places, list[NeedsInstaller]()
         self._lacking: set[str] = set()  # pins of which the catalog has no file that will do
         self._versions = {name: pin.version for name, pin in inputs.pins.items()}
         self.archives = [self._archive(name, pin) for name, pin in inputs.pins.items()]
@@ -157,9 +161,14 @@ class PipLayout(PythonLayout):
                 order = PyPI().version_order
                 newest = max(filter(None, map(order, versions)), default=None)
                 names = [it for it in names if order(by_name[it].entry.version) == newest]
+        try:
+            self.environment.interpreter.pips_wheel(names)
+        except NeedsInstaller as doubt:
+            self._doubts.append(doubt)
         if not (filename := best_wheel(names) or max(names, default="")):
             self.left_to_installer.add(name)
             self._lacking.add(name)
+            self._sdists[name] = pin.version
             return None
         entry = by_name[filename].entry
         self._versions[name] = entry.version
@@ -171,6 +180,8 @@ class PipLayout(PythonLayout):
 
     def install_order(self) -> list[str]:
         """Dependencies first. It raises NeedsInstaller unless the pins are closed and agree."""
+        if self._doubts:
+            raise self._doubts[0]
         lacking = self._lacking & self.environment.installed.keys()
         if lacking and not self.request.ignore_scripts:
             raise NeedsInstaller(f"the installed {min(lacking)} is from no file of the catalog")

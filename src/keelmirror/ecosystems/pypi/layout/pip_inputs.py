@@ -34,12 +34,14 @@ _DEPENDENCY = re.compile(
 )
 _PINNED = re.compile(r"==\s*+([0-9][\w.!+-]*+)\s*+")
 _AGENT = re.compile(r"http://127\.0\.0\.1:[0-9]+/pypi/simple")
+_KEELS_PYTHON = "keel-python"  # what `keel run` sets PIP_PYTHON to, which starts pip's own Python
 # Those that matter only to resolving, building, downloading or output.
 _HARMLESS = re.compile(
     r"(client-)?cert|(default-)?timeout|(resume-)?retries|proxy|trusted-host|keyring-provider|pre"
     r"|(no-)?cache-dir|disable-pip-version-check|no-(input|color|warn-.*|python-version-warning)"
     r"|progress-bar|quiet|verbose|log|root-user-action|require-v(irtual)?env|exists-action|src"
     r"|break-system-packages|prefer-binary|config-file|no-build-isolation|build-constraint|format"
+    r"|upgrade-strategy"  # without --upgrade
 )
 
 
@@ -72,6 +74,7 @@ class PipInputs:
         self._values = {**self._interpreter.markers, "extra": ()}
         self.pins: dict[str, PinnedRelease] = {}
         self.others: list[str] = []  # source trees, commits and archives with an address
+        self.places: list[Path] = []  # of those that are on this machine
         self.constraints: list[Dependency] = []
         self.compiles = self.checks_dependencies = True
         self._needs_hashes, self._indexes = False, list[str]()
@@ -126,6 +129,8 @@ class PipInputs:
             self.compiles = is_on  # pip gives both names the same meaning in its settings
         elif option == "--no-deps":
             self.checks_dependencies = not is_on
+        elif option == "--python" and os.path.basename(value) == _KEELS_PYTHON:
+            pass
         elif option != "--only-binary" and not _HARMLESS.fullmatch(option[2:]):
             raise NeedsInstaller(f"pip's option {option[:80]} is set")
 
@@ -142,6 +147,8 @@ class PipInputs:
                 asked = parse_requirement(line.value)
                 if (place := local_path(asked.place, self._request.folder)) and not place.exists():
                     raise NeedsInstaller(f"{line.written[:80]!r} is no requirement, path or URL")
+                if place and holds(line.value.partition(";")[2], self._values):
+                    self.places.append(place)
                 self.others.append(asked.project or re.split("[ @]", line.written)[0])
             elif holds(needed.marker, self._values):
                 hashes = checkable(it.partition(":")[::2] for it in line.hashes)
@@ -184,7 +191,7 @@ class PipInputs:
                 raise NeedsInstaller(f"{name} is for another Python")
             remote = {it.filename: it for it in files if it.url.startswith("http")}
             sdist = next((it for it in remote if version and not it.endswith(".whl")), None)
-            filename = self._interpreter.best_wheel(it.filename for it in files) or sdist or ""
+            filename = self._interpreter.pips_wheel([it.filename for it in files]) or sdist or ""
             if "archive" in fields or filename not in remote:
                 self.others.append(normal_name(name))
             elif hashes := checkable(remote[filename].hashes.items())[:1]:

@@ -1,13 +1,23 @@
 """Which of an environment's packages are just as keel left them."""
 
 import os
+import zlib
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 
 import msgspec
 
 from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.pypi.layout.environments import Distribution, VirtualEnvironment
-from keelmirror.ecosystems.receipts import load_receipt, save_receipt, stamp_of
+from keelmirror.ecosystems.receipts import (
+    RECEIPTS_KEPT,
+    lasting_path,
+    load_receipt,
+    load_record,
+    save_receipt,
+    save_record,
+    stamp_of,
+)
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -20,20 +30,45 @@ class Origin(msgspec.Struct, frozen=True):
 
 
 _Packages = dict[str, tuple[Origin, bytes]]  # each with its stamp, by name
+_NO_FILE = FileNotFoundError, IsADirectoryError
+
+
+class _Lasting(msgspec.Struct):
+    records: dict[str, bytes] = {}  # each RECORD that keel has laid, compressed, by its folder
+    built: _Packages = {}  # those that only the installer could put back. Their files are synced
 
 
 class Receipt:
     def __init__(self, request: InstallRequest, environment: VirtualEnvironment) -> None:
         self._request, self._environment = request, environment
         self._packages: _Packages = {}
+        self._path = lasting_path(request, environment.root)
+        self._lasting = load_record(self._path, _Lasting) or _Lasting()
         known, installed = load_receipt(request, environment.root, _Packages), environment.installed
-        for name, (origin, stamp) in (known or {}).items():
+        built = {} if request.afresh and not request.ignore_scripts else self._lasting.built
+        for name, (origin, stamp) in (*built.items(), *(known or {}).items()):
             if name in installed and stamp == self._stamp(installed[name]):
                 self._packages[name] = origin, stamp
 
     def origin(self, name: str) -> Origin | None:
         """None unless the package is installed, and none of its files has changed."""
         return self._packages[name][0] if name in self._packages else None
+
+    def files(self, package: Distribution) -> set[str]:
+        """Those of its RECORD, as that was laid if a power cut has left only a part, or zeros."""
+        text, site = package.read("RECORD"), self._environment.site
+        if saved := self._lasting.records.get(os.path.basename(package.folder)):
+            laid = zlib.decompress(saved).decode(errors="surrogateescape")
+            text = laid if "\0" in text or laid.startswith(text) else text
+        return package.files(site, text)
+
+    def keep_records(self, records: Mapping[str, bytes]) -> None:
+        """Before they are laid. A tree is not synced, and nothing else says what is whose."""
+        if records:
+            there = {os.path.basename(it.folder) for it in self._environment.installed.values()}
+            kept = {name: it for name, it in self._lasting.records.items() if name in there}
+            self._lasting.records = kept | {key: zlib.compress(records[key], 1) for key in records}
+            save_record(self._path, self._lasting, RECEIPTS_KEPT, sync=True)
 
     def save(self, added: Mapping[str, Origin], overwritten: Collection[str] = ()) -> None:
         """Packages in place that share a file with one that was added are `overwritten`."""
@@ -43,6 +78,16 @@ class Receipt:
             for name in origins.keys() & found.keys():
                 self._packages[name] = origins[name], self._stamp(found[name])
             save_receipt(self._request, self._environment.root, self._packages)
+
+    def save_built(self, added: Mapping[str, Origin]) -> None:
+        self.save(added)
+        if built := [it for it in self._environment.distributions() if it.name in added]:
+            for package in built:
+                for path in package.files(self._environment.site):
+                    with suppress(*_NO_FILE), open(self._environment.root / path) as file:
+                        os.fsync(file.fileno())
+                self._lasting.built[package.name] = self._packages[package.name]
+            save_record(self._path, self._lasting, RECEIPTS_KEPT, sync=True)
 
     def _stamp(self, package: Distribution) -> bytes:
         """Its RECORD is among the files, so the list of them cannot change unnoticed either."""

@@ -15,12 +15,12 @@ from keelmirror.ecosystems.layout import (
     InstallRequest,
     Layout,
     LockedArchive,
-    Placement,
     StagedTree,
     StoredPackage,
     TreeChanges,
     Unsupported,
 )
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.layout.environments import Distribution, VirtualEnvironment
 from keelmirror.ecosystems.pypi.layout.interpreters import NeedsInstaller
 from keelmirror.ecosystems.pypi.layout.receipt import Origin, Receipt
@@ -76,6 +76,8 @@ def some(names: Collection[str]) -> str:
 class PythonLayout(Layout):
     """A subclass fills in `archives`, and what the installer has to build or would remove."""
 
+    ecosystem = "pypi"
+
     def __init__(
         self,
         request: InstallRequest,
@@ -91,9 +93,13 @@ class PythonLayout(Layout):
         self.left_to_installer: set[str] = set()
         self.extraneous: set[str] = set()
         self.warnings: list[str] = []
+        self.places: Sequence[
+            Path
+        ] = ()  # the local folders and archives that are left to the installer
+        self._records: dict[str, bytes] = {}  # of the wheels, by their folders
         self._style, self._site = style, environment.site
         self.receipt, self._kept = Receipt(request, environment), set[str]()
-        self._sdists: set[str] = set()  # the packages that are to come from one of the catalog's
+        self._sdists: dict[str, str] = {}  # the versions that are to come from the catalog's
         self._laid: dict[str, Origin] = {}
         self._built: dict[str, Origin] = {}  # once the installer has run
         self._bytecode: dict[str, Future[StoredPackage]] = {}
@@ -101,8 +107,9 @@ class PythonLayout(Layout):
         if compiles:
             from keelmirror.ecosystems.pypi.layout import bytecode
 
-            by_hash = bool(request.env.get("SOURCE_DATE_EPOCH"))
-            self._compiler = bytecode.Compiler(environment.interpreter, style.installer, by_hash)
+            self._compiler = bytecode.Compiler(
+                environment.interpreter, style.installer, request.env
+            )
         self._background = ThreadPoolExecutor(1)
         self._skeleton = self._background.submit(
             environment.skeleton if environment.is_new else list
@@ -116,24 +123,34 @@ class PythonLayout(Layout):
     def hand_over(self, reason: str) -> Unsupported:
         return Unsupported(*self.fallback.because(reason))
 
+    def local_archives(self) -> list[Holding]:
+        if not (paths := [*filter(os.path.isfile, self.places)]):
+            return []
+        from keelmirror.ecosystems.pypi.holdings import archive
+
+        return [*map(archive, paths)]
+
     def settled(self, archive: LockedArchive, digest: bytes = b"") -> LockedArchive:
         """Whether one file's package stays, is laid, or is built. `digest` is the catalog's."""
         name, filename = archive.target.project, archive.target.filename or ""
         old, is_wheel = self.receipt.origin(name), filename.endswith(".whl")
         if not is_wheel:
             self.left_to_installer.add(name)
-            self._sdists.add(name)
+            self._sdists[name] = archive.target.version or ""
         if (
             old
-            and (old.filename, old.requested) == (filename, self.is_requested(name))
+            and old.filename == filename
             and is_locked(archive.hashes, old.hashes)
-            and (old.compiled or not self._compiler)
+            and (self._is_as_asked(name, old) or (self.request.ignore_scripts and not is_wheel))
         ):
             self._kept.add(name)
             return archive._replace(only_judged=True, laid_from=old.hashes["sha256"])
         if not is_wheel and (digest := digest or dict(archive.hashes).get("sha256", b"")):
             self._built[name] = self._origin(archive, {"sha256": digest})
         return archive._replace(only_judged=not is_wheel)
+
+    def _is_as_asked(self, name: str, old: Origin) -> bool:
+        return old.requested == self.is_requested(name) and (old.compiled or not self._compiler)
 
     def _origin(self, archive: LockedArchive, hashes: dict[str, bytes]) -> Origin:
         is_requested = self.is_requested(archive.target.project)
@@ -171,6 +188,8 @@ class PythonLayout(Layout):
     def _write_own_files(self, wheel: Wheel, bytecode: Iterable[str], tree: StagedTree) -> None:
         for path, content in wheel.own_files(bytecode, self.is_requested(wheel.name)).items():
             tree.write(path, content)
+            if path.endswith("/RECORD"):
+                self._records[wheel.info] = content
 
     def finish(self, tree: StagedTree) -> TreeChanges:
         environment = self.environment
@@ -206,7 +225,7 @@ class PythonLayout(Layout):
             markers=["pyvenv.cfg"] * (is_merged and environment.is_new) + markers,
             removed=[f"{it.name}=={it.version}" for it in old],
             commands=commands,
-            after_commands=partial(self.receipt.save, self._built) if commands else None,
+            after_commands=partial(self.receipt.save_built, self._built) if commands else None,
             warnings=warnings,
             committing=partial(self._committing, old_files, [it[0] for it in skeleton]),
         )
@@ -215,10 +234,20 @@ class PythonLayout(Layout):
         """An installer keeps a release that it finds, whichever archive that has come from."""
         if old.name not in self.left_to_installer:
             return old.name in self.extraneous or old.name in self.wheels
-        if old.name not in self._sdists and (place := old.read("direct_url.json")):
-            # Such an archive is judged only if the installer runs.
-            return self.request.ignore_scripts and '"archive_info"' in place
-        return old.name not in self._kept
+        if old.name in self._kept:
+            return False
+        version, is_scriptless = self._sdists.get(old.name), self.request.ignore_scripts
+        if not version and (place := old.read("direct_url.json")):
+            # Only the installer can tell which archive it has come from.
+            if not (is_scriptless and '"archive_info"' in place):
+                return False
+        elif not is_scriptless or (version and not old.is_release(version)):
+            return True
+        raise KeelError(
+            f"the installed {old.name} {old.version} may not be from the locked file, and"
+            " --ignore-scripts does not let the installer replace it"
+            f"\nnext: install once without --ignore-scripts, or uninstall {old.name}"
+        )
 
     def _is_laid_again(self, name: str) -> bool:
         old, wheel = self.environment.installed.get(name), self.wheels.get(name)
@@ -230,14 +259,14 @@ class PythonLayout(Layout):
         for wheel in wheels if lost else ():
             if not self._is_laid_again(wheel.name):
                 lost.difference_update(wheel.written, (to for _, to in wheel.destinations()))
-        for name in self._kept - self._sdists if lost else ():
+        for name in self._kept - self._sdists.keys() if lost else ():
             files = self.environment.installed[name].files(self._site)
             if any(not it.endswith(".pyc") for it in lost & files):
                 raise CannotStay
 
     def _files_to_remove(self, old: Distribution) -> set[str]:
-        """A power cut can empty a RECORD. A wheel of the same release then replaces its files."""
-        if not (files := old.files(self._site)) and not self._is_laid_again(old.name):
+        """Without a RECORD, a wheel of the same release still replaces its files."""
+        if not (files := self.receipt.files(old)) and not self._is_laid_again(old.name):
             raise NeedsInstaller(f"{old.name} is installed without a RECORD")
         return files
 
@@ -248,6 +277,7 @@ class PythonLayout(Layout):
             new_files.update(wheel.written, (to for _, to in wheel.destinations()))
         kept = (self.environment.installed[name] for name in self._kept if new_files)
         overwritten = [it.name for it in kept if not new_files.isdisjoint(it.files(self._site))]
+        self.receipt.keep_records(self._records)
         with changing(self.root, self._site, old_files | new_files, skeleton):
             yield
         self.receipt.save(self._laid, overwritten)
@@ -288,16 +318,18 @@ class PythonLayout(Layout):
 
     def _stage_bytecode(self, wheel: Wheel, lost: set[str], tree: StagedTree) -> list[str]:
         """Gives its paths."""
+        from keelmirror.ecosystems.pypi.layout.bytecode import dated
+
         assert self._compiler
         site, paths = self._site, []
         if wheel.name in self._bytecode:
             stored = self._bytecode[wheel.name].result()
             skip = {self._compiler.cache_path(it).removeprefix(f"{site}/") for it in lost}
             paths = [f"{site}/{it}" for it in stored.paths]
-            for path in set(stored.paths).intersection(wheel.paths):  # the wheel's own is stale
-                skip.add(path)
-                tree.write(f"{site}/{path}", stored.read(path))
-            tree.link(stored, Placement(site, skip=skip))
+            for path, location in stored.locations().items() if paths else ():
+                if path not in skip:
+                    content = dated(Path(location).read_bytes(), tree.mtime_ns)
+                    tree.write(f"{site}/{path}", content)
         if wheel.moved and self._style.installer == "pip":
             # Scripts hold the environment's path, so their bytecode cannot be kept.
             sources = {
@@ -307,5 +339,5 @@ class PythonLayout(Layout):
             }
             for path, content in self._compiler.compile(sources).items():
                 paths.append(path)
-                tree.write(path, content)
+                tree.write(path, dated(content, tree.mtime_ns))
         return paths

@@ -21,8 +21,9 @@ from keelmirror.ecosystems.pypi.uv_files import workspace_root
 from keelmirror.ecosystems.targets import Target
 
 _PYTHON = re.compile(r'\A[^[]*?^requires-python = "([^"\\]*)"', re.MULTILINE)
-# Each package's file, or None if it is from no registry; and those that the project itself names.
-_Plan = tuple[dict[str, Table | None], set[str]]
+# Each package's file, or None if it is from no registry; those that the project itself names; and
+# the paths of local archives.
+_Plan = tuple[dict[str, Table | None], set[str], list[str]]
 
 
 def plan(request: InstallRequest) -> Layout | None:
@@ -45,8 +46,12 @@ def plan(request: InstallRequest) -> Layout | None:
     }
 
     def unavoidable_build() -> str | None:
-        is_exempt = UvProject(request, lockfile.parent).has_setting("no-binary-package")
-        return "uv's setting no-binary-package outranks --no-build" if is_exempt else None
+        if (project := UvProject(request, lockfile.parent)).has_setting("no-binary-package"):
+            return "uv's setting no-binary-package outranks --no-build"
+        for path in project.environment_root.glob("lib/*/site-packages/*/direct_url.json"):
+            if b'"dir_info"' in read_bytes(path):
+                return f"uv would either build or uninstall {path.parent.stem}"
+        return None
 
     commands = [(*argv, *filter(flags.get, flags))]
     fallback = Fallback(commands, unavoidable_build if request.ignore_scripts else None)
@@ -59,7 +64,8 @@ def _select(text: str, asked: ExtrasAndGroups, interpreter: Interpreter) -> _Pla
     if len({it["name"] for it in packages}) < len(packages):
         raise NeedsInstaller("uv.lock gives two versions of one package")
     needed = (it for it in packages if "virtual" not in it["source"])
-    return {it["name"]: _file(it, interpreter) for it in needed}, direct
+    paths = [it["source"]["path"] for it in packages if "path" in it["source"]]
+    return {it["name"]: _file(it, interpreter) for it in needed}, direct, paths
 
 
 def _file(package: Table, interpreter: Interpreter) -> Table | None:
@@ -86,6 +92,7 @@ def _file(package: Table, interpreter: Interpreter) -> Table | None:
 class UvLayout(PythonLayout):
     def __init__(self, request: InstallRequest, lockfile: Path, fallback: Fallback) -> None:
         project, content = UvProject(request, lockfile.parent), read_bytes(lockfile)
+        request.lock(project.environment_root)
         finish_removal(project.environment_root)
         project.check_settings()
         text, asked = content.decode("utf-8-sig"), project.selection()
@@ -97,8 +104,8 @@ class UvLayout(PythonLayout):
         if settings.get("relocatable") == "true":
             raise NeedsInstaller("the environment is relocatable")
         platform = interpreter.markers, interpreter.wheel_tags
-        key = "files", sha256(content).digest(), asked, platform
-        files, self._direct = remembered(
+        key = "files and paths", sha256(content).digest(), asked, platform
+        files, self._direct, paths = remembered(
             request.home, key, partial(_select, text, asked, interpreter)
         )
         compiles = (
@@ -106,6 +113,7 @@ class UvLayout(PythonLayout):
         )
         style = Style("uv", f"{environment.root}/bin/python", environment.site, interpreter.minor)
         super().__init__(request, lockfile, environment, style, fallback, compiles)
+        self.places = [lockfile.parent / it for it in paths]
         self.left_to_installer = {name for name, file in files.items() if not file}
         self.archives = [
             self.settled(LockedArchive(Target("pypi", name, *file["file"]), *file["locked"]))

@@ -76,8 +76,13 @@ class Graph:
             extras = [it for it in optional if asked.extras is None or it in asked.extras]
             groups = [*filter(asked.has_group, root.get("dev-dependencies", {}))]
             self._active.add(_conflict_name(name))
-            self._active.update(_conflict_name(name, "extra", it) for it in extras)
-            self._active.update(_conflict_name(name, "group", it) for it in groups)
+            # One without dependencies is only in the metadata, and conflicts all the same.
+            metadata = root.get("metadata", {})
+            for it in (*extras, *metadata.get("provides-extras", ())):
+                if asked.extras is None or it in asked.extras:
+                    self._active.add(_conflict_name(name, "extra", it))
+            for it in filter(asked.has_group, (*groups, *metadata.get("requires-dev", ()))):
+                self._active.add(_conflict_name(name, "group", it))
             starts.append({"name": name, "extra": extras})
             edges += (edge for group in groups for edge in root["dev-dependencies"][group])
         for table in (self._manifest, *roots):

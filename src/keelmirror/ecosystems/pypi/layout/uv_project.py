@@ -34,6 +34,7 @@ _HARMLESS = re.compile(
     r"|native-tls|system-certs|(allow-)?insecure-host|http-.*|concurrent-.*|offline|no-progress"
     r"|publish-.*|trusted-publishing|check-url|tool-.*|no-sync|(no-)?env-file|run-.*|install-dir"
     r"|no-modify-path|no-wrap|lock-timeout|torch-backend|system-python|required-version|no-build"
+    r"|no-github-fast-path"
 )
 
 

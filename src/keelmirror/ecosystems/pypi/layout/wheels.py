@@ -50,10 +50,9 @@ class Style(NamedTuple):
                 "        sys.argv[0] = sys.argv[0][:-4]\n"
             )
         else:
-            body = (
-                f"{start}if __name__ == '__main__':\n"
-                "    sys.argv[0] = sys.argv[0].removesuffix('.exe')\n"
-            )
+            body = f"{start}if __name__ == '__main__':\n"
+            if self.minor > 8:  # before which there is no such method
+                body += "    sys.argv[0] = sys.argv[0].removesuffix('.exe')\n"
         return os.fsencode(f"{self.shebang()}{body}    sys.exit({function}())\n")
 
     def with_shebang(self, script: bytes) -> bytes:

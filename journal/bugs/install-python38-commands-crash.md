@@ -1,0 +1,8 @@
+# install-python38-commands-crash
+
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** On Python 3.8 every command ended in AttributeError.
+- **Cause:** pip's present launcher calls `removesuffix`.
+- **Fix:** That line, which matters only on Windows, is left out for 3.8 ([design](../sequences-of-installs.md#imitation)).
+- **Test:** `tests/install/test_unusual_projects.py::test_commands_for_python_38_use_nothing_newer`
+- **Cost:** None known.

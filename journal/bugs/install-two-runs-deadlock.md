@@ -1,0 +1,8 @@
+# install-two-runs-deadlock
+
+- **Found by:** an independent review of 0.3.0 against its promises
+- **How it showed:** Two runs in one repository waited for ever.
+- **Cause:** Each kept its first lock while it waited for a second.
+- **Fix:** A run that meets a lock releases all of its own, and waits at most `--timeout` ([design](../sequences-of-installs.md#locks)).
+- **Test:** `tests/install/test_turns.py::test_an_install_that_waits_holds_no_other_tree`
+- **Cost:** A run that has waited for `--timeout` now fails.

@@ -1,0 +1,80 @@
+# Installs that follow and meet each other
+
+One install of a fresh tree was right. These bugs needed a second one: at the same time, after a kill or a power cut, or with another installer's share of the work.
+
+## Locks
+
+The lock was an `flock` on the folder around the tree's path, taken in two rounds and given up before any script ran.
+
+| Option | |
+|---|---|
+| `flock` on the real parent, held through the scripts | A build in `~/.virtualenvs/a` would time out an install into `~/.virtualenvs/b`. Not built |
+| `flock` on the tree | It may not exist yet, and installers replace it. Not built |
+| A lock file | It would stay in the project, or in a `KEEL_HOME` that others do not share. Not built |
+| **One byte of the real parent, chosen by the tree's name** | No file, and no neighbour waits |
+
+A folder takes only shared byte locks, so a run sets its own and then asks for another's. Two that meet both step back, for a random time. A tree that exists is locked
+itself too, for containers that mount one volume. Planning asks for each lock before it looks into a tree, so hand-overs are covered, and no project is planned twice.
+A run that meets a lock releases all of its own, so no circle can form. Scripts get the list of held trees in a variable, and their own `keel install` does not wait for those.
+
+The lock ends with the command. If that alone is killed with SIGKILL, an installer that it had started goes on without one. Passing the descriptor down was rejected: any daemon that a script starts would keep it.
+
+## The agent
+
+Since locks are shared ones, the command can take the agent's before it hangs up. It also gets the last steps, pickled, so the agent's death during the scripts changes nothing.
+
+Doing the work in the command when the agent is silent was thought to give two writers. With the locks it does not: an agent that was paused in the middle still has them, and the command
+fails after its timeout. One that was paused earlier wakes to a closed socket.
+
+## Refusals
+
+| Option | |
+|---|---|
+| Vet each installer's command before the commit | It would judge the old tree, and so refuse the install that replaces a revoked package. Not built |
+| Roll back after a refusal | The installer's own changes cannot be undone, and it would put revoked code back. Not built |
+| **Judge local archives first, and let a whole hand-over go before the other tree** | The other tree is verified and staged, dropped, and laid after the installer, under a new verdict |
+
+What an installer fetches itself, such as a build's dependency or an address, is known only once it runs. A stop there still comes after other packages have changed.
+
+## Power cuts and built packages
+
+A cut that emptied a RECORD left nothing to say which files to remove at the next change of version, and uv then left them. Fetching the old wheel again fails just when it matters, since it
+may be revoked. Syncing each RECORD costs one sync for each package. Instead one synced file in `KEEL_HOME` has all that keel has laid, and stands in for a RECORD that is cut short or has zeros.
+
+That file also has the receipts of built packages, whose files are synced, so `--ignore-scripts` can vouch for them after a restart. Where it cannot, keeping the package could keep a namesake or a revoked wheel, and
+removing it loses what the option forbids to build. So it refuses.
+
+## Strays in pnpm's tree
+
+One stray file sent the whole install to pnpm, which takes the packages that it finds on trust, so edits survived. keel now lays all but the stray's place, and pnpm runs afterwards, as it does for scripts.
+
+## Times and modes
+
+Dropping the copy of the time in the store's code would have missed spares, which are made earlier. One pass over the staged tree covers links, copies and spares. Bytecode names its source's time, so
+its header is rewritten on the way out of the store. The pass took 0.12 to 0.16 s of CPU for 20,000 files (five runs, on a busy machine). Writing bytecode, and the sync of the RECORDs, were not measured.
+
+Partial `x` bits go into the byte that said whether a file is executable. 0.3.0 reads any value but 0 as true, so the table's format is unchanged. Who wins a command's name is known only when all rivals have arrived, so
+those files are written last, and rivals are in each other's fingerprints.
+
+## The store
+
+Spares were checked while the install planned, to save time, and believed afterwards. Checking just before the move would only shorten the gap. The folder around a spare now moves into the staging folder first, which keeps its ctimes.
+
+If the home's disk is full, the install starts again with a store inside its staging folder. An installer under `keel run` has no such way out yet.
+
+## Imitation
+
+Handing over for every npm before 11 would have cost all users of Node 20 and 22 keel's own path. Only a lockfile in which something would be pruned goes to npm. Other differences of npm 10 were not searched for.
+
+pnpm's minimum age has exceptions, and pip's order of tags depends on its version. In both cases keel only notices that the answer is in doubt, and asks the installer.
+
+## The differential test
+
+`tests/install/test_sequences.py` plays seeded rounds of switches of branch, kills at a rename, edits, deletions, emptied files and runs of the real installer, against npm, pnpm, uv and pip. After each
+`keel install` the tree must equal the installer's from a fresh checkout. `SEEDS` chooses other seeds. No script runs in it.
+
+It was first run after the fixes above, with two seeds, and found only empty folders: those that a removed wheel had outside of its packages, and an empty `.pnpm/node_modules`, which pnpm 12 does not always make. It passes over both.
+
+## Leads
+
+A receipt could be saved after the lock was released. The last steps now run under it. vite's seven paths under pnpm 10 are [known](npm-and-pnpm-trees.md), and change nothing that runs. They were not tried again.
