@@ -9,7 +9,7 @@ _true_ns, _true_clock_ns = time.time_ns, time.clock_gettime_ns
 
 
 def _offset_ns(position):
-    return int(float(os.readlink(os.environ["WRONG_CLOCK"]).split()[position]) * 1e9)
+    return int(float([*os.readlink(os.environ["WRONG_CLOCK"]).split(), 0][position]) * 1e9)
 
 
 def _time_ns():
