@@ -43,3 +43,19 @@ or if the new name is taken.
 **Left open:** a leader of 0.3.0 does not show its settings, so the folder's list is written as before. Two copies that
 change a list in the same moment can still overwrite each other. An old copy cannot remove a mirror or withdraw a token that
 it never knew. One that has no webhooks does not seal later ones for a new key, and one that has missed a new key seals a first webhook for the old.
+
+## Dropping a store
+
+`set-stores` asked only that one address stay, so two quick changes left a store that had nothing yet.
+
+| Option | Against |
+|---|---|
+| Drop one only while `keel status` says "up to date" | It never says so with a dead store, which is the one to replace. Nor before a cluster's first start |
+| The command compares the buckets | The operator's machine may not reach them, and a listing has millions of objects |
+| **Note the stores that were added later, and ask the leader only if no other stays** | One more file in the folder |
+
+The leader calls a store filled once it has audited it and copied what it lacked. What only another store's outage prevents does not
+count, or a store that is lost for good could never be dropped. Adding is never refused, so there is always a way back. Left open: a first
+store counts as filled even if it has been down for long, which matters only with three or more.
+
+An older copy of the folder could also add a mirror at a listed mirror's address, since only names were compared. That is now rejected.

@@ -7,6 +7,7 @@ import time
 import tomllib
 from collections.abc import Mapping
 from functools import cache
+from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -124,6 +125,11 @@ class StoreConfig(Section, frozen=True):
     def place(self) -> str:
         return f"{self.url}/{self.bucket}"
 
+    @property
+    def place_id(self) -> str:
+        """For those who need not learn its address."""
+        return sha256(self.place.encode()).hexdigest()[:16]
+
     def __repr__(self) -> str:
         return f"<the store {self.name}>"
 
@@ -168,7 +174,7 @@ class Login(Section, frozen=True):
 
     format: Literal[1]
     token: str
-    expires: int
+    expires: int  # by this machine's clock
     authorities: tuple[Peer, ...]
     intakes: tuple[Peer, ...]
 

@@ -83,6 +83,7 @@ def test_a_change_from_an_older_folder_keeps_later_mirrors(make_cluster):
     older = (record := cluster.folder / "deployment.json").read_bytes()
     admin(cluster, "remove-mirror", "mirror-2")
     admin(cluster, "add-mirror", "later")
+    url = cluster.url("later")
     cluster.stop("later")
     record.write_bytes(older)
 
@@ -90,6 +91,7 @@ def test_a_change_from_an_older_folder_keeps_later_mirrors(make_cluster):
         return [it["name"] for it in cluster.status()["nodes"] if it["role"] == "mirror"]
 
     assert "named later" in admin(cluster, "add-mirror", "later", code=1).stderr
+    assert f"later at {url}" in admin(cluster, "add-mirror", "twin", "--url", url, code=1).stderr
     admin(cluster, "add-mirror", "added")
     assert listed() == ["mirror-0", "mirror-1", "later", "added"]
     admin(cluster, "remove-mirror", "mirror-1")

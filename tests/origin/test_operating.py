@@ -62,6 +62,25 @@ def test_a_running_cluster_moves_to_stores_and_on_to_another(server, make_cluste
     assert [it.name for it in cluster.node_config(NAME).stores] == ["region-1", "region-2"]
 
 
+def test_the_last_store_with_the_files_stays_until_another_has_them(server, cluster_with, tmp_path):
+    def set_stores(*buckets, code=0):
+        return admin(cluster, "set-stores", stores_file(tmp_path, buckets), code=code)
+
+    first, second, third, fourth = buckets_on([server] * 4)
+    cluster = cluster_with([first, second])
+    publish(cluster, ITEMS)
+    offloaded(cluster, ITEMS)
+    path = stores_file(tmp_path, [second, third])
+    stores = tomllib.loads(path.read_text())
+    stores["store"][1]["secret-key"] = "wrong"
+    path.write_text(tomli_w.dumps(stores))
+    admin(cluster, "set-stores", path)
+    assert "has every file yet" in set_stores(third, fourth, code=1).stderr
+    set_stores(second, third)
+    eventually(lambda: set_stores(third, fourth, code=None).returncode == 0, 180)
+    assert all(third.read(item.entry.digest) == item.content for item in ITEMS)
+
+
 def test_a_replica_that_does_not_know_of_the_stores_yet_gets_every_file(server, cluster_with):
     cluster = cluster_with(buckets_on([server] * 2), 3)
     version = publish(cluster, ITEMS).version

@@ -18,6 +18,7 @@ import msgspec
 import tomli_w
 
 from keelmirror.cluster.keyfiles import new_key
+from keelmirror.cluster.store_changes import check_change
 from keelmirror.cluster.topology import Node, Topology
 from keelmirror.cluster.units import STATE, unit
 from keelmirror.config import (
@@ -194,12 +195,7 @@ class Deployment:
         """Change the object stores. Returns the replicas that have to start again for it."""
         changed = []
         with self.changing():
-            old = {store.place for store in self.topology.stores}
-            if old and old.isdisjoint(store.place for store in stores):
-                raise KeelError(
-                    "the files are only in the present stores: keep one of them, until"
-                    " `keel status` says that the new ones are up to date"
-                )
+            check_change(self.folder, self.client_config(admin=True), self.topology.stores, stores)
             self._set_topology(stores=stores)
             for node in self.topology.of("authority"):
                 config = read_toml(path := self.node_file(node.name), NodeConfig)

@@ -50,7 +50,11 @@ def _nodes(deployment: Deployment, role: str, base: bytes) -> bytes:
             deployment.record.topology.peers(role),
         )
     )
-    return msgspec.json.encode(list(_merged(role, listed, before, after).values()))
+    peers = list(_merged(role, listed, before, after).values())
+    for added in (it for name, it in after.items() if name not in before):
+        if other := next((it for it in peers if it.url == added.url and it != added), None):
+            raise Rejected(f"the authority has the {role} {other.name} at {other.url}{_NEXT}")
+    return msgspec.json.encode(peers)
 
 
 def _webhooks(deployment: Deployment, base: bytes) -> bytes:

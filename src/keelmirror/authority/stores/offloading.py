@@ -47,6 +47,11 @@ class Offloader:
         """Blobs that are known to need work, or 1 while it looks for more."""
         return len(self._pending) + len(self._spare) or self._scanning or self.scan_due.is_set()
 
+    def is_restoring(self) -> bool:
+        """Whether a store lacks a blob, other than those that a store's outage keeps from it."""
+        outage = any(store.down for store in self._origin.stores)
+        return any(not (outage and digest in self._timers) for digest in self._absent)
+
     def add(self, digests: Iterable[bytes]) -> None:
         for digest in digests:
             if timer := self._timers.pop(digest, None):

@@ -49,6 +49,11 @@ class StoreUpkeep:
         behind = self._leading() and (self._unaudited or self._erased < self._view().version)
         return len(self._store.revoked) + self._erasing or self._uploads_due or behind
 
+    def is_filled(self) -> bool:
+        """Whether it has every file that the replicas have given up, and another store can give."""
+        audited = self._leading() and self._store.usable and not self._unaudited
+        return audited and not self._offloader.is_restoring()
+
     def _catch_up(self) -> None:
         self._audit_at, self._unaudited, self._pass_is_whole = 0, True, False
         self._offloader.scan_due.set()
