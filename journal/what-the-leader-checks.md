@@ -25,6 +25,8 @@ A token is looked up again after the body and before the first part, and not lat
 Only an issuer knows which claim names a customer, so we know the usual names. `job_workflow_ref` is left out, since
 a stranger can call a public workflow. The check is not part of reading a rule, which would make a saved policy unreadable
 and end all sign-ins. A saved rule without an owner admits nobody: a warning would have left the hole open.
+That also refused `email = "*@acme.iam.gserviceaccount.com"`, where the owner is the domain. A domain without `*` now counts, except
+the Google domains that we know to be shared. The list is from memory of their forms, and no hosted provider was tried.
 
 ## A second person
 
@@ -33,5 +35,14 @@ by its own leaf. An exemption is from all of one owner's wider holds, so none is
 
 The daily count is dated by the last revocation. A true sliding window would change what is stored.
 
-Not done: the proposer is still a hash of a display name, so an account whose address changes can confirm itself,
-and a reading token can learn names. Both need a new stored field.
+An account whose address changed could confirm itself. A grant now has a hash of the issuer and subject. Putting that in the hold
+would let the author confirm under a leader of 0.3.0, which compares names. So the hold keeps the name's hash, and a setting lists the accounts
+that have proposed under it. The daily count is kept for both. Sign-ins and proposals that 0.3.0 saved are still known by name alone.
+
+## Not fixed: a reading token learns who has signed in
+
+The plan was for mirrors to refuse to prove the group `logins`. That would hide nothing. A proof of absence shows a neighbouring
+leaf whole: in a catalog with one sign-in, we asked for 65,536 prefixes that were not the group's, and one answer had the person's
+name. None had the name in an audit event, since the tree holds only a salted hash of those. Refusing such neighbours would refuse
+honest questions about absent packages. So grants need a concealed kind of leaf too, which is a new format of the catalog that no mirror of
+0.3.0 could follow. That was not built, and access-reading-token-sees-who stays open.

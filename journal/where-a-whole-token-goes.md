@@ -32,7 +32,7 @@ It now shows the whole token to confirmed replicas, and so does `keel review` wh
 | Let an address that one replica names vote too | The stolen machine names a second port of its own, and has two votes. |
 | A majority of the file's addresses, or of the newest root's keys | Chosen. Answers are signed with a nonce, and bring the later roots. |
 
-A replica of 0.3.0 answers 404, which counts as agreeing with the file. The poll runs beside the search for the
+A replica of 0.3.0 answers 404, which at first counted as agreeing with the file. The poll runs beside the search for the
 leader, so it adds a connection and a signature for each replica, but no round trip. A writer that reaches only
 the leader of three can no longer write.
 
@@ -49,9 +49,16 @@ catalog has changed it, or the file has none. Intake nodes got such a list, whic
   a move, followed the catalog at the old address with its own. Both now show the auditing form. For intake that alone would
   have broken the order of the upgrade, so it shows the whole token to a confirmed replica that answers 403.
 
-**Left open:** a majority of a file's replicas that are stolen or behind; a mirror that withholds the new root from an
+- **The stolen machine's second vote.** A replica of 0.3.0, or one with an empty disk, agreed with any file, so one such and the stolen machine made a
+  majority. A replica whose disk is empty or an old copy now does not answer. No write waits for that, since it has no vote in
+  consensus either. One of 0.3.0 is asked for its own list, which counts for its address only, so a replayed one gains nothing. If
+  that list lacks the address that was asked, the file names proxies, and it agrees as before.
+- **An expired beat** passed on a machine whose clock is behind. The `Date` of an old replica's answer now also counts. This has no test.
+
+**Left open:** a majority of a file's replicas that are stolen or behind, where an empty one of 0.3.0 is behind; a mirror that withholds the new root from an
 agent and also holds a stolen key; and a replica that has missed a move and has an old `node.toml`, which shows its own
-token to the addresses there until it has caught up.
+token to the addresses there until it has caught up. It cannot first wait for a majority's word: with one
+other replica down, its own vote is needed to make one.
 
 ## One node's word
 

@@ -15,6 +15,7 @@ from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import encode
 from keelmirror.wire.wants import REVIEW, Permit
 from keelmirror.wire.writes import LEADER, Lead
+from tests.support.authority import status
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
 from tests.support.packages import wheel
@@ -118,6 +119,20 @@ def test_a_replaced_replica_that_claims_to_lead_gets_no_whole_token(make_cluster
         assert cluster.keel("review", "--json", DIGEST, config=holder).json["doubt"] is None
         cluster.keel("vouch", name, config=holder, code=None)
         assert shown and not whole(shown)
+
+
+def test_an_empty_replica_confirms_no_address(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    holder = issued(cluster, tmp_path / "holder.toml")
+    name, url = replace_follower(cluster)
+    empty = min(set(cluster.names("authority")) - {name})
+    cluster.kill(*cluster.names("authority"), "mirror-0")
+    cluster.wipe(empty)
+    cluster.start(empty, wait=False)
+    eventually(lambda: status(cluster, empty).get("disk") == "empty")
+    with stranger_at(url, {LEADER: encode(Lead(1 << 40, 1.0))}, status=404) as shown:
+        cluster.keel("hold", DIGEST, "--reason", "x", "--timeout", "3", config=holder, code=1)
+        assert not whole(shown)
 
 
 def test_an_outdated_file_still_writes_while_another_replica_is_down(make_cluster, tmp_path):

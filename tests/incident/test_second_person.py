@@ -12,6 +12,7 @@ from keelmirror.authority.second_person import DAY, SecondPersonRule
 from keelmirror.authority.steps import step_of
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
+from keelmirror.trust.policy import GroupRights, PeopleRule
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import Stop
 from tests.support.authority import publish, upload
@@ -148,3 +149,22 @@ def test_no_24_hours_have_more_revocations_than_the_limit(tmp_path):
 
     offline, times = Offline(tmp_path), [0, DAY - 2, DAY + 1, DAY + 2, 2 * DAY]
     assert [is_revoked(NOW + it) for it in times] == [True, True, False, False, True]
+
+
+def test_an_account_is_one_person_under_any_address(tmp_path):
+    def is_revoked(subject, address, number):
+        grant = rule.grant({"sub": subject, "email": address}, NOW)
+        step = step_of(Stop("revoke", f"sha256:{number:064x}", "x"), grant, ())
+        plan = DeltaPlan(offline.catalog.view(), ROOT, NOW)
+        permitted = SecondPersonRule(grant.name, 1, grant.account).permitted(plan, step)
+        plan.take(permitted)
+        if plan.changes:
+            offline.put(plan.changes)
+        return permitted == step
+
+    offline = Offline(tmp_path)
+    rule = PeopleRule("https://id", "keel", {"*": GroupRights(("revoke",))})
+    assert is_revoked("1", "ana@example.com", 1)
+    for address in ("Ana@example.com", "ana@example.com", "ana+keel@example.com"):
+        assert not is_revoked("1", address, 2)
+    assert is_revoked("2", "bo@example.com", 3) and is_revoked("2", "bo@example.com", 2)

@@ -33,6 +33,13 @@ def rule(claims):
         ("sub", "repo:*:ref:refs/tags/*", False),
         ("sub", "repo:acme*", False),
         ("sub", "ref:refs/tags/*", False),
+        ("email", "*@*.example", False),
+        ("email", "ci@acme*", False),
+        ("email", "*@gmail.com", False),
+        ("email", "*@developer.gserviceaccount.com", False),
+        ("email", "*@gcp-sa-cloudbuild.iam.gserviceaccount.com", False),
+        ("email", "*@acme.iam.gserviceaccount.com", True),
+        ("email", "ci-*@acme.example", True),
         ("repository", "acme/*", True),
         ("repository_owner_id", "17", True),
         ("namespace_path", "acme", True),
@@ -44,6 +51,11 @@ def rule(claims):
 )
 def test_which_claims_name_an_owner(claim, pattern, names_owner):
     assert rule({claim: pattern}).names_owner == names_owner
+
+
+def test_a_rule_by_address_admits_no_unverified_one():
+    job, by_domain = {"aud": "keel", "email": "ci@acme.example"}, rule({"email": "*@acme.example"})
+    assert by_domain.matches(job) and not by_domain.matches(job | {"email_verified": False})
 
 
 def test_a_new_rule_that_names_no_owner_is_rejected(company):

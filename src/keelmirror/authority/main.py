@@ -116,7 +116,7 @@ class Authority:
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
-        route("POST", ROSTER, None, partial(serve_roster, catalog_writer, self._key), always=True)
+        route("POST", ROSTER, None, self._roster, always=True)
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True, catch_up=self._apply_stored)
@@ -195,6 +195,12 @@ class Authority:
                 log.error("%s", error)
 
     # Endpoints
+
+    async def _roster(self, request: web.Request) -> web.Response:
+        """A disk that lacks a move would confirm the address of the machine that was replaced."""
+        if self.member.status().disk not in (Disk.CURRENT, Disk.UNPROVEN):
+            raise web.HTTPServiceUnavailable(text="catching up")
+        return await serve_roster(self.catalog_writer, self._key, request)
 
     def _denying_nothing_early(self, handler: Handler) -> Handler:
         """A recovering replica gives bytes, which their digest proves, but never says "no".

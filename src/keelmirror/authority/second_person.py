@@ -16,7 +16,8 @@ from keelmirror.verify.leaves import Entry, Release, State
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import MAX_REASON, AnyOp
 
-REVOKED_ALONE = "revoked-alone"  # settings, by token name: its last revocation, and its count
+REVOKED_ALONE = "revoked-alone"  # settings, by name or account: its last revocation and its count
+PROPOSERS = "proposers"  # settings, by token name: the accounts that have proposed under it
 DAY = 86400
 AWAITING = " (a revocation that awaits a second person)"
 
@@ -31,8 +32,10 @@ def limit_of(plan: DeltaPlan) -> int | None:
 class SecondPersonRule:
     """For one write. It counts as it plans, so that many small writes get no further than one."""
 
-    def __init__(self, who: str, limit: int) -> None:
+    def __init__(self, who: str, limit: int, account: str = "") -> None:
         self._who, self._limit = sha256(who.encode()).hexdigest()[:32], limit
+        self._account = account
+        self._counters = [self._who, *filter(None, [account])]
         self._too_large = False
         self._held: set[int] = set()  # the identities of ops
 
@@ -54,9 +57,13 @@ class SecondPersonRule:
         used = self._used(plan)[1]
         if not self._too_large and used < self._limit:
             # Dated by the last one, so that no 24 hours have more than the limit.
-            plan.put_setting(REVOKED_ALONE, self._who, encode((plan.now, used + 1)))
+            for counter in self._counters:
+                plan.put_setting(REVOKED_ALONE, counter, encode((plan.now, used + 1)))
             return step
         self._held.add(id(step.op))
+        if self._account:
+            accounts = {*_accounts(plan, self._who), self._account}
+            plan.put_setting(PROPOSERS, self._who, encode(sorted(accounts)))
         reason = step.op.reason[: MAX_REASON - len(AWAITING)] + AWAITING
         return step._replace(op=replace(step.op, action="hold", reason=reason, proposer=self._who))
 
@@ -64,8 +71,8 @@ class SecondPersonRule:
         return [at for at, op in enumerate(ops) if id(op) in self._held]
 
     def _used(self, plan: DeltaPlan) -> tuple[int, int]:
-        saved = plan.setting(REVOKED_ALONE, self._who)
-        since, used = decode(saved, tuple[int, int]) if saved else (0, 0)
+        saved = filter(None, (plan.setting(REVOKED_ALONE, it) for it in self._counters))
+        since, used = max((decode(it, tuple[int, int]) for it in saved), default=(0, 0))
         return (since, used) if plan.now < since + DAY else (plan.now, 0)
 
     def _is_alone(self, plan: DeltaPlan, step: StopStep) -> bool:
@@ -78,4 +85,10 @@ class SecondPersonRule:
             return False
         if isinstance(leaf := own[1], Entry | Release) and leaf.state is State.REVOKED:
             return False
-        return all(hold.proposer in ("", self._who) for hold in active(leaf.holds))
+        others = {hold.proposer for hold in active(leaf.holds)} - {"", self._who}
+        return all(self._account in _accounts(plan, proposer) for proposer in others)
+
+
+def _accounts(plan: DeltaPlan, proposer: str) -> list[str]:
+    saved = plan.setting(PROPOSERS, proposer)
+    return decode(saved, list[str]) if saved else []

@@ -4,7 +4,7 @@ import asyncio
 import threading
 import time
 import webbrowser
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import TextIO
 
@@ -23,10 +23,11 @@ from keelmirror.client.roster import RETRY_SECONDS, current
 from keelmirror.config import ClientConfig, Login, Peer, load_client_config, login_path, read_toml
 from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.trust.tokens import Grant
+from keelmirror.trust.tokens import Grant, token_id
 from keelmirror.wire.incidents import utc
 
 MAX_TOKEN = 32 << 10
+KEPT_SECONDS = 3600  # of an earlier token after its end, in case the clock has been changed
 
 
 @click.command()
@@ -63,7 +64,7 @@ def login(
                 )
             else:
                 grant = await asker.by_browser(_open)
-        return Login(1, asker.token, grant.expires, replicas, config.intakes), grant
+        return Login(1, asker.token, grant.expires + asker.ahead, replicas, config.intakes), grant
 
     saved, grant = run_with_client(sign_in, timeout)
     names = [*grant.names, *(f"{it}*" for it in grant.prefixes)]
@@ -71,10 +72,27 @@ def login(
     if print_token:
         return finish(as_json, fields | {"token": saved.token}, saved.token)
     make_folders((path := login_path(config)).parent)
+    _keep_for_logout(path)
     replace_file(path, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
     limit = f" (only {', '.join(names)})" if names and "*" not in names else ""
     may = ", ".join(scope + limit * (scope == "publish") for scope in grant.scopes)
     return finish(as_json, fields, f"{grant.name} may {may}, until {utc(grant.expires)}.")
+
+
+def _earlier(path: Path) -> list[Path]:
+    return sorted(path.parent.glob(f"{path.stem}.*.earlier"))
+
+
+def _keep_for_logout(path: Path) -> None:
+    """An earlier sign-in's token stays valid, since a command that is running may use it."""
+    for each in (*_earlier(path), path):
+        with suppress(OSError, KeelError):  # another command has moved it, or it is damaged
+            saved = read_toml(each, Login)
+            if each == path:
+                kept = path.with_suffix(f".{token_id(saved.token)[:32]}.earlier")
+                replace_file(kept, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
+            elif saved.expires < time.time() - KEPT_SECONDS:
+                each.unlink()
 
 
 async def _confirmed(config: ClientConfig, timeout: float) -> tuple[Peer, ...]:
@@ -95,16 +113,16 @@ def _open(url: str) -> None:
 @click.command()
 @timeout_option
 def logout(timeout: float) -> None:
-    """End the token that `keel login` got."""
+    """End the tokens that `keel login` has saved."""
     if not (path := login_path(config := load_client_config())).exists():
         return say("You are not signed in.")
-    saved = read_toml(path, Login)
 
-    async def sign_out() -> None:
+    async def sign_out(saved: Login) -> None:
         replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
         async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
-            await it.sign_out()
+            await it.sign_out(len(saved.authorities) // 2 + 1)
 
-    uvloop.run(sign_out())
-    path.unlink()
+    for each in (*_earlier(path), path):
+        uvloop.run(sign_out(read_toml(each, Login)))
+        each.unlink(missing_ok=True)
     return say("Signed out.")

@@ -14,11 +14,13 @@ from keelmirror.errors import KeelError, Rejected
 from keelmirror.trust.tokens import Grant, new_token, token_id
 from keelmirror.wire import signin
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
-from keelmirror.wire.http import Caller
+from keelmirror.wire.frames import read_whole
+from keelmirror.wire.http import Caller, clock_ahead
 from keelmirror.wire.signin import CodeLogin, DeviceCode, DeviceLogin, JobLogin, ProviderInfo
 
 T = TypeVar("T")
 BROWSER_SECONDS = 600
+ANSWER_BYTES = 1 << 20
 PROBE_SECONDS, RETRY_SECONDS = 2, 0.1
 
 
@@ -35,6 +37,7 @@ class LoginClient:
         self._replicas, self._timeout, self._id = replicas, timeout, token_id(self.token)
         self._caller = Caller(self.token, ca)
         self.aclose = self._caller.close
+        self.ahead = 0  # seconds, of this machine's clock against the replica that last answered
 
     async def as_job(self, identity_token: str) -> Grant:
         return await self._ask("POST", signin.LOGIN, JobLogin(self._id, identity_token), Grant)
@@ -92,30 +95,35 @@ class LoginClient:
         asked = CodeLogin(self._id, answer["code"], verifier, back)
         return await self._ask("POST", signin.LOGIN, asked, Grant)
 
-    async def sign_out(self) -> None:
-        await self._send("DELETE", signin.LOGIN, b"")
+    async def sign_out(self, majority: int) -> None:
+        """One replica's word that it has ended already may come of a wrong clock or of lag."""
+        await self._send("DELETE", signin.LOGIN, b"", majority)
 
     async def _ask(self, method: str, path: str, body: msgspec.Struct | None, shape: type[T]) -> T:
         answer = await self._send(method, path, msgspec.json.encode(body) if body else b"")
         return msgspec.json.decode(answer, type=shape)
 
-    async def _send(self, method: str, path: str, body: bytes) -> bytes:
+    async def _send(self, method: str, path: str, body: bytes, denials: int = 0) -> bytes:
         """A code can be used once, so a replica gets it only after it has shown that it serves."""
-        deadline = time.monotonic() + self._timeout
+        deadline, denying = time.monotonic() + self._timeout, set[str]()
         for peer in itertools.cycle(self._replicas):
             try:
                 await self._caller.read(peer.url, "/healthz", patience=PROBE_SECONDS)
-                return await self._caller.read(
+                async with self._caller.open(
                     peer.url, path, body, method=method, patience=self._timeout
-                )
+                ) as reply:
+                    self.ahead = clock_ahead(reply.headers.get("date"))
+                    return await read_whole(reply, ANSWER_BYTES, self._timeout)
             except NODE_FAILURES as error:
                 trouble = f"{peer.name or peer.url}: {describe(error)}"
                 status = error.status if isinstance(error, HttpError) else 0
                 if status in (signin.PENDING, signin.SLOW_DOWN):
                     raise _Waiting(5 * (status == signin.SLOW_DOWN)) from None
-                if status == 401 and method == "DELETE":  # it has ended already
-                    return b""
-                if isinstance(error, HttpError) and status != 503:
+                if status == 401 and denials:
+                    denying.add(peer.url)
+                    if len(denying) >= denials:
+                        return b""
+                elif isinstance(error, HttpError) and status != 503:
                     raise Rejected(error.detail) from None
             if time.monotonic() > deadline:
                 break

@@ -23,8 +23,11 @@ from keelmirror.verify.leaves import setting_key
 from keelmirror.verify.roots import Root, is_signed
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
-from keelmirror.wire.http import Caller
+from keelmirror.wire.frames import read_whole
+from keelmirror.wire.http import Caller, clock_ahead
 from keelmirror.wire.members import ROSTER, Roster, RosterAsk, SignedRoster
+from keelmirror.wire.messages import decode
+from keelmirror.wire.replicas import REPLICAS, ReplicaList
 
 RETRY_SECONDS = 0.1
 REFRESH_SECONDS = 1
@@ -44,6 +47,7 @@ class Poll:
         self._changed = asyncio.Event()
         self._old_release = False  # whether a replica of 0.3.0 or earlier has answered
         self._proved: Roster | None = None  # by a mirror, in its stead
+        self._behind = 0  # seconds, of this machine's clock against such a replica's
 
     @cached_property
     def _root(self) -> Root:
@@ -137,7 +141,7 @@ class Poll:
                 await asyncio.sleep(pause)
 
         async def ask_mirrors() -> None:
-            """Replicas of 0.3.0 tell of no move, so one that has moved has no vote."""
+            """A replica of 0.3.0 that has moved has no vote."""
             await self.until(lambda: self._old_release)
             for mirror in cycle(self._config.mirrors):
                 await asyncio.sleep(RETRY_SECONDS)
@@ -175,14 +179,30 @@ class Poll:
                 url, ROSTER, ask, SignedRoster, patience=self._patience, limit=ANSWER_BYTES
             )
         except HttpError as error:
-            if error.status == 404:  # a replica of 0.3.0 or earlier, which knows no better
+            if error.status == 404:  # a replica of 0.3.0 or earlier
                 self._old_release = True
-                return SignedRoster(Roster(), [])
+                return SignedRoster(await self._ask_old(url), [])
             raise
         with suppress(BadAnswer):  # as after a restore that lacks a root
             self._root = self._root.follow(said.roots)
         signed = is_signed(said.key, said.roster.subject(ask.nonce), said.signature)
         return said if signed else replace(said, key=b"")
+
+    async def _ask_old(self, url: str) -> Roster:
+        """Its list has no nonce, so it counts for its address and not for its key."""
+        try:
+            async with self._caller.open(url, REPLICAS, patience=self._patience) as reply:
+                said = decode(await read_whole(reply, ANSWER_BYTES, self._patience), ReplicaList)
+                self._behind = max(self._behind, -clock_ahead(reply.headers.get("date")))
+        except HttpError as error:
+            if error.status == 404:
+                return Roster()
+            raise
+        listed = {name: at for at, name in said.peers}
+        if url not in listed.values():  # the configuration names proxies
+            return Roster()
+        replicas = (it for it in self._config.authorities if it.name in listed)
+        return Roster(moves={it.name: (it.url, listed[it.name]) for it in replicas})
 
     async def _ask_mirror(self, url: str) -> Roster:
         from keelmirror.node.proved_settings import proved_settings  # seldom needed
@@ -192,7 +212,7 @@ class Poll:
             says, found = await proved_settings(
                 self._root, self._caller, url, [key], MIRROR_SECONDS
             )
-        if says.dated + says.lifetime < time.time() * 1000:
+        if says.dated + says.lifetime < (time.time() + self._behind) * 1000:
             raise BadAnswer("its beat is out of date")
         moves = msgspec.json.decode(found[0].value if found else b"{}", type=Moves)
         return Roster(says.version, moves)

@@ -22,6 +22,7 @@ from keelmirror.node import data_folder
 from keelmirror.node.crashes import CRASHES
 from keelmirror.node.membership import Membership
 from keelmirror.node.watchdog import watch_audit
+from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify.beats import Beat, decode_beat, signers
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import TUF_SETTINGS, Root
@@ -46,6 +47,7 @@ class SignedCatalog:
         self.membership = Membership(config)
         self._roots = {1: Root(config.root.encode())}
         self._changed = asyncio.Event()
+        self._came = 0  # when the newest beat did, by the time since boot
 
     def view(self) -> View:
         view = self.catalog.view()
@@ -109,9 +111,18 @@ class SignedCatalog:
     def announce(self, beat: Beat) -> None:
         """Pass on a verified beat whose version is durable here."""
         if self.beat is None or beat.says.index > self.beat.says.index:
-            self.beat = beat
+            self.beat, self._came = beat, SYSTEM.since_boot()
             self._changed.set()
             self._changed = asyncio.Event()
+
+    def clock_error(self) -> float:
+        """The seconds by which this machine's wall clock is ahead of the newest beat's signers'.
+
+        A beat that was old when it came makes it look further ahead.
+        """
+        if not self.beat:
+            return 0
+        return (SYSTEM.wall() - self.beat.says.dated - (SYSTEM.since_boot() - self._came)) / 1000
 
     async def beat_at(self, index: int = 0, version: int = 0) -> Beat:
         """Wait for a beat at or above an index and a version."""

@@ -31,6 +31,7 @@ WITH_VERIFIER = "pkce:"  # starts a device's code that has its verifier, so any 
 BUSY = "this replica cannot sign anyone in just now"
 MAX_REQUEST_BYTES = 64 << 10
 WRITE_SECONDS = 15
+CLOCK_SECONDS = 30  # half of what an identity token's dates may be off
 WAITING = {"authorization_pending": signin.PENDING, "slow_down": signin.SLOW_DOWN}
 
 Answer = Callable[[SignInPolicy, bytes], Awaitable[object]]
@@ -55,6 +56,9 @@ class SignInRoutes:
             body = await read_body(request, MAX_REQUEST_BYTES)
             if not self._server.serving():
                 return web.Response(status=503, text=BUSY)
+            # Before a code is used, so that the caller can take it to another replica.
+            if abs(self._signed_catalog.clock_error()) > CLOCK_SECONDS:
+                return web.Response(status=503, text=f"{BUSY}: its clock is wrong, or it lags")
             try:
                 result = await answer(self._policy(), body)
             except Damaged:  # the replica has to hear of it

@@ -31,6 +31,12 @@ _OWNER_IN_SUBJECT = re.compile(
     r"(repo|repository_owner|repository_owner_id|repository_id|project_path|project_id"
     r"|organization|org|system:serviceaccount)[:/][^:/*]+[:/]"
 )
+# Anyone can get an address there that Google signs for.
+_SHARED_DOMAIN = re.compile(
+    r"(gmail|googlemail)\.com|([^.]+|(gcp-sa-[^.]*|[^.]*-robot(-prod)?|[^.]*-system)\.iam)"
+    r"\.gserviceaccount\.com",
+    re.IGNORECASE,
+)
 
 
 class GroupRights(Section, frozen=True):
@@ -58,7 +64,9 @@ class PeopleRule(Section, frozen=True):
             raise Forbidden(f"{name} is in none of the groups that may sign in")
         scopes = (scope for it in rights for scope in it.scopes)
         names = (name for it in rights if "publish" in it.scopes for name in it.names)
-        return _grant(f"person:{name}", scopes, names, now + 60 * self.minutes)
+        grant = _grant(f"person:{name}", scopes, names, now + 60 * self.minutes)
+        account = sha256(msgspec.json.encode((self.issuer, claims.get("sub", name))))
+        return msgspec.structs.replace(grant, account=account.hexdigest()[:32])
 
 
 class JobRule(Section, frozen=True):
@@ -82,6 +90,8 @@ class JobRule(Section, frozen=True):
     def matches(self, claims: Mapping[str, object]) -> bool:
         """Of a token that this rule's issuer has signed."""
         audience = claims.get("aud")
+        if "email" in self.claims and _is_false(claims.get("email_verified")):
+            return False
         return self.audience in (audience if isinstance(audience, list) else [audience]) and all(
             name in claims and _fits(claims[name], wanted) for name, wanted in self.claims.items()
         )
@@ -126,6 +136,9 @@ class SignInPolicy(Section, frozen=True):
 def _names_owner(claim: str, pattern: str) -> bool:
     if claim == "sub":
         return "*" not in pattern or bool(_OWNER_IN_SUBJECT.match(pattern))
+    if claim == "email" and "*" in pattern:
+        _, at, domain = pattern.rpartition("@")
+        return bool(at and domain and "*" not in domain and not _SHARED_DOMAIN.fullmatch(domain))
     owner = pattern.partition("/")[0]
     return bool(owner and "*" not in owner and _OWNER_CLAIM.fullmatch(claim.rpartition("/")[2]))
 

@@ -30,6 +30,7 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
     prefixes: tuple[str, ...] = ("",)  # the starts of the `ecosystem/project` that it may publish
     names: tuple[str, ...] = ()  # and whole ones
     expires: int = 0  # seconds since 1970, if it is short-lived
+    account: str = ""  # a hash of the issuer and subject of a person, whose name may change
 
     @property
     def may_review(self) -> bool:

@@ -5,6 +5,7 @@ Importing aiohttp's client would take longer than most commands do.
 
 import asyncio
 import copy
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
@@ -122,3 +123,13 @@ class Caller:
         limit: int = 1 << 20,
     ) -> T:
         return decode(await self.read(url, path, body, patience=patience, limit=limit), shape)
+
+
+def clock_ahead(date: str | None) -> int:
+    """The seconds by which this machine's clock is at least ahead of an answer's `Date`."""
+    from email.utils import parsedate_to_datetime  # slow to import, and seldom needed
+
+    try:
+        return math.floor(time.time() - parsedate_to_datetime(date or "").timestamp() - 1)
+    except (ValueError, OverflowError):
+        return 0
