@@ -26,8 +26,12 @@ Only the last was built.
 The command sends an empty preview, which a leader answers only after an entry has committed. The answer has the
 version, and the ages of the latest 64 versions with a hold or a release. The command compares those with its own time
 since it started, so no two clocks are compared. A leader times its own term by its monotonic clock. Only across a change
-of leader do wall clocks count, and then no decision is put later than the term's start. The oldest record stands for
-all forgotten ones, so an overflow makes a command give way and never undo.
+of leader do wall clocks count, and then no decision is put later than the term's start. A record stands for
+the forgotten ones after it, so an overflow makes a command give way and never undo.
+
+At first the two oldest records were always joined. After 64 decisions in one wait, a command was then dated before the cluster's first hold,
+so `--all-versions` left out nearly everything or was rejected. The pair that is joined is now the one whose span is smallest for its age.
+With two decisions a second, a wait of 1, 10 or 100 s is taken for at most 1.5 times as long (`test_many_decisions_date_a_waiting_command_only_a_little_early`).
 
 The answer was given somewhere between the request and its arrival. We take the request's time if the round trip is
 under 0.25 s, so that a decision from before the start is never taken for a later one. A slower answer that leaves
@@ -52,3 +56,7 @@ as well, so the command lists it.
 A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by
 giving no clock. The writer refuses it any release, a revocation on an advisory's word, and the two settings that
 it would not follow. Looking at the holds first and releasing only where that is safe would race with the feed.
+
+The first release saves a stop of an unknown name without saying so. Such a leader is now sent a preview first, so a misspelt name exits 5.
+`keel review` still fails against it, and now says why. That release keeps what is in review at intake, which takes only a whole token that
+can revoke, and [intake is shown none](where-a-whole-token-goes.md). So authority-new-commands-fail-on-first-release is only half fixed.

@@ -97,3 +97,10 @@ of the catalog, until it was saved.
   themselves.
 - That every stop makes a record doubt something. One of a version that was never listed has no digest to
   doubt, so the agent now rechecks what its caches bundle at each new version.
+
+## When an overruled range changes
+
+Ranges were compared for equality, so a narrower one counted as new. Each new range is now cut by the overruled ones, and only the
+rest is held. Doubt holds: a bound that cannot be compared, a record that comes to name every version, and a version that is newly listed in a range
+without an end, which may be a release from after the decision. No range can start just after a version, so the inclusive end of an
+overruled range is held again if the range grows past it.

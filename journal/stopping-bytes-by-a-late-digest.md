@@ -39,6 +39,20 @@ So the second option's drawback is accepted after all, in a narrow form. An upst
 gets a package held until a person releases it, and one that is published here only after a person's revocation. A refusal
 that can be ended is better than a leak that nobody sees.
 
+### After an outage
+
+The next tester showed that handing the digest back was final: the entry then had a digest, so intake never asked again.
+
+| Option | Against |
+|---|---|
+| Hand it back only when upstream says 404 | A true copy installs for as long as the outage lasts, and a 404 can be an outage too |
+| **Hand it back at once, and go on asking** | One request an hour, for good, for each such file that upstream has deleted |
+
+The digest in `origin` already marks such an entry. A refresh of the page used to overwrite that mark, and now keeps it. When the
+bytes arrive, their digest replaces the stated one like any late digest. An advisory's holds on the false digest name the
+file that they came by, so they end. The hold after a revocation does not end by itself: it is a person's, and another person's
+hold of those bytes, or a second revoked file's, is merged into it. Intake raises an alert that names it.
+
 ## What is left
 
 A stated digest that no other listed file has is still revoked or held unchecked. So a false one reaches bytes that are first listed

@@ -4,8 +4,9 @@ from hashlib import sha256
 
 import pytest
 
+from tests.support.cluster import eventually
 from tests.support.packages import wheel
-from tests.support.upstream import advisory
+from tests.support.upstream import Said, advisory
 
 JUNK, OURS, SOUND = (f"pkg:pypi/{name}@1.0" for name in ("junk", "ours", "sound"))
 
@@ -89,3 +90,26 @@ def test_a_false_hash_gives_way_to_the_files_own(make_site, stop):
     stop_junk(site, stop)
     site.becomes("pkg:pypi/copy@1.0", "held")
     assert site.state(SOUND) == "allowed"
+
+
+@pytest.mark.parametrize(
+    "stop, status", [("advisory", 503), ("revocation", 503), ("revocation", 404)]
+)
+def test_a_false_hash_gives_way_after_an_outage(make_site, stop, status):
+    site = make_site(feed="/feed.json")
+    data = site.upstream.files[path := listed_beside(site, "sound", same_bytes=False)]
+    site.upstream.add_file("copy", "copy-1.0-py3-none-any.whl", data)
+    site.fetch("pkg:pypi/copy@1.0")
+    site.upstream.twists[path if status == 404 else ".*junk.*"] = lambda _: Said(status)
+    stop_junk(site, stop)
+    site.becomes(SOUND, "held")
+    site.upstream.twists.clear()
+    eventually(lambda: site.state("pkg:pypi/copy@1.0") == "held", 300)
+    if stop == "revocation":
+        advice = "If they are held only for that"
+        eventually(lambda: advice in site.keel("review").stdout)
+        site.keel(
+            "release",
+            "sha256:" + site.keel("review", SOUND, "--json").json["holds"][0]["target"][7:],
+        )
+    site.becomes(SOUND, "allowed")

@@ -31,3 +31,11 @@ def test_what_it_would_misread_is_refused_and_stops_still_work(tmp_path_factory,
         new.revoke(MALWARE)
         site.settle()
         assert_states(new, {MALWARE: "revoked"})
+
+
+def test_the_first_release_revokes_no_misspelt_name(tmp_path_factory, releases):
+    with old_cluster(tmp_path_factory, released_keel(releases), intake=True) as site:
+        site.old.publish(wheel(site.dist, "ours"))
+        site.new.keel("revoke", "pkg:pypi/oursx@1.0", "--reason", "x", "--yes", code=5)
+        assert "too old" in site.new.keel("review", code=1).stderr
+        site.new.revoke(OURS)

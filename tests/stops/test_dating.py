@@ -138,7 +138,21 @@ def test_a_forgotten_decision_is_never_taken_for_an_earlier_one(tmp_path, monkey
         monkeypatch.setattr(dating.time, "monotonic", lambda number=number: float(number))
         dates.note(plan := DeltaPlan(offline.catalog.view(), ROOT, NOW))
         offline.put(plan.changes)
-    assert dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW)) == [(2, 2), (8, 1), (9, 0)]
+    assert dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW)) == [(2, 7), (3, 1), (9, 0)]
+
+
+@pytest.mark.parametrize("waited", [1, 10, 100])
+def test_many_decisions_date_a_waiting_command_only_a_little_early(tmp_path, monkeypatch, waited):
+    offline, dates, made = Offline(tmp_path), dating.DecisionDates(), {}
+    for second in [*range(0, 86_400, 3600), *(90_000 + it / 2 for it in range(400))]:
+        for clock in ("monotonic", "time"):
+            monkeypatch.setattr(dating.time, clock, lambda second=second: second)
+        dates.note(plan := DeltaPlan(offline.catalog.view(), ROOT, NOW))
+        offline.put(plan.changes)
+        made[plan.version] = second
+    ages = dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW))
+    first_later = min(version for version, age in ages if age < waited)
+    assert waited - 0.5 <= second - made[first_later] <= 1.5 * waited
 
 
 def test_revoking_all_versions_again_spares_the_fix_that_was_published_since(make_cluster):

@@ -23,9 +23,10 @@ class DecisionDates:
         dates = [*_saved(plan), (plan.version, time.time())]
         self._own[plan.version] = time.monotonic()
         if len(dates) > KEPT:
-            # The oldest stands for all that are forgotten, so none of them is taken for earlier.
-            (first, _), (second, date) = dates[:2]
-            dates[:2] = [(first, date)]
+            # A record stands for the forgotten ones after it, so none is taken for earlier.
+            at = min(range(1, KEPT - 1), key=lambda at: _error_of_joining(dates, at))
+            (first, earlier), (second, date) = dates[at : at + 2]
+            dates[at : at + 2] = [(first, max(earlier, date))]
             if second in self._own:
                 self._own[first] = self._own.pop(second)
         plan.put_setting(*SETTING, encode(dates))
@@ -37,6 +38,12 @@ class DecisionDates:
             (version, now - self._own.get(version, min(self._term_began, now - (wall - date))))
             for version, date in _saved(plan)
         ]
+
+
+def _error_of_joining(dates: list[tuple[int, float]], at: int) -> float:
+    """How much too late a record and the next would date a decision, as a share of its age."""
+    before, joined, now = dates[at - 1][1], dates[at + 1][1], dates[-1][1]
+    return abs(joined - before) / (abs(now - joined) + 0.001)
 
 
 def _saved(plan: Overlay) -> list[tuple[int, float]]:

@@ -59,6 +59,8 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     plan.amend(key, entry := _in_state(entry, by_name) if new else _restated(plan, key, entry))
     if spread and (others := plan.others_naming(key, entry)):
         sweep(plan, Target(digest=entry.digest), others)
+    elif old and plan.setting(SWEEPS, str(bytes_ := Target(digest=entry.digest))):
+        plan.unfinished.append(bytes_)  # as an earlier attempt at this stop may have left it
 
 
 def is_disputed(plan: Overlay, key: bytes, entry: Entry) -> bool:
@@ -165,8 +167,17 @@ def sweep(
             mark(plan, key, entry)
         elif entry.digest == target.digest:
             plan.amend(key, _restated(plan, key, entry))
-        else:
-            plan.amend(key, _without_stopped(plan, entry))
+        else:  # the file itself is not stopped, so no count or line of the log has it
+            plan.put(key, _without_stopped(plan, entry))
+
+
+def free_bytes(plan: Overlay, entry: Entry) -> None:
+    """End the holds that a file has passed on to a digest which has turned out not to be its."""
+    stop, via = plan.stop_of(entry.digest), str(Target.of(entry))
+    if type(stop) is HeldBytes:
+        holds = tuple(hold for hold in stop.holds if hold.via != via)
+        plan.amend(tombstone_key(stop.digest), replace(stop, holds=holds))
+        sweep(plan, Target(digest=stop.digest))
 
 
 def free_former(plan: Overlay, target: Target) -> None:

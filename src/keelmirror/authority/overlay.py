@@ -205,6 +205,10 @@ class Overlay:
         self.files += len(found) // 8  # reading is cheap, but a project can be large
         return [row for row in found if _is_plainly_in(target, row[1]) or target.includes(row[1])]
 
+    def new_leaves(self, project: Target) -> list[Leaf]:
+        """Those at the keys of a project where the plan has added one."""
+        return [it for key in self._by_project.get(project.prefix, ()) for it in self.at(key)]
+
     def naming(self, digest: bytes) -> Files:
         """The entries that have these bytes as their file or an attachment, in key order."""
         return [

@@ -10,6 +10,7 @@ from keelmirror.wire.messages import decode, encode
 PROGRESS_SETTINGS = "writes"
 # Leaves are never deleted, so writes share 4,096. Each write outlasts some 10,000 later ones.
 SLOT_DIGITS, SLOT_WRITES = 3, 16
+FORGOTTEN = "too many other writes have been saved since its first attempt"
 
 
 class WriteProgress(Packed, frozen=True):
@@ -28,6 +29,12 @@ def could_undo_others(ops: Sequence[writes.AnyOp]) -> bool:
 
 def read_progress(plan: Overlay, write: bytes) -> WriteProgress:
     return next((it for it in _slot(plan, write) if it.write == write), WriteProgress(write))
+
+
+def is_forgotten(plan: Overlay, write: bytes, sent_at: int) -> bool:
+    """Whether later writes may have pushed an earlier attempt's progress out of its slot."""
+    later = [it for it in _slot(plan, write) if it.write != write and it.version > sent_at]
+    return len(later) == SLOT_WRITES
 
 
 def save_progress(plan: Overlay, progress: WriteProgress) -> None:

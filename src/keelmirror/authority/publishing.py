@@ -1,7 +1,10 @@
 """The rules for publishing files, and for their tags and notices."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
+from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.marking import add, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Add, NoticeStep, Objection, TagStep
@@ -41,7 +44,7 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
     if not old and (release := plan.release(entry, key)[1]).state is State.REVOKED:
         raise _rejected(entry, f"version {release.version} was revoked ({release.reason})")
     if step.tag or (project.tags and old is None):
-        project = _tagged(plan, project, entry.version, step.tag)
+        project = _tagged(plan, project, step)
     if project != known or step.tag:
         plan.amend(project_key, project)
     if old:
@@ -84,15 +87,14 @@ def _take_over(plan: Overlay, entry: Entry, project: Project) -> tuple[Project, 
     return Project(project.ecosystem, project.project, holds=project.holds, former=former), files
 
 
-def _tagged(plan: Overlay, project: Project, version: str, tag: str) -> Project:
+def _tagged(plan: Overlay, project: Project, step: Add) -> Project:
     """A project's tags once a version is published. With no tag, `latest` is implied again."""
-    tags = project.tags
+    tags, version, tag = project.tags, step.entry.version, step.tag
     if not tag:
         return replace(project, tags={t: v for t, v in tags.items() if t != "latest"})
     if tag != "latest" and "latest" not in tags:
         # The implied `latest` would follow the new version, so it is written down.
-        files = plan.files_of(Target.of(project))
-        versions = {it.version for _, it in files if it.state in (State.ALLOWED, State.HELD)}
+        versions = (step.latest or ImpliedLatest(Target.of(project))).of(plan)
         implied = ecosystem(project.ecosystem).implied_tags
         before = implied(tags, versions).get("latest")
         if before and before != implied(tags, {*versions, version})["latest"]:
@@ -117,7 +119,7 @@ def notice(plan: Overlay, step: NoticeStep) -> None:
 
 def _own(plan: Overlay, target: Target) -> tuple[bytes, Project, Entry]:
     """The project and a file of a target that is published here."""
-    if not (files := plan.files_of(target)):
+    if not (files := list(islice(plan.some_files(target), 1)) or plan.files_of(target)):
         raise Objection("unlisted", str(target))
     key, project = plan.project(target, target.prefix)
     if project and project.upstream:

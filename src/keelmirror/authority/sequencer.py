@@ -11,19 +11,20 @@ from keelmirror.authority import deferral, migration
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.dating import DecisionDates
 from keelmirror.authority.deferral import Deferral
+from keelmirror.authority.marking import SWEEPS
 from keelmirror.authority.overlay import Tally
 from keelmirror.authority.payload import Payload
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.progress import WriteProgress, read_progress, save_progress
 from keelmirror.authority.second_person import SecondPersonRule
-from keelmirror.authority.steps import Objection, Step, StopStep
+from keelmirror.authority.steps import Objection, Step, StopStep, Sweep
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog
 from keelmirror.consensus.messages import Position
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
-from keelmirror.verify.leaves import FORMAT
+from keelmirror.verify.leaves import FORMAT, setting_key
 from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import ENTRY_FILES, Lead, OpProblem, Ticket
@@ -52,6 +53,7 @@ class WriteJob:
     rule: SecondPersonRule | None = None
     taken: int = 0
     rest: list[Step] = field(default_factory=list)  # of steps that one version could not finish
+    sweeps: set[bytes] = field(default_factory=set)  # their settings. Another job may end one
     tally: Tally = field(default_factory=Tally)
     problem: OpProblem | None = None
     version: int = 0  # the last that it changed
@@ -89,7 +91,7 @@ class Sequencer:
         self._later[group, name] = value
 
     def lead(self) -> Lead:
-        return Lead(self.term, time.monotonic(), self.signed_catalog.view().version)
+        return Lead(self.term, time.monotonic(), self.signed_catalog.view().version, True)
 
     def admits(self, ticket: Ticket) -> bool:
         """Not if its sender has given up or has sent it again, nor if it has come before."""
@@ -231,6 +233,8 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
             step = job.rule.permitted(plan, step) if job.rule else step
             following = plan.take(step)
             log.note(step)
+            if type(step) is Sweep:
+                job.sweeps.add(setting_key(SWEEPS, str(step.target)))
             if job.rest:
                 job.rest.pop()
             else:

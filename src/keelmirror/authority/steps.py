@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     DATE_SUFFIX,
@@ -61,6 +62,7 @@ class Add(NamedTuple):
     source: str = ""
     again: bool = False
     claim: bool = False
+    latest: ImpliedLatest | None = None  # read ahead, if the tag needs it
 
     @property
     def blobs(self) -> list[Blob]:

@@ -198,7 +198,11 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         return is_meant(hold) and hold.status is HoldStatus.ACTIVE and not _is_later(hold, op)
 
     inside = _holders(plan, target)
-    held_itself = not op.overrule and any(_is_persons(h) for _, it in inside for h in it.holds)
+    held_itself = not op.overrule and any(
+        _is_persons(hold) and (target.digest or key == own_key(prefix) or not _is_settled(hold, op))
+        for key, leaf in inside
+        for hold in leaf.holds
+    )
     if target.digest and files and not held_itself:
         done = False
         for key, entry in files:
@@ -240,6 +244,13 @@ def _ended(hold: Hold, version: int) -> Hold:
     """An advisory's scope is spelled out, to tell it from what the advisory names later."""
     ranges = (EVERYTHING,) if hold.id and hold.whole else hold.ranges
     return replace(hold, status=HoldStatus.ENDED, ranges=ranges, since=version)
+
+
+def _is_settled(hold: Hold, op: writes.Stop) -> bool:
+    """Whether it had ended before the op was decided, and so not by an earlier attempt at it."""
+    return hold.status is HoldStatus.EXEMPT or (
+        hold.status is HoldStatus.ENDED and hold.since <= op.seen
+    )
 
 
 def _is_later(hold: Hold, op: writes.Stop) -> bool:

@@ -6,10 +6,12 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
+from keelmirror.authority import overruling
 from keelmirror.authority.marking import (
     active,
     add,
     dropped,
+    free_bytes,
     free_former,
     is_disputed,
     mark,
@@ -29,6 +31,7 @@ from keelmirror.authority.steps import (
     RemovalStep,
 )
 from keelmirror.authority.stopping import is_published_here
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     EVERYTHING,
@@ -94,6 +97,15 @@ def _from(plan: Overlay, project: Project, source: str) -> Project:
 def _bring(plan: Overlay, step: Add, now: int) -> None:
     key, entry = step.key, step.entry
     old = plan.find(key, entry)
+    if old and old.digest and old.disputed and entry.state is State.SEEN and not entry.dropped:
+        if not entry.inspected:  # its digest is still to be checked
+            entry = replace(entry, origin=old.origin) if entry.digest == old.digest else entry
+        elif entry.digest == old.digest:
+            return mark(plan, key, replace(old, size=entry.size, origin="", inspected=True))
+        else:
+            plan.put(key, without := replace(old, digest=b""))
+            free_bytes(plan, old)
+            old = without
     unknown = old and old.state is State.REVOKED and not old.digest
     if entry.disputed and not entry.dropped:  # intake cannot get the file
         if not old or old.digest or old.disputed != entry.digest:
@@ -205,19 +217,12 @@ def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:
     old, new = holds_of(project, op.id), []
     claimed = op.reserved or not (project.upstream or any(not hold.claimed for hold in old))
     versions, ranges = op.versions, (EVERYTHING,) if EVERYTHING in op.ranges else op.ranges
+    order = ecosystem(project.ecosystem).version_order
     for hold in old:
         if hold.status is HoldStatus.ENDED:
-            shown = {*hold.versions, *hold.ranges}
-            if not shown and EVERYTHING in ranges:  # format 2 did not keep the versions
-                shown = {*versions, *ranges}
-            still = (
-                tuple(it for it in versions if it in shown),
-                tuple(it for it in ranges if it in shown),
-            )
+            still, (versions, ranges) = overruling.split(hold, versions, ranges, order)
             if any(still):
                 new.append(replace(hold, versions=still[0], ranges=still[1], claimed=claimed))
-            versions = tuple(it for it in versions if it not in shown)
-            ranges = tuple(it for it in ranges if it not in shown)
     if versions or ranges:
         scope = versions, () if not versions and EVERYTHING in ranges else ranges
         hold = Hold(

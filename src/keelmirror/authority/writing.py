@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from keelmirror.authority import late_publishes, migration, stopping, survey
 from keelmirror.authority.deferral import Deferral, count
+from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
 from keelmirror.authority.overlay import Tally
 from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.progress import could_undo_others, read_progress
+from keelmirror.authority.progress import FORGOTTEN, could_undo_others, is_forgotten, read_progress
 from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.second_person import SecondPersonRule, limit_of
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
@@ -50,7 +51,7 @@ async def serve_write(
     grant = request[GRANT]
     if not {"publish", "revoke", "admin", "intake", "replica"} & set(grant.scopes):
         raise web.HTTPForbidden(text=f"the token of {grant.name} may not write")
-    write = await read_message(request, Write, writes.MAX_WRITE_BYTES)
+    write = await read_message(request, Write, writes.MAX_WRITE_BYTES, steady=True)
 
     def is_granted() -> bool:
         return grant_of(sequencer.signed_catalog, bearer_token(request)) == grant
@@ -120,14 +121,18 @@ class Writing:
         self._releases: dict[int, StopStep] = {}  # by position
         self._holds: dict[int, Target] = {}
         self._late: dict[int, late_publishes.Published] = {}  # by the date of an op
+        self._latest: dict[Target, ImpliedLatest] = {}  # by project
         self._report = Outcome()  # of the targets of its Stop ops
 
     async def run(self, write: Write, grant: Grant, burst: object) -> Outcome:
         await self._sequencer.await_migration(self._advanced)
         name = write.ticket.write if write.ticket and could_undo_others(write.ops) else b""
         done = read_progress(self._sequencer.plan(), name).taken if name else 0
+        if type(write.sent_at) is int and is_forgotten(self._sequencer.plan(), name, write.sent_at):
+            self._problems.append(OpProblem(0, "unknown", FORGOTTEN))
+            return await self._unchanged(Tally())
         limit = limit_of(self._sequencer.plan()) if any(map(_is_revocation, write.ops)) else None
-        rule = None if limit is None else SecondPersonRule(grant.name, limit)
+        rule = None if limit is None else SecondPersonRule(grant.name, limit, grant.account)
         deferral = None if rule else await self._defer(write, grant)
         steps, tally = await self._check(write, grant, done, deferral)
         adds = {at: step for at, step in enumerate(steps) if at >= done and _has_blobs(step)}
@@ -157,6 +162,8 @@ class Writing:
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
+                for latest in self._latest.values():
+                    await latest.catch_up(self._sequencer.signed_catalog.view(), self._pace)
                 # Only before its first part: half a revocation helps nobody.
                 if not (job.version or self._is_granted()):
                     ended = f"the token of {grant.name} has ended"
@@ -167,6 +174,8 @@ class Writing:
             return self._outcome(job, Tally(job.tally.changed), [job.problem])
         settled = set() if deferral and deferral.done else job.tally.settled  # those are not in it
         job.version = job.version or await self._first_holding(settled)
+        if job.sweeps:
+            job.version = max(job.version, await self._first_holding(job.sweeps))
         if rule:
             self._report = replace(self._report, awaiting=rule.awaiting(write.ops))
         if self._releases:
@@ -207,6 +216,8 @@ class Writing:
                 if type(op) is Stop and op.all_versions and op.seen and op.seen not in self._late:
                     late = await late_publishes.published_after(plan.view, op.seen, pace)
                     self._late[op.seen] = late
+                if type(step) is Add and step.tag:
+                    step = await self._with_latest(plan, step)
                 new = (
                     self._survey(plan, position, step, write) if type(step) is StopStep else [step]
                 )
@@ -226,6 +237,14 @@ class Writing:
             if deferral:
                 await self._try_deferred(plan, deferral)
         return steps, plan.tally
+
+    async def _with_latest(self, plan: DeltaPlan, step: Add) -> Add:
+        name, project = Target.of(step.entry).whole, plan.project(step.entry, step.key)[1]
+        if name not in self._latest and step.tag != "latest":
+            if project and "latest" in project.tags:
+                return step
+            self._latest[name] = await ImpliedLatest.read(plan.view, name, self._pace)
+        return step._replace(latest=self._latest.get(name))
 
     async def _try(self, plan: DeltaPlan, steps: list[Step]) -> None:
         waiting = steps[::-1]

@@ -25,6 +25,8 @@ class Leader(NamedTuple):
     url: str
     ahead: float | None  # its clock is at least so far ahead of the event loop's, if it says
     near: bool = False
+    version: int = 0  # of its catalog, when it was found
+    takes_sent_at: bool = False
 
 
 async def cancel(tasks: Sequence[asyncio.Task[Any]]) -> None:
@@ -89,7 +91,8 @@ class LeaderFinder:
             if lead.term <= above:
                 return None
             ahead = lead.clock - loop.time() if lead.clock else None
-            leader = Leader(lead.term, url, ahead, loop.time() - asked < NEAR_SECONDS)
+            near = loop.time() - asked < NEAR_SECONDS
+            leader = Leader(lead.term, url, ahead, near, lead.version, lead.takes_sent_at)
             try:
                 async with asyncio.timeout(CONFIRM_SECONDS):
                     await poll.until(lambda: poll.is_replica(url))

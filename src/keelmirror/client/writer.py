@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
@@ -32,7 +32,7 @@ from keelmirror.errors import (
 from keelmirror.verify.leaves import FORMAT, Blob, Entry
 from keelmirror.wire import frames, uploads, writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
-from keelmirror.wire.http import Caller
+from keelmirror.wire.http import Caller, Content
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.uploads import Watchdog
 from keelmirror.wire.writes import (
@@ -55,6 +55,7 @@ LOOK_SECONDS = 0.5  # a request that takes longer asks whether another replica l
 SPREAD_SECONDS = 2
 LANES = 3  # batches on their way at once
 UPLOAD_ATTEMPTS = 5
+BODY_PART = 16 << 10
 SHOWN = 20
 _ANSWER_FRAMES = {writes.WORKING: 0, writes.OUTCOME: 16 << 20, frames.END: 0}
 
@@ -72,6 +73,25 @@ class _Attempts(Watchdog):
         super().__init__(seconds)
         self._id, self._numbers = os.urandom(16), count(1)
         self.leader: Leader | None = None  # that is being tried
+        self._sent_at: int | None = None
+
+    def body(self, write: Write, version: int) -> Content:
+        """A long one counts as progress, and its ticket runs from its end."""
+        if self._sent_at is None:
+            if self.leader and not write.preview:
+                self._sent_at = max(version, self.leader.version)
+        elif self.leader and self.leader.takes_sent_at:
+            write = replace(write, sent_at=self._sent_at)
+        start = encode(write).removesuffix(encode(None))
+        if len(start) <= uploads.CHUNK:
+            return start + encode(self.ticket())
+
+        async def in_parts() -> AsyncIterator[bytes]:
+            async for part in uploads.in_chunks(start, self.feed, BODY_PART):
+                yield part
+            yield encode(self.ticket())
+
+        return in_parts()
 
     def ticket(self) -> Ticket | None:
         if not self.leader or self.leader.ahead is None:
@@ -98,6 +118,7 @@ class Writer:
             lambda: self._on_leader(_is_near),
         )
         self._leader: Leader | None = None
+        self._version = 0  # the latest that an outcome has named
         self._trouble = "no replica of the authority answers"
 
     async def __aenter__(self) -> Self:
@@ -196,6 +217,10 @@ class Writer:
         except NODE_FAILURES as error:
             raise KeelError(f"cannot vouch for {name}: {describe(error)}") from None
 
+    async def leader_is_old(self) -> bool:
+        """Whether its release is from before 0.3.0."""
+        return await self._on_leader(_is_old)
+
     async def ask_leader(self, path: str, shape: type[T], if_unknown: T | None = None) -> T:
         """A GET that takes the whole token. `if_unknown` is for a release that lacks the path."""
 
@@ -280,7 +305,7 @@ class Writer:
         first, *others = burst
         if watchdog.leader and watchdog.leader.ahead is None:  # every later one tells its clock
             refuse_misread(op for write in burst for op in write.ops)
-        body = encode(replace(first, format=FORMAT, ticket=watchdog.ticket(), others=others))
+        body = watchdog.body(replace(first, format=FORMAT, others=others), self._version)
         outcomes: list[Outcome] = []
         async with self._caller.open(url, writes.WRITE, body, patience=None) as response:
             async for arrived in frames.read_frames(response.content, self.timeout, _ANSWER_FRAMES):
@@ -288,6 +313,7 @@ class Writer:
                 watchdog.feed()
         if not outcomes:
             raise BadAnswer("an answer has no outcome")
+        self._version = outcomes[0].version
         return outcomes
 
     async def _on_leader(self, work: Callable[[str, _Attempts], Coroutine[Any, Any, T]]) -> T:
@@ -378,6 +404,10 @@ async def _is_near(url: str, attempts: _Attempts) -> bool:
     return bool(attempts.leader and attempts.leader.near)
 
 
+async def _is_old(url: str, attempts: _Attempts) -> bool:
+    return bool(attempts.leader and attempts.leader.ahead is None)
+
+
 def _load(source: Source, blob: Blob) -> bytes:
     try:
         if isinstance(source, Path):
@@ -407,6 +437,10 @@ def _check_names(items: Sequence[Upload]) -> None:
 def _raise_problems(problems: Sequence[OpProblem], changed: int, version: int) -> None:
     if not problems:
         return
+    if unknown := next((it.message for it in problems if it.kind == "unknown"), None):
+        raise UnknownFate(
+            f"the write may or may not have been saved: {unknown}\nnext: look at `keel log`"
+        )
     serious = [problem for problem in problems if problem.kind != "unlisted"]
     if not serious:
         advice = "check the name and the version; nothing was changed"

@@ -72,6 +72,8 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
                         "`keel review` needs a token with the scope revoke or audit"
                     ) from None
                 trouble = f"{peer.name}: {describe(error)}"
+                if isinstance(error, HttpError) and error.status == 404:
+                    trouble = f"{peer.name} is too old: upgrade it, or use its release's `keel`"
     finally:
         await caller.close()
     raise KeelError(f"no replica can show the holds ({trouble})")

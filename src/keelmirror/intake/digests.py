@@ -40,7 +40,7 @@ class _Retry(NamedTuple):
 
 
 def _lacks_digest(entry: Entry) -> bool:
-    return not entry.digest and is_stopped(entry)
+    return (not entry.digest or bool(entry.disputed)) and is_stopped(entry)
 
 
 def _as_stated(entry: Entry) -> Entry:
@@ -60,7 +60,7 @@ async def _hashed(registry: Registry, remote: Remote, disputed: bool) -> Entry:
 
 class DigestLearner:
     """Where upstream states no SHA-256, or one that another name has, each file is downloaded,
-    hashed and thrown away. If it cannot be had, the stated one has to do.
+    hashed and thrown away. If it cannot be had, the stated one has to do until it can.
     """
 
     def __init__(
@@ -125,21 +125,31 @@ class DigestLearner:
             failure = error
         remotes = list(filter(is_lacking, remotes))
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
-        disputed = {name: it for name, it in lacking.items() if it.disputed and not it.digest}
+        disputed = {name: it for name, it in lacking.items() if it.disputed}
         for remote in remotes[FILES_A_TURN:]:
             disputed.pop(remote.filename, None)
         for remote in remotes[:FILES_A_TURN]:
             try:
                 entry = await _hashed(registry, remote, remote.filename in disputed)
-                disputed.pop(remote.filename, None)
+                old = disputed.pop(remote.filename, None)
                 await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})
+                if old and old.state is State.REVOKED and old.digest not in (b"", entry.digest):
+                    self._alert_of_false_hash(old)
             except KeelError as error:
                 failure = error
-        if disputed:
-            await self._save(registry, list(map(_as_stated, disputed.values())), {})
-        if failure:
-            raise failure
+        if stated := [_as_stated(it) for it in disputed.values() if not it.digest]:
+            await self._save(registry, stated, {})
+        if failure or disputed:  # a file that is not listed now may be again
+            raise failure or KeelError(f"upstream does not list {min(disputed)}")
         return len(remotes) <= FILES_A_TURN
+
+    def _alert_of_false_hash(self, file: Entry) -> None:
+        name, bytes_ = Target.of(file), Target(digest=file.digest)
+        self._reconciler.memory.alert(
+            f"false hash {name}",
+            f"{name.release} does not have the bytes that upstream stated for {file.filename}."
+            f" If they are held only for that, run `keel release {bytes_}`",
+        )
 
     async def _save(
         self, registry: Registry, entries: list[Entry], contents: dict[Blob, bytes]

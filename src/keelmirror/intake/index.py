@@ -117,7 +117,7 @@ class CatalogIndex:
             self.uninspected.pop(Target.of(file), None)
         if file.state is State.REVOKED and file.role is not ecosystem(file.ecosystem).role(file):
             self._alert_of_twins(file)
-        if not file.digest and is_stopped(file):
+        if (not file.digest or file.disputed) and is_stopped(file):
             self.undigested[project] = self._version
         elif file.state is State.HELD:
             self._alert(file)

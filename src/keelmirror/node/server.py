@@ -320,9 +320,28 @@ async def read_body(request: web.Request, limit: int | None = None) -> bytes:
         raise web.HTTPRequestTimeout from None
 
 
-async def read_message(request: web.Request, shape: type[T], limit: int | None = None) -> T:
+async def _read_steadily(request: web.Request, limit: int) -> bytes:
+    body = bytearray()
     try:
-        return decode(await read_body(request, limit), shape)
+        async with asyncio.timeout(REQUEST_SECONDS) as timeout:
+            with connection_of(request).waiting():
+                while part := await request.content.readany():
+                    body += part
+                    if len(body) > limit:
+                        raise web.HTTPRequestEntityTooLarge(limit, len(body))
+                    timeout.reschedule(asyncio.get_running_loop().time() + REQUEST_SECONDS)
+    except TimeoutError:
+        raise web.HTTPRequestTimeout from None
+    return bytes(body)
+
+
+async def read_message(
+    request: web.Request, shape: type[T], limit: int | None = None, *, steady: bool = False
+) -> T:
+    """A `steady` one may take any time, as long as it keeps coming."""
+    try:
+        body = _read_steadily(request, limit) if steady and limit else read_body(request, limit)
+        return decode(await body, shape)
     except BadAnswer as error:
         raise web.HTTPBadRequest(text=str(error)) from None
 

@@ -19,6 +19,7 @@ IDLE_SECONDS = 15
 UNREAD_BYTES = 2 << 20  # beyond which the sender has to wait for the reader
 NEXT_ADDRESS_SECONDS = 0.25
 SLOW_DIAL_SECONDS = 0.05
+UNSENT_BYTES = 128 << 10
 
 IS_LATE = ContextVar("is_late", default=False)  # whether this task's calls are hedges or retries
 
@@ -68,6 +69,11 @@ class PooledConnection(asyncio.Protocol):
             return bool(reply.status) or self.closed or self.transport.is_closing()
 
         self.unsent = True
+        if (
+            not over()
+        ):  # else the kernel takes megabytes at once, which hides a slow link's progress
+            sock = self.transport.get_extra_info("socket")
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
         async for chunk in body:
             if over():
                 return

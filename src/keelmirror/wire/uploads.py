@@ -77,10 +77,12 @@ async def send(
             raise failure
 
 
-async def in_chunks(data: bytes, sent: Callable[[int], None]) -> AsyncIterator[bytes]:
-    for at in range(0, len(data), CHUNK):
-        yield data[at : at + CHUNK]
-        sent(min(CHUNK, len(data) - at))
+async def in_chunks(
+    data: bytes, sent: Callable[[int], None], size: int = CHUNK
+) -> AsyncIterator[bytes]:
+    for at in range(0, len(data), size):
+        yield data[at : at + size]
+        sent(min(size, len(data) - at))
 
 
 async def send_small(

@@ -179,12 +179,15 @@ class Write(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     preview: bool = False  # only say what it would hit
     partial: bool = False  # a Stop whose target is not listed is reported, and voids no other
     format: int = 2  # of the catalog, as its sender knows it. Releases before format 3 do not say
-    ticket: Ticket | None = None
     # Further writes, each with its own outcome.
     others: Annotated[list["Write"], msgspec.Meta(max_length=MAX_TOGETHER)] = []
+    # If an earlier attempt may have been saved: a version of the catalog from before it.
+    sent_at: Count | msgspec.UnsetType = msgspec.UNSET
+    ticket: Ticket | None = None  # last, so that it can be made once all else has been sent
 
 
-ProblemKind = Literal["rejected", "usage", "unlisted", "forbidden", "upload"]  # upload: send again
+# upload: send the bytes again. unknown: an earlier attempt may have been saved.
+ProblemKind = Literal["rejected", "usage", "unlisted", "forbidden", "upload", "unknown"]
 
 
 class OpProblem(msgspec.Struct, frozen=True):
@@ -238,3 +241,4 @@ class Lead(msgspec.Struct, frozen=True):
     term: int
     clock: float = 0  # seconds, from any start
     version: int = 0  # of the catalog
+    takes_sent_at: bool = False  # 0.3.0 refuses a Write that has it
