@@ -59,3 +59,6 @@ count, or a store that is lost for good could never be dropped. Adding is never 
 store counts as filled even if it has been down for long, which matters only with three or more.
 
 An older copy of the folder could also add a mirror at a listed mirror's address, since only names were compared. That is now rejected.
+
+Two smaller leads were true: a replica that moved to port 443 kept a unit that could not bind it, and the alarms of nodes whose names are
+only figures were taken for one. `cluster.json` no longer keeps a withdrawn token, since every change rewrites it.

@@ -9,10 +9,12 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import read_topology
+from keelmirror.cluster.turnover import retire_nodes
 from keelmirror.errors import KeelError
 from tests.support.cluster import KEEL, eventually, run
 from tests.support.packages import wheel
@@ -84,6 +86,18 @@ def test_each_unit_runs_its_node_and_may_write_its_data(tmp_path):
     assert europe["AmbientCapabilities"] == "CAP_NET_BIND_SERVICE"
     assert shlex.split(america["ReadWritePaths"]) == ["/srv/keel data"]
     assert not america["AmbientCapabilities"]
+
+
+def test_a_replica_that_moves_to_a_low_port_may_bind_it(tmp_path):
+    deploy(tmp_path)
+    before, after = Deployment(tmp_path / "cluster").record, Deployment(tmp_path / "cluster")
+    old, *others = sorted(before.topology.nodes, key=lambda it: it.role != "authority")
+    moved = replace(old, url="https://new.example.invalid", listen="")
+    after.record.topology = replace(before.topology, nodes=(moved, *others))
+    after.record.issue(f"node:{old.name}", old.role)
+    assert not service(folder := after.node_folder(old.name))["AmbientCapabilities"]
+    retire_nodes(after, before)
+    assert service(folder)["AmbientCapabilities"] == "CAP_NET_BIND_SERVICE"
 
 
 def test_deploying_twice_replaces_no_key(tmp_path):

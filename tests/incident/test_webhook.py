@@ -249,3 +249,8 @@ def test_an_alarm_follows_a_warning_only_once_that_has_stayed_or_stayed_away(see
         alarms.observe(texts, now)
         expected = (expected | set.intersection(*present[-4:])) & set.union(*present[-4:])
         assert sorted(int(text[7]) for text in alarms.standing.values()) == sorted(expected)
+
+
+def test_nodes_whose_names_are_figures_each_have_their_alarm():
+    (alarms := Alarms(0)).observe([f"10.0.0.{n} lags: its beat is {n} s old" for n in (1, 2)], 0)
+    assert len(alarms.standing) == 2

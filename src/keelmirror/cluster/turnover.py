@@ -5,6 +5,8 @@ from pathlib import Path
 
 from keelmirror.cluster.deployment import Deployment, DeploymentRecord
 from keelmirror.cluster.local import LocalCluster
+from keelmirror.cluster.units import unit
+from keelmirror.disk import replace_file
 from keelmirror.verify.roots import Root
 
 
@@ -24,6 +26,13 @@ def retire_nodes(deployment: Deployment, before: DeploymentRecord) -> list[str]:
         for node in deployment.topology.of("authority")
         if before.tokens[f"node:{node.name}"] != deployment.node_token(node.name)
     ]
+    for name in replaced:  # its new port may need a privilege. A unit that was edited stays
+        path = deployment.node_folder(name) / f"keel-{name}.service"
+        old, new = (
+            unit(it.node(name), it.program) for it in (before.topology, deployment.topology)
+        )
+        if path.exists() and path.read_bytes() == old.encode():
+            replace_file(path, new.encode(), mode=0o644)
     if deployment.is_local:
         (cluster := LocalCluster(deployment)).down([*removed, *replaced])
         for name in replaced:

@@ -16,7 +16,8 @@ log = logging.getLogger(__name__)
 
 FORMAT = 1
 # What changes while the trouble stays the same: figures, and the way in which a node is silent.
-_VARYING = re.compile(r"(?<![\w.-])\d[\d.,]*|(?<= gives no status).*", re.DOTALL)
+# A warning starts with its node's name, which may be a figure too.
+_VARYING = re.compile(r"(?<![\w.-])(?!\A)\d[\d.,]*|(?<= gives no status).*", re.DOTALL)
 
 
 class Alarms:
