@@ -28,6 +28,9 @@ is at least as new as the lockfile. It replaced a reading of ranges that was wro
 | Unseen, as below `env -i` | The `keel run` above it, for what has come into the working folder's `node_modules`, `.pnp.cjs`, `.venv`, `venv`, `.tox`, `.nox` and the active environment |
 
 A package is taken out only if all its files were written after the command began. The folder's date was not enough: it cost a user's sources.
+Nor was the files' time of change, which `chmod -R` renews: that deleted an installed package with the user's edits. So the folder's time of modification must be new as well.
+A tree that is restored with its dates is therefore refused, and not taken out. Neither is what lies outside the project and the `node_modules` above it,
+nor a file that a valid wheel's RECORD has with the same hash.
 The installer's notes that the tree is whole go with it, or the
 next install would say "up to date" of a tree with a hole. A command that removes packages answers only for what it has brought in.
 

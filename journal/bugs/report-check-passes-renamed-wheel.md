@@ -6,4 +6,4 @@
 - **Test:** tests/intake/test_check_files.py::test_a_revoked_wheel_is_found_while_its_sdist_is_allowed
 - **Cost:** pip's own build of the sdist is refused while such a wheel is stopped, as it already was for pure Python.
 - **Attempt to break it:** An independent tester revoked one wheel and let pip build the allowed sdist under `keel run`. That is now refused, even
-  for a Windows wheel, since a build tagged `any` fits every machine. It is left so, because the false all-clear was worse.
+  for a Windows wheel, since a build tagged `any` fits every machine. That became [run-refuses-own-build-of-sdist](run-refuses-own-build-of-sdist.md).

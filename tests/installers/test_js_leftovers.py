@@ -272,3 +272,28 @@ def test_what_a_global_git_package_bundles_is_judged_and_taken_out(js, named_by)
     js.trial.revoke()
     js.delete("global")
     assert REASON in js.trial.run(*command, code=3).stderr and not js.versions()
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_a_change_of_modes_does_not_have_an_installed_package_taken_out(js):
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    edited = js.write(f"node_modules/{js.name}/index.js", "the user's")
+    js.trial.revoke()
+    js.trial.run("chmod", "-R", "g+w", ".", code=None)
+    assert edited.read_text() == "the user's"
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_nothing_is_taken_out_of_another_project_that_a_link_leads_to(js):
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    kept = (js.project / "node_modules").rename(js.trial.folder / "kept")
+    library = js.trial.folder / "other/node_modules/lib"
+    js.write(library / "package.json", {"name": "lib", "version": "1.0.0"})
+    js.trial.revoke()
+    script = (
+        f"mkdir node_modules; ln -s {library} node_modules; cp -r {kept} {library}/node_modules"
+    )
+    assert REASON in js.trial.run("sh", "-c", script, code=3).stderr
+    assert (library / "node_modules" / js.name).exists()

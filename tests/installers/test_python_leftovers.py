@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.support.packages import wheel
+from tests.support.packages import sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python, sha256
 from tests.support.tools import POETRY
@@ -242,3 +242,36 @@ def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_
     result = py.trial.run("sh", "-c", script, code=3)
     assert REASON in result.stderr and py.has("good")
     assert not list(py.venv.rglob(f"{py.name}*"))
+
+
+@using("pip")
+@pytest.mark.parametrize("tag", ["py3-none-win_amd64", "py2-none-any"])
+def test_pips_own_build_of_an_allowed_sdist_is_not_taken_for_a_revoked_wheel(py, tag):
+    bad = wheel(py.trial.dist, py.name, "1.0.0", tag=tag)
+    py.publish(source := sdist(py.trial.dist, py.name, "1.0.0"), bad)
+    py.trial.cluster.revoke(f"sha256:{sha256(bad)}")
+    for _ in range(2):  # the second finds it installed
+        py.trial.run(*py.install, py.name)
+    py.trial.run(*py.pip, "uninstall", "-y", py.name)
+    assert not list(py.site.glob(f"{py.name}*"))
+    py.trial.run(*py.install, py.name)  # from pip's cache of builds
+    py.trial.cluster.revoke(f"sha256:{sha256(source)}", reason=REASON)
+    assert REASON in py.trial.run(*py.install, py.name, code=3).stderr
+
+
+def test_a_file_that_a_valid_package_shares_stays_when_a_stopped_one_is_taken_out(py):
+    files = {"space/__init__.py": "", "space/both.py": "sound"}
+    good = wheel(py.trial.dist, "good", files=files)
+    archive = py.bad_wheel(files=files | {"space/both.py": "stopped"})
+    py.trial.run(*py.install, good)
+    py.trial.revoke()
+    py.trial.run("sh", "-c", f"env -i {BIN}/uv pip install -n {archive}", code=3)
+    assert os.listdir(py.site / "space") == ["__init__.py"] and not py.has()
+
+
+def test_a_change_of_modes_does_not_have_an_installed_package_taken_out(py):
+    py.trial.run(*py.install, py.bad_wheel())
+    (edited := py.site / py.name / "__init__.py").write_text("the user's")
+    py.trial.revoke()
+    py.trial.run("chmod", "-R", "g+w", ".", code=None)
+    assert edited.read_text() == "the user's"

@@ -29,6 +29,7 @@ from keelmirror.errors import KeelError
 INSTALLED = re.compile(
     r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?\.(dist-info|egg-info|egg)", re.IGNORECASE
 )
+_BUILD_MARKS = ("uv_build.json", "keel_build")  # on what uv, or a hooked pip, built from source
 _HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#?]+)""", re.IGNORECASE)
 
 
@@ -68,7 +69,7 @@ def installed(info: Path) -> tuple[Pin, ...]:
         if file and is_archive(file) and file.stat().st_ctime_ns <= info.stat().st_mtime_ns:
             digests = (digest_of(file),)
     tags: list[str] = []
-    if not (info / "uv_build.json").exists():  # which marks what uv built from source
+    if not any((info / it).exists() for it in _BUILD_MARKS):
         with suppress(OSError, KeelError):  # without tags, it counts as any file of its release
             wheel = read_bytes(info / "WHEEL").decode(errors="replace")
             tags = re.findall(r"(?m)^Tag:[ \t]*+(\S{1,255})", wheel)[:100]

@@ -52,7 +52,7 @@ def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
         if not _is_installers(package, modules) or _has_older_files(package, since):
             continue
         is_noted = records.releases_of(package) or records.is_from_source(package)
-        if not is_noted and f"{package}/" not in gone:  # `chmod -R` makes the user's files new too
+        if not is_noted and f"{package}/" not in gone:  # `touch` makes the user's files new too
             continue
         for tree in (it for it in Path(package).parents if it.name == MODULES):
             for state in (it for pattern in _STATES for it in tree.glob(pattern)):
@@ -63,12 +63,19 @@ def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
 
 def _is_installers(package: str, modules: Path) -> bool:
     """Links also lead to sources, which some projects keep in a folder named node_modules."""
+    project = Path(os.path.realpath(modules.parent))
     is_nested = package.count(f"/{MODULES}/") > 1  # in a virtual store, or in such a source
-    return is_nested or package.startswith(f"{os.path.realpath(modules)}/")
+    around = [project, *(it / MODULES for it in project.parents)] if is_nested else []
+    return any(Path(package).is_relative_to(os.path.realpath(it)) for it in (modules, *around))
 
 
 def _has_older_files(package: str, since: float) -> bool:
-    """A folder's own date changes with any new entry, such as a node_modules."""
+    """A folder's own date changes with any new entry, such as a node_modules. An installer may
+    date its files as it likes, and their other date changes with `chmod -R`. So both must be new.
+    """
+    with suppress(FileNotFoundError):
+        if os.stat(package).st_mtime < since:
+            return True
     for folder, folders, files in os.walk(package):
         folders[:] = (it for it in folders if it != MODULES)
         with suppress(FileNotFoundError):

@@ -17,6 +17,8 @@ ARCHIVES = (".whl", ".tar.gz", ".tgz", ".zip", ".tar")  # pip unpacks a .tar by 
 PIP_TRIPWIRE = "PIP_UPGRADE_STRATEGY"
 _CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
+_PIP_BUILDS = r"/pip-ephem-wheel-cache-[a-z0-9_]{8}/|/run/caches/.*/pip/wheels/"
+_BUILT = "keel_build"  # as `holdings` reads it
 
 
 def _converse(
@@ -54,6 +56,7 @@ def hook(name: str) -> None:
     os.environ.update(answer["env"])
     if answer["watch"]:
         _watch_archives(answer["env"])
+        _mark_builds()
     return None
 
 
@@ -101,6 +104,28 @@ def allow_pip_library() -> None:
     """Let pip's parser serve a program that uses pip as a library."""
     if os.environ.get(PIP_TRIPWIRE, "").startswith("refused"):
         os.environ[PIP_TRIPWIRE] = os.environ.get(PIP_TRIPWIRE + launcher.KEPT, "")
+
+
+def _mark_builds() -> None:
+    """Mark what pip has built from source, as uv does. By its tags it could be a stopped wheel."""
+    import re
+
+    wheel = ""  # the last that was opened is the one that is being installed
+
+    def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        nonlocal wheel
+        if event == "open" and str(arguments[0]).endswith(".whl"):
+            if not arguments[2] & os.O_ACCMODE:
+                wheel = str(arguments[0])
+        elif event == "os.rename" and re.search(_PIP_BUILDS, wheel):
+            # pip writes a RECORD last, and under another name.
+            info, name = os.path.split(os.fsdecode(arguments[1]))
+            is_staged = os.path.dirname(os.fsdecode(arguments[0])) == info
+            if name == "RECORD" and info.endswith(".dist-info") and is_staged:
+                with open(arguments[0], "a") as record, open(f"{info}/{_BUILT}", "w"):
+                    record.write(f"{os.path.basename(info)}/{_BUILT},,\r\n")
+
+    sys.addaudithook(audit)
 
 
 def _watch_archives(env: dict[str, str]) -> None:

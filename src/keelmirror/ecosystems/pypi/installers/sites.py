@@ -26,20 +26,32 @@ def installed(sites: Iterable[Path], way_out: str, since: float = 0) -> list[Hol
 
 
 def take_out(site: Path, stopped: Collection[Target], since: float) -> None:
-    """A wheel's RECORD can name any path, so only new files of its environment are removed."""
+    """A wheel's RECORD can name any path, so only new files of its environment are removed, and
+    none that another package has with the same content.
+    """
     site = site.resolve()
     top = site.parents[2] if site.name.endswith("-packages") and site.parents[2:] else site
     projects = {it.project for it in stopped}
-    for info in list(_came(site, since)):
-        if not any(
-            it.release and it.release.project in projects for it in holdings.installed(info)
-        ):
-            continue
-        with suppress(FileNotFoundError, NotADirectoryError):
-            record = RecordFile((info / "RECORD").read_text(errors="surrogateescape"))
-            for path in [*(site / it for it in record.rows), *info.rglob("*")]:
-                if (path := path.parent.resolve() / path.name).is_relative_to(top):
-                    _remove(path, site, since)
+    going, shared = [], set[tuple[Path, str]]()
+    for info in _came(site, 0):
+        names = {it.release.project for it in holdings.installed(info) if it.release}
+        if names.isdisjoint(projects):
+            shared.update(_recorded(info))
+        elif info.stat().st_mtime >= since:  # `chmod -R` changes only the other date
+            going.append(info)
+    for info in going:
+        own = [path for path, digest in _recorded(info) if (path, digest) not in shared]
+        for path in [*own, *info.rglob("*")] if own else ():
+            if (path := path.parent.resolve() / path.name).is_relative_to(top):
+                _remove(path, site, since)
+
+
+def _recorded(info: Path) -> list[tuple[Path, str]]:
+    """Its files, each with its hash."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        rows = RecordFile((info / "RECORD").read_text(errors="surrogateescape")).rows
+        return [(info.parent / path, row.rsplit(",", 2)[1]) for path, row in rows.items()]
+    return []
 
 
 def _remove(path: Path, site: Path, since: float) -> None:
