@@ -47,6 +47,8 @@ npm hides its arguments, so an option that repeats the machine's default counts 
 ## Not done
 
 - Cargo's two crates of one name cannot both be in the catalog, so the public one is refused.
-- A proxy that has kept a release which upstream deleted is still refused.
+- A proxy that has kept a release which upstream deleted is still refused, unless the files are locked by hash. Offering the files whose hashes agree was considered.
+  But a group repository that merges the team's `lib` 3.5 with a stranger's 3.0 and 9.0 shows the same page, and `^3` would then silently get the stranger's.
+  The two cannot be told apart unless the catalog saw the release before it was deleted.
 - A lockfile's address at a named upstream does not move the name. The agent fetches a lockfile's files ahead, before any request is compared.
 - An index whose certificate only the installer's own settings trust is asked without a login and without verification.

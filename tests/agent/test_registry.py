@@ -3,15 +3,17 @@
 import asyncio
 import http.client
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from aiohttp import web
 
 from keelmirror.client.writer import Upload
 from keelmirror.ecosystems.pypi.simple import JSON
 from keelmirror.verify.leaves import Blob, Entry
-from keelmirror.wire.messages import FETCH
+from keelmirror.wire.messages import FETCH, WATCH
 from tests.support.agent import RunningAgent
 from tests.support.authority import publish
 from tests.support.cluster import eventually
@@ -241,3 +243,38 @@ def test_a_stop_while_a_listing_is_built_costs_only_that_version(cluster, tmp_pa
             True,
             False,
         )
+
+
+def test_a_listing_has_what_was_just_published_though_no_beat_was_pushed(cluster, tmp_path):
+    pushed, held = threading.Event(), threading.Event()
+
+    async def holds_pushes_back(liar, request, body):
+        if request.path != WATCH:
+            return None
+        headers = {"Authorization": f"Bearer {liar.token}"}
+        async with liar.session.post(liar.upstream + WATCH, data=body, headers=headers) as reply:
+            await (response := web.StreamResponse()).prepare(request)
+            async for chunk in reply.content.iter_any():
+                while held.is_set():
+                    await asyncio.sleep(0.02)
+                await response.write(chunk)
+                pushed.set()
+        return response
+
+    def lists(archive):
+        return archive.name.encode() in agent.get("/pypi/simple/unpushed/").body
+
+    def lists_at_once(major):
+        held.clear()
+        cluster.publish(first := wheel(tmp_path, "unpushed", f"{major}.0"))
+        eventually(lambda: pushed.is_set() and lists(first))
+        held.set()
+        lists(first)
+        cluster.publish(second := wheel(tmp_path, "unpushed", f"{major}.1"))
+        return lists(second)
+
+    with lying_mirror(cluster) as slow:
+        slow.lie = holds_pushes_back
+        agent = RunningAgent(cluster, tmp_path / "home", {"KEEL_MIRRORS": slow.url})
+        # The agent tries for only 2 s, which a busy machine may miss.
+        assert any(map(lists_at_once, range(1, 9)))

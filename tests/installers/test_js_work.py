@@ -249,3 +249,12 @@ def test_pnpm_opens_few_connections_only_for_what_is_fetched_ahead(trial):
     assert seen(*js.install) == ""
     assert seen(*js.frozen) == "16"
     assert seen(*js.frozen, env={setting: "3"}) == "3"
+
+
+@pytest.mark.parametrize("js", ["pnpm10", "yarn1"], indirect=True)
+def test_an_audit_by_the_older_protocol_passes_until_a_package_is_revoked(js):
+    js.trial.run(*js.add, js.publish_with_parent())
+    js.trial.run(js.program, "audit")
+    js.trial.revoke()
+    result = js.trial.run(js.program, "audit", code=None)
+    assert result.returncode and "critical" in result.stdout and "steals" in result.stdout

@@ -17,7 +17,7 @@ from keelmirror.agent.requests import SERVICE
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.installer import unsafe
 from keelmirror.ecosystems.listing import Listing
-from keelmirror.ecosystems.registry import REVALIDATE, Problem, Publisher
+from keelmirror.ecosystems.registry import REVALIDATE, PassOn, Problem, Publisher
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
@@ -55,6 +55,7 @@ class AgentExchange:
     own: bool = False  # it is addressed to the agent itself
     sure: bool = False
     guessed: bool = False
+    only_stops: bool = False  # its host is no registry, and has the last word on any other file
 
     def __post_init__(self) -> None:
         self.base = origin_of(self.request) + self.base
@@ -92,7 +93,7 @@ class AgentExchange:
             project, self.base, release, own=self.own, only=only
         )
 
-    async def serve_listing(self, project: Target) -> web.Response:
+    async def serve_listing(self, project: Target, *, whole: bool = False) -> web.Response:
         accept = self.request.headers.get("Accept", "")
         listings, only = self._service.listings, await self._offered(project)
         # A Python index has its files beside it.
@@ -101,13 +102,19 @@ class AgentExchange:
             if (index := self.parts.get("index"))
             else self.base
         )
-        page, etag = await listings.page(project, base, accept, own=self.own, only=only)
+        page, etag = await listings.page(
+            project, base, accept, own=self.own, only=only, whole=whole
+        )
         headers = REVALIDATE | {"ETag": f'"{etag}"'}
         if any(it.value == etag for it in self.request.if_none_match or ()):
             return web.Response(status=304, headers=headers)
         return web.Response(body=page.body, headers=headers | {"Content-Type": page.content_type})
 
     async def serve_file(self, likely: Sequence[Target]) -> web.StreamResponse:
+        if self.only_stops:
+            if stops := await self.stops([it for it in likely if it.version]):
+                raise Refused(stops)
+            raise PassOn
         address, service = address_of(url := url_of(self.request)), self._service
         serve = serve_metadata if self.parts.get("metadata") else serve_file
         claimed = service.addresses.file_at(address)

@@ -165,6 +165,8 @@ class Indexes:
         self.check(project, index := index.rstrip("/"))
         kind = ecosystem(project.ecosystem)
         foreign = bool(index) and not _is_public(project, index)
+        if not self._calling():  # those that were vetted have caught up as they started
+            await self._listings.catch_up()
         try:
             leaf = _project(project, leaves := await self._listings.leaves(project))
         except Refused as error:
@@ -207,11 +209,8 @@ class Indexes:
         every = frozenset(it.filename for it in leaves if type(it) is Entry)
 
         async def is_source(url: str) -> bool:
-            page_url = ecosystem(leaf.ecosystem).upstream().page_url
             return (not leaf.source and _is_public(project, url)) or any(
-                _same(url, page_url(it.url, leaf.project))
-                for it in await self._client.upstream.proved_addresses()
-                if (it.ecosystem, it.source) == (leaf.ecosystem, leaf.source)
+                _same(url, it) for it in await self._source_pages(leaf)
             )
 
         subject = f"{project} {leaf.source} {index}"
@@ -305,6 +304,8 @@ class Indexes:
             leaf = _project(project, leaves := await self._listings.leaves(project))
             if not (leaf and leaf.upstream):
                 return False
+            if any(is_below(address, it) for it in await self._source_pages(leaf)):
+                return False  # so it need not wait for a page that only mirrors have
             return address not in map(address_of, (await known_of(self._client, leaf, leaves)).urls)
         every = await self._client.upstream.proved_addresses()
         upstreams = {it.source: it.url for it in every if it.ecosystem == file.ecosystem}
@@ -325,6 +326,15 @@ class Indexes:
             ) from None
         leaf = _project(project, (await self._client.lookup([file]))[0])
         return bool(leaf and leaf.upstream and leaf.source not in at)
+
+    async def _source_pages(self, leaf: Project) -> list[str]:
+        """The addresses of a project's page at its own upstream."""
+        page_url = ecosystem(leaf.ecosystem).upstream().page_url
+        return [
+            page_url(it.url, leaf.project)
+            for it in await self._client.upstream.proved_addresses()
+            if (it.ecosystem, it.source) == (leaf.ecosystem, leaf.source)
+        ]
 
     async def _source_at(self, project: Target, index: str) -> str | None:
         """The name of the upstream at an address, if that is one."""

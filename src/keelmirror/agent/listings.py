@@ -26,7 +26,7 @@ from keelmirror.ecosystems.listing import (
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
-from keelmirror.verify.leaves import Entry, Leaf, Project
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project
 from keelmirror.verify.verdict import is_stopped
 
 T = TypeVar("T")
@@ -45,6 +45,7 @@ class _Rendered(NamedTuple):
     page: Page
     etag: str
     given: Given
+    lacks_page: bool  # upstream's, which no mirror has sent
 
     @property
     def cost(self) -> int:
@@ -59,6 +60,17 @@ class Listings:
         self._proved: dict[Target, list[Leaf]] = {}
         self._proved_at, self._proved_leaves = b"", 0
         self._coming: dict[Target, asyncio.Event] = {}
+        self._catching_up, self._caught_up = asyncio.Lock(), 0.0
+
+    async def catch_up(self) -> None:
+        """Try for every write that is saved so far, since mirrors gather their pushes. Requests
+        share a try that began after they came, and one that failed waits for a newer beat.
+        """
+        came, client = time.monotonic(), self._client
+        async with self._catching_up:
+            if self._caught_up < came and client.head not in (None, client.unconfirmed_since(0)):
+                self._caught_up = time.monotonic()
+                await client.refresh(current=True)
 
     @contextmanager
     def coming(self, projects: Sequence[Target]) -> Iterator[None]:
@@ -163,22 +175,31 @@ class Listings:
         return listing
 
     async def page(
-        self, project: Target, base: str, accept: str, *, own: bool, only: _Names = None
+        self,
+        project: Target,
+        base: str,
+        accept: str,
+        *,
+        own: bool,
+        only: _Names = None,
+        whole: bool = False,
     ) -> tuple[Page, str]:
-        """The same, rendered, and its ETag."""
+        """The same, rendered, and its ETag. If `whole`, it is never made without upstream's."""
         key = project, base, accept, 0 if own else self._addresses.changes(project)
 
         def render(listing: Listing, leaves: list[Leaf]) -> _Rendered:
             listing = listing if own else self._addresses.place(listing, project, base)
             page = ecosystem(project.ecosystem).render(listing, base, accept)
             etag = sha256(page.content_type.encode() + page.body).hexdigest()[:32]
-            return _Rendered(leaves, page, etag, Given.by(listing))
+            lacks_page = bool(_stored_page(project, leaves)) and not listing.upstream
+            return _Rendered(leaves, page, etag, Given.by(listing), lacks_page)
 
         async def rendered(leaves: list[Leaf]) -> _Rendered:
             leaves = _narrowed(leaves, only)
-            if (kept := self._cache.get(key)) and kept.leaves == leaves:
+            if (kept := self._cache.get(key)) and kept.leaves == leaves and not kept.lacks_page:
                 return kept
-            return await _compute(leaves, render, await self._gather(project, leaves), leaves)
+            listing = await self._gather(project, leaves, whole)
+            return await _compute(leaves, render, listing, leaves)
 
         self._keep(key, found := await self.with_leaves(project, rendered))
         self._addresses.remember(found.given)
@@ -208,16 +229,17 @@ class Listings:
 
         return await self.with_leaves(within.whole, search)
 
-    async def _upstream(self, project: Target, leaves: list[Leaf]) -> UpstreamListing | None:
+    async def _upstream(
+        self, project: Target, leaves: list[Leaf], whole: bool = False
+    ) -> UpstreamListing | None:
         """None if there is none, or if only sources that have nothing but files can be reached."""
-        own = (it for it in leaves if type(it) is Project and project.concerns(it))
-        blob = next((it.document for it in own if it.upstream), None)
-        if not (blob and (found := await self._client.blobs_if_prompt([blob]))):
+        fetch = self._client.blobs if whole else self._client.blobs_if_prompt
+        if not ((blob := _stored_page(project, leaves)) and (found := await fetch([blob]))):
             return None
         return await _compute(leaves, stored_listing, project, found[blob.digest])
 
-    async def _gather(self, project: Target, leaves: list[Leaf]) -> Listing:
-        upstream = await self._upstream(project, leaves)
+    async def _gather(self, project: Target, leaves: list[Leaf], whole: bool = False) -> Listing:
+        upstream = await self._upstream(project, leaves, whole)
         entries = [it for it in offered(leaves) if not (upstream and upstream.record_of(it))]
         manifests: dict[bytes, bytes] | None = None
         if not ecosystem(project.ecosystem).resolves_by_files:
@@ -242,6 +264,11 @@ class Listings:
 def unlisted(target: Target) -> Refused:
     reason, next_step = "the catalog does not have it", "check the name, or publish it"
     return Refused([Refusal(str(target), Cause.UNLISTED, "unlisted", reason, next_step)])
+
+
+def _stored_page(project: Target, leaves: list[Leaf]) -> Blob | None:
+    own = (it for it in leaves if type(it) is Project and project.concerns(it))
+    return next((it.document for it in own if it.upstream), None)
 
 
 def _narrowed(leaves: list[Leaf], only: _Names) -> list[Leaf]:

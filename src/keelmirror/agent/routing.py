@@ -56,7 +56,10 @@ async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
     known = addresses.file_at(address) if reads else None
     if not (known and addresses.file_at(address, Witness.HOST)):
         path = re.sub("//+", "/", request.path)  # tools join a registry and a name in any way
+        named = await _guessed_registries(request) if reads and not known else None
+        only_stops = named is not None and not any(is_below(address, it) for it in named)
         for route, exchange in _candidates(request, path, own):
+            exchange.only_stops = only_stops
             # Almost any path has the shape of a listing's.
             if route.rank in (BY_ACCEPT, BY_ANY_NAME) and not await _is_at_registry(exchange):
                 continue
@@ -66,7 +69,7 @@ async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
             except NoRoute:
                 pass
             except KeelError as error:
-                if not known or status_of(error) != 404:
+                if (not known and named is None) or status_of(error) != 404:
                     raise
     if known:
         parts = {"metadata": ".metadata"} if request.path.endswith(".metadata") else {}
@@ -94,6 +97,22 @@ async def _if_known(request: web.Request, ecosystem: str) -> web.StreamResponse:
             if status_of(error) != 404:
                 raise
     raise PassOn
+
+
+async def _guessed_registries(request: web.Request) -> list[str] | None:
+    """What an option or a variable names, for a program that is no installer and a host that
+    nothing surer has made a source. Otherwise None.
+    """
+    caller, service = CALLER.get(), request[SERVICE]
+    if not (caller and caller.process and can_pass_on(request)) or caller.wants_only_packages:
+        return None
+    host = address_of(url_of(request))[0]
+    if caller.process.installer or service.addresses.is_source(*host):
+        return None
+    urls, named = await asyncio.to_thread(lambda: ([*caller.configured], caller.indexes))
+    urls += (url for _, url in service.config.sources)
+    urls += (it.url for it in await service.client.upstream.proved_addresses())
+    return None if any(address_of(it)[0] == host for it in urls) else named
 
 
 async def _is_at_registry(exchange: AgentExchange) -> bool:

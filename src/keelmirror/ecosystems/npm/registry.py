@@ -1,5 +1,6 @@
 """The routes of an npm registry."""
 
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Any
 from urllib.parse import unquote
 
@@ -8,7 +9,7 @@ from aiohttp import web
 
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.installer import unsafe
-from keelmirror.ecosystems.npm import publishing, tarball_name
+from keelmirror.ecosystems.npm import older_audits, publishing, tarball_name
 from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.npm.packument import packument
 from keelmirror.ecosystems.registry import (
@@ -49,7 +50,10 @@ async def _listing(exchange: Exchange) -> web.StreamResponse:
         if exchange.can_pass_on:  # it will upload what it gets, in place of the original
             raise PassOn
         return json_answer(publishing.for_editing(await _packument(exchange)))
-    return await exchange.serve_listing(_package(exchange))
+    # pnpm asks for the full form to compare provenance, and passes a release where none has any.
+    agent, accept = (exchange.request.headers.get(it, "") for it in ("User-Agent", "Accept"))
+    whole = agent.startswith("pnpm/") and "install-v1" not in accept
+    return await exchange.serve_listing(_package(exchange), whole=whole)
 
 
 async def _one_version(exchange: Exchange) -> web.StreamResponse:
@@ -79,8 +83,16 @@ async def _tarball(exchange: Exchange) -> web.StreamResponse:
 
 
 async def _audit(exchange: Exchange) -> web.StreamResponse:
-    """Upstream's advisories, and a critical one for each version that is revoked or held."""
-    installed = await read_json(exchange.request, _Installed)
+    return json_answer(await _advisories(exchange, await read_json(exchange.request, _Installed)))
+
+
+async def _old_audit(exchange: Exchange) -> web.StreamResponse:
+    paths = older_audits.paths_in(await read_json(exchange.request, older_audits.Tree))
+    return json_answer(older_audits.report(paths, await _advisories(exchange, paths)))
+
+
+async def _advisories(exchange: Exchange, installed: Mapping[str, Iterable[str]]) -> dict[str, Any]:
+    """Upstream's, and a critical one for each version that is revoked or held."""
     targets = [Target("npm", name, each) for name in installed for each in installed[name]]
     stops = await exchange.stops(targets)
     installing = exchange.request.headers.get("npm-command", "audit") != "audit"
@@ -104,11 +116,7 @@ async def _audit(exchange: Exchange) -> web.StreamResponse:
                 "cwe": [],
             }
         )
-    return json_answer(advisories)
-
-
-async def _old_audit(exchange: Exchange) -> web.StreamResponse:
-    raise Problem(410, "this older protocol for audits is not served: use `npm audit`, or upgrade")
+    return advisories
 
 
 async def _keys(exchange: Exchange) -> web.StreamResponse:
