@@ -19,9 +19,8 @@ adds the reader's own certificates: its `SSL_CERT_FILE`, and the `cafile` of its
 arguments. It is therefore judged by its whole lockfile, whatever it was asked to do. Yarn 4 opens no such file. Without the preloaded
 script only its downloads are judged, and afterwards its `node_modules` or `.pnp.cjs`.
 
-Two bugs stay open for those lost arguments. keel judges the working folder, so `npm ci --prefix web` is judged nowhere, and installs a
-revoked package from a cache of its own or keeps one (**run-heap-option-hides-npm-prefix**). And `npm run` is judged as an install
-(**run-heap-option-kills-npm-run**). Both need a pause before npm sets its title, as the first row of the table would give.
+Those lost arguments gave two bugs, run-heap-option-hides-npm-prefix and run-heap-option-kills-npm-run. Both needed
+[a pause before npm sets its title](pausing-at-the-loader.md).
 
 ## Bun: a lead that was half false
 
@@ -30,8 +29,7 @@ opened by the thread that downloads. With the lease held for 0.7 s, Bun installe
 `--env-file` and `--config` do stop its main thread, but they replace the user's `.env` and `bunfig.toml`.
 
 So a Bun that is started by its path downloads nothing unvetted, and is refused if `NO_PROXY` leads it past the agent. What it copies from a
-local file or its own cache races with the agent, and is taken out when the `keel run` above it ends. **run-bun-goes-unvetted stays open**
-for that. Its script also wants the Bun with `NO_PROXY` to work while the package is allowed, though nothing could then say what it fetches.
+local file or its own cache raced with the agent, until it too was [paused at the loader](pausing-at-the-loader.md).
 
 Bun takes quotes in that variable only around a whole word: `"--cafile=PATH"`.
 

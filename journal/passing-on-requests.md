@@ -34,10 +34,20 @@ original. For npm, a read with `write=true` is passed on, and edits by revision 
   files, or the name is published here. That costs a second request.
 - [Three forms of an answer](bugs/run-source-host-passes-revoked-bytes.md) got past the hashing.
 
+## A download that only looks like a package
+
+An archive's address among a program's arguments makes its host a source, since an unknown installer may be given one. The catalog then answered for
+`tool/1.0/tool-1.0.jar` with a 404, and for `nginx-1.2.4.tar.gz` asked the Python upstream. Leaving such hosts unread would let a revoked wheel through.
+So where nothing else names the host and the caller is no installer, the catalog only refuses: by the name, and then by the digest of what the host sends.
+Below an address that only an option or a variable names, it answers for the files that it has, and the others are passed on.
+
+## Callers that show no environment
+
+A title overwrites what `/proc` shows of it, and apt fetches as another user. Such a caller now has the environment that the launcher above it gave out.
+A shell from `keel setup` has no launcher, and does not show what it has exported. There a caller of the agent's own user with an empty environment gets the latest baseline.
+Another user's variables never count, since anybody could set them. An agent that is not root cannot see another user's sockets, so what `sudo -E` starts is still refused there.
+
 ## Not done
 
-- A caller of another user, or one that has overwritten its environment with a title, is still refused.
 - A SOCKS proxy needs a client that keel lacks. The connection is reset, and a failing command is told why.
-- run-curl-taken-for-installer is only partly fixed. A path with the shape of a package's is still the catalog's: `tool/1.0/tool-1.0.jar` is a 404, and
-  `nginx-1.2.4.tar.gz` is unavailable while the Python upstream is down.
 - The `api` of a Cargo registry's `config.json` is still the agent's guess.

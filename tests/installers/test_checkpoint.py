@@ -4,9 +4,11 @@ import asyncio
 import subprocess
 import sys
 from contextlib import ExitStack
+from pathlib import Path
 
 from keelmirror.ecosystems.installer import CHECKPOINT
 from keelmirror.run.checkpoint import Checkpoint
+from tests.support.cluster import eventually
 
 LOCKER = """
 import fcntl, tempfile
@@ -46,3 +48,22 @@ def test_each_reader_is_vetted_while_other_locks_come_and_go(tmp_path):
             stack.callback(locker.kill)
             locker.stdout.readline()
         assert set(asyncio.run(statuses())) == {b"0"}
+
+
+async def test_readers_that_wait_together_each_get_only_their_own_settings(tmp_path):
+    async def vet(pid):
+        return b"%d\n" % pid
+
+    checkpoint = Checkpoint(tmp_path / "checkpoint", b"")
+    with ExitStack() as stack:
+        command = ["cat", checkpoint.folder / CHECKPOINT]
+        readers = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(4)]
+        for reader in readers:
+            stack.enter_context(reader)
+            stack.callback(reader.kill)
+        pids = {str(it.pid) for it in readers}
+        eventually(lambda: pids <= set(Path("/proc/locks").read_text().split()))
+        serving = asyncio.create_task(checkpoint.serve(vet))
+        stack.callback(serving.cancel)
+        for reader in readers:
+            assert await asyncio.to_thread(reader.stdout.read) == b"%d\n" % reader.pid

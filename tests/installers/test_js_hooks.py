@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import ssl
 from http.server import BaseHTTPRequestHandler
 
 import pytest
 
-from tests.support.nodes import Js
+from keelmirror.trust import certificates
+from tests.support.nodes import NPMS, Js
 from tests.support.packages import wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN
@@ -47,6 +49,49 @@ def test_one_without_the_preloaded_script_is_judged_by_its_lockfile(js, line):
     assert not (js.project / "node_modules").exists()
 
 
+@pytest.mark.parametrize("js", NPMS, indirect=True)
+@pytest.mark.parametrize("words", ["ci --prefix web --cache .npm", "install ./web/local.tgz"])
+def test_an_npm_without_the_preloaded_script_is_judged_by_its_arguments(js, words):
+    js.write("web/package.json", {"name": "web", "dependencies": {js.name: "1.0.0"}})
+    shutil.copy(js.publish(), js.project / "web/local.tgz")
+    js.trial.run("npm", "install", "--prefix", "web")
+    line = f"{HEAP} npm {words} --prefer-offline"
+    assert "ended 0" in past_the_shim(js, line).stdout
+    js.delete("web/node_modules")
+    js.start_afresh()
+    js.trial.revoke()
+    result = past_the_shim(js, line, code=None)
+    assert "ended 0" not in result.stdout and REASON in result.stderr and not js.versions()
+
+
+@pytest.mark.parametrize(
+    ("js", "line"),
+    [
+        ("npm", "npm run lint"),
+        ("npm", "NO_PROXY=127.0.0.1 npm --silent run lint"),
+        ("npm", "npm uninstall NAME"),
+        ("pnpm10", "NO_PROXY=127.0.0.1 pnpm run lint"),
+    ],
+    indirect=["js"],
+)
+def test_one_without_the_preloaded_script_runs_and_removes_past_a_stopped_lockfile(js, line):
+    js.publish()
+    js.manifest({js.name: "1.0.0"}, scripts={"lint": "true"})
+    js.trial.run(*js.install)
+    js.clean()
+    js.trial.revoke()
+    assert "ended 0" in past_the_shim(js, f"{HEAP} {line.replace('NAME', js.name)}").stdout
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_programs_find_their_libraries_behind_the_leased_one(js):
+    js.trial.env["LD_LIBRARY_PATH"] = "/opt/own"
+    said = js.trial.run(
+        BIN / "keel", "run", "--", "node", "-p", "process.env.LD_LIBRARY_PATH"
+    ).stdout
+    assert said.split(":")[1:] == ["/opt/own\n"]
+
+
 @pytest.mark.parametrize("js", ["bun"], indirect=True)
 def test_a_bun_that_is_started_by_its_path_is_vetted(js):
     shutil.copy(js.publish(), js.project / "vendored.tgz")
@@ -56,7 +101,9 @@ def test_a_bun_that_is_started_by_its_path_is_vetted(js):
     assert "ended 0" in past_the_shim(js, "bun install").stdout
     js.clean()
     js.trial.revoke()
-    assert REASON in past_the_shim(js, "bun install", code=None).stderr and not js.versions()
+    result = past_the_shim(js, "bun install", code=None)
+    assert REASON in result.stderr and "ended 0" not in result.stdout
+    assert not (js.project / "node_modules").exists()
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)
@@ -131,13 +178,11 @@ def test_an_installer_that_a_lifecycle_script_starts_by_its_path_is_vetted(js, s
     assert not (js.project / "got" / js.name).exists()
 
 
-@pytest.mark.parametrize("js", ["pnpm", "yarn1", "yarn4", "bun"], indirect=True)
-def test_publishing_reaches_the_users_registry(js):
-    uploads = []
-
+def registry(js, uploads, tls=None):
     class Registry(BaseHTTPRequestHandler):
-        def __init__(self, *arguments, directory):
-            super().__init__(*arguments)
+        def __init__(self, connection, *arguments, directory):
+            with tls.wrap_socket(connection, server_side=True) if tls else connection as own:
+                super().__init__(own, *arguments)
 
         def do_GET(self, status=404):
             self.send_response(status)
@@ -150,7 +195,25 @@ def test_publishing_reaches_the_users_registry(js):
             uploads.append((self.path, self.headers["Authorization"]))
             self.do_GET(200)
 
-    js.configure(url := f"{js.trial.serve(js.project, handler=Registry)}/")
+    return f"{js.trial.serve(js.project, handler=Registry)}/"
+
+
+@pytest.mark.parametrize("js", NPMS, indirect=True)
+@pytest.mark.parametrize("certified", ["127.0.0.1", "localhost"])
+def test_publishing_to_an_ip_address_checks_the_certificate_against_it(js, certified):
+    (ca := js.trial.user / "ca.pem").write_bytes(secret := certificates.new_ca())
+    (own := js.trial.user / "host.pem").write_bytes(certificates.issue(secret, "team", certified))
+    (tls := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own)
+    js.configure(url := registry(js, uploads := [], tls).replace("http", "https"))
+    js.manifest(name=js.name)
+    js.write(".npmrc", f"cafile={ca}\n{url.removeprefix('https:')}:_authToken=secret\n")
+    result = js.trial.run(js.program, "publish", "--registry", url, code=None)
+    assert bool(uploads) == (result.returncode == 0) == (certified == "127.0.0.1"), result.output
+
+
+@pytest.mark.parametrize("js", ["pnpm", "yarn1", "yarn4", "bun"], indirect=True)
+def test_publishing_reaches_the_users_registry(js):
+    js.configure(url := registry(js, uploads := []))
     js.manifest(name=js.name)
     js.write(".npmrc", f"{url.removeprefix('http:')}:_authToken=secret\n")
     js.write(".yarnrc.yml", json.dumps({"npmAuthToken": "secret"}))

@@ -12,7 +12,7 @@ import pytest
 from keelmirror.cluster.ports import free_ports
 from keelmirror.trust import certificates
 from tests.support.paths import REASON
-from tests.support.pythons import Python
+from tests.support.pythons import BIN, Python
 from tests.support.tools import CURL
 from tests.support.upstream import Said, gzipped, running_upstream
 
@@ -196,3 +196,30 @@ def test_a_variable_may_name_another_kind_of_registry(trial, path):
     url, _ = echo(trial, '["orders"]')
     command = CURL, "-s", "-H", "Accept: application/json", url + path
     assert trial.run(*command, env={"SCHEMA_REGISTRY_URL": url}).stdout == '["orders"]'
+
+
+@pytest.mark.parametrize("path", ["tool/1.0/tool-1.0.jar", "NAME-1.0.0-py3-none-any.whl"])
+def test_a_host_that_is_no_registry_serves_its_own_file_of_a_packages_name(trial, path):
+    Python(trial, "uv").bad_wheel()
+    host, _ = echo(trial, "the content")
+    trial.env["SCHEMA_REGISTRY_URL"] = host if path.endswith(".jar") else f"{host}/schemas"
+    url = f"{host}/org/{path.replace('NAME', trial.name)}"
+    assert trial.run(CURL, "-sf", url).stdout == "the content"
+    trial.revoke()
+    result = trial.run(CURL, "-sf", url, code=None)
+    assert (REASON in result.stderr) == (not result.stdout) == ("NAME" in path)
+
+
+TITLED = """\
+import ctypes, os, sys, urllib.request
+opener = urllib.request.build_opener()
+start, end = map(int, open("/proc/self/stat").read().rpartition(")")[2].split()[47:49])
+ctypes.memset(start, 0, end - start)
+print(opener.open(sys.argv[1]).read().decode())
+"""
+
+
+@pytest.mark.parametrize("how", ['exec "$0" run -- "$@"', 'eval "$("$0" setup --env)"; "$@"; exit'])
+def test_a_program_whose_title_overwrites_its_environment_keeps_its_network(trial, how):
+    command = sys.executable, "-c", TITLED, echo(trial, "the content")[0]
+    assert "the content" in trial.plain("sh", "-c", how, BIN / "keel", *command).stdout

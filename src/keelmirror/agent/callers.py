@@ -11,6 +11,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import cached_property
 from pathlib import Path
+from typing import Protocol
 
 from keelmirror.agent.access import Address, peer_socket
 from keelmirror.ecosystems.installer import Installer, Invocation, own_value
@@ -41,6 +42,11 @@ class Process:
             state, _, started = self._status()
             return state != b"Z" and started == self._started
         return False
+
+    @property
+    def user(self) -> int:
+        """The real one, which a program such as sudo does not change by starting."""
+        return int((self._folder / "status").read_bytes().partition(b"\nUid:")[2].split()[0])
 
     @cached_property
     def lineage(self) -> list["Process"]:
@@ -86,11 +92,18 @@ class Process:
         return os.fsdecode((self._folder / name).read_bytes()).removesuffix("\0").split("\0")
 
 
+class Launches(Protocol):
+    latest: dict[str, str]  # the last baseline that the agent has given out
+
+    def given_by(self, pid: int) -> dict[str, str]:
+        """The environment of a launcher's command."""
+
+
 class ProxyCaller:
     """Looked up on first use, which must come while the connection is open."""
 
-    def __init__(self, peer: Address, own: Address) -> None:
-        self._ends = peer, own
+    def __init__(self, peer: Address, own: Address, launches: Launches) -> None:
+        self._ends, self._launches = (peer, own), launches
         self.reuses = True  # whether the connection may carry another request
         self.wants_only_packages = True  # so what it reads and the catalog lacks is refused
         self.only_as = ""  # the one ecosystem that answers, where its host is not known as a source
@@ -98,13 +111,15 @@ class ProxyCaller:
 
     @cached_property
     def process(self) -> Process | None:
-        if (found := peer_socket(*self._ends)) and found.user == os.geteuid():
+        """Another user's is found only by root, and only below a command of root's."""
+        if (found := peer_socket(*self._ends)) and os.geteuid() in (0, found.user):
             for pid in _candidates():
                 with suppress(OSError):
                     if _has_socket(pid, found.inode):
                         if pid not in _recent:
                             _recent.appendleft(pid)
-                        return Process(pid)
+                        process, is_own = Process(pid), found.user == os.geteuid()
+                        return process if is_own or self._inherited(process) else None
         return None
 
     @property
@@ -113,11 +128,23 @@ class ProxyCaller:
 
     @cached_property
     def env(self) -> dict[str, str]:
-        """The nearest that has the baseline, since a tool such as tox passes on only a part."""
-        for process in self.process.lineage if self.process else ():
+        if not self.process:
+            return {}
+        with suppress(OSError):  # a title has overwritten it, and a shell does not show its own
+            if not (self._inherited(self.process) or self.process.env):
+                return self._launches.latest
+        return self._inherited(self.process)
+
+    def _inherited(self, process: Process) -> dict[str, str]:
+        """The nearest that has the baseline, since a tool such as tox passes on only a part.
+        Another user's own does not count, or anybody could use the agent.
+        """
+        for each in process.lineage:
+            if given := self._launches.given_by(each.pid):
+                return given
             with suppress(OSError):
-                if PROXY in process.env:
-                    return process.env
+                if PROXY in each.env and each.user == os.geteuid():
+                    return each.env
         return {}
 
     @property
@@ -180,6 +207,14 @@ def is_exempt(authority: str, no_proxy: str) -> bool:
 
 
 CALLER: ContextVar[ProxyCaller | None] = ContextVar("caller", default=None)
+
+
+def running(programs: tuple[str, ...]) -> Iterator[int]:
+    """The processes whose executable's name starts with one of these."""
+    for pid in _newest_first():
+        with suppress(OSError):
+            if os.path.basename(os.readlink(f"/proc/{pid}/exe")).startswith(programs):
+                yield pid
 
 
 def _candidates() -> Iterator[int]:

@@ -13,7 +13,7 @@ from functools import lru_cache
 
 from keelmirror.agent.access import is_loopback_host
 from keelmirror.agent.ca import certificate
-from keelmirror.agent.callers import CALLER, ProxyCaller
+from keelmirror.agent.callers import CALLER, Launches, ProxyCaller
 from keelmirror.agent.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
 from keelmirror.agent.namespaces import accept_each
 from keelmirror.agent.service import Service
@@ -53,8 +53,14 @@ def _as_file(pem: bytes) -> Iterator[str]:
 
 class ProxyListener:
     def __init__(
-        self, ca: bytes, service: Callable[[], Service], registry: Protocols, proxy: Protocols
+        self,
+        ca: bytes,
+        service: Callable[[], Service],
+        launches: Launches,
+        registry: Protocols,
+        proxy: Protocols,
     ) -> None:
+        self._launches = launches
         self._ca, self._service, self._registry, self._proxy = ca, service, registry, proxy
 
     async def accept(self, listener: socket.socket) -> None:
@@ -65,7 +71,7 @@ class ProxyListener:
         with connection, suppress(OSError, ValueError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             own = connection.getsockname()
-            CALLER.set(caller := ProxyCaller(connection.getpeername(), own))
+            CALLER.set(caller := ProxyCaller(connection.getpeername(), own, self._launches))
             head = await _peek_head(connection)
             if not (asked := _TO_PROXY.match(head)):
                 await _hand_over(connection, self._registry)

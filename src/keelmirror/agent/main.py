@@ -27,7 +27,7 @@ from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.installer import CHECKPOINT, AgentAccess
-from keelmirror.run.checkpoint import Checkpoint
+from keelmirror.run.checkpoint import Checkpoint, in_library_path
 from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.launcher import NAMESPACES
@@ -67,7 +67,8 @@ async def serve(
         checkpoint = Checkpoint(folder.run / "checkpoint", public.read_bytes())
         bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
         leased = bundle.folder and bundle.folder / CHECKPOINT
-        access = AgentAccess(agent.url, public, folder.run, checkpoint.folder, leased)
+        start = in_library_path(folder.run / "checkpoint-start")
+        access = AgentAccess(agent.url, public, folder.run, checkpoint.folder, leased, start.folder)
         talks = Conversations(agent, access, guard, services.switch)
         stack.push_async_callback(talks.vetter.close)
         # The socket was bound through a descriptor that is closed now, so its name means nothing.
@@ -82,6 +83,7 @@ async def serve(
                 guard.watch(lambda: services.current),
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
+                start.serve(talks.paused_at_start, talks.any_to_vet_at_start),
             ]
             tasks = list(map(group.create_task, jobs))
             # Once its home is erased nobody can find or stop it, and it would only hold the port.
@@ -149,7 +151,7 @@ async def _serve_http(
             stack.push_async_callback(runner.cleanup)
             assert runner.server
             servers.append(runner.server)
-        front = ProxyListener(secret, lambda: services.current, *servers)
+        front = ProxyListener(secret, lambda: services.current, guard.commands, *servers)
         async with asyncio.TaskGroup() as group:
             group.create_task(front.accept(listener))
             group.create_task(serve_namespaces(namespaces, front.accept))

@@ -63,6 +63,7 @@ class AgentAccess(NamedTuple):
     # The same as one file, for settings that replace all that a program trusts. Its reader finds
     # its own certificates there too.
     leased_bundle: Path | None = None
+    at_start: Path | None = None  # for LD_LIBRARY_PATH: it pauses programs before their code runs
 
 
 class CachedFile(NamedTuple):
@@ -141,6 +142,7 @@ class Installer(ABC):
     commands: tuple[str, ...]  # the names of its programs, each of which gets a shim
     hooked = False  # it is vetted from inside, once it has started
     pauses = False  # it opens the checkpoint before it installs, as by reading all SSL_CERT_DIR
+    started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
     vetted_again = False  # at the checkpoint, also after its shim
     # A stop ends it if it has only asked for that project's listing, since its cache may have
     # answered for the file. If not, that is found in what it leaves.
@@ -227,6 +229,14 @@ class Installer(ABC):
 
     def is_hooked(self, call: Invocation) -> bool:
         """Whether a paused call has keel's code inside it, which sees to its vetting."""
+        return False
+
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """Whether the other leased files come too late for this call."""
+        return False
+
+    def only_runs(self, call: Invocation) -> bool:
+        """Whether it leaves all downloads to other processes, which are vetted in turn."""
         return False
 
     def may_keep_cache(self, call: Invocation) -> bool:

@@ -5,9 +5,12 @@ of those files, so the kernel makes whoever opens it wait, and tells the agent.
 """
 
 import asyncio
+import ctypes
 import fcntl
 import os
+import platform
 import signal
+import struct
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -19,6 +22,11 @@ from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import CHECKPOINT
 
 _BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
+# The portable builds of Node and Bun load it. Where it is part of the C library, little else does.
+_LIBRARY = "libdl.so.2"
+_OF_DISTRIBUTIONS = "libuv.so.1"  # which their builds of Node load
+# The header of a 32-bit library for no processor. A loader passes over it, as over any other's.
+_FOREIGN_LIBRARY = b"\x7fELF\1\1\1".ljust(16, b"\0") + struct.pack("<HHI16xHH8x", 3, 0, 1, 52, 32)
 _EVENTS: WeakSet[asyncio.Event] = WeakSet()  # of all checkpoints, since they share one signal
 
 
@@ -28,8 +36,8 @@ def _wake_all() -> None:
 
 
 class Checkpoint:
-    def __init__(self, folder: Path, certificate: bytes) -> None:
-        self._folder, self._certificate = folder, certificate
+    def __init__(self, folder: Path, content: bytes, name: str = CHECKPOINT) -> None:
+        self._folder, self._content, self._name = folder, content, name
         self._opened = asyncio.Event()
         _EVENTS.add(self._opened)
         asyncio.get_running_loop().add_signal_handler(signal.SIGIO, _wake_all)
@@ -45,30 +53,42 @@ class Checkpoint:
     def _renew(self) -> int:
         """A lease that is broken stops nobody, so each use takes a new file."""
         staged = self._folder.with_suffix(".next")
-        replace_file(staged, self._certificate, sync=False)
+        replace_file(staged, self._content, sync=False)
         lease = os.open(staged, os.O_RDWR | os.O_APPEND)
         try:
             fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            staged.replace(self._folder / CHECKPOINT)
+            staged.replace(self._folder / self._name)
         except OSError:
             os.close(lease)
             raise
         return lease
 
-    async def serve(self, vet: Callable[[int], Awaitable[bytes]]) -> None:
+    async def serve(
+        self, vet: Callable[[int], Awaitable[bytes]], any_to_vet: Callable[[], bool] | None = None
+    ) -> None:
         """Until cancelled, let each process that waits go on once `vet` has seen its id. It then
-        also reads what `vet` gives.
+        also reads what `vet` gives for it, and for no other.
+
+        Asking the kernel who waits takes seconds on a busy machine, which `any_to_vet` can spare.
         """
 
         async def let_through(lease: int) -> None:
-            vetted: set[int] = set()
+            answers: dict[int, bytes] = {}
+            written = None
             try:
+                if any_to_vet and not await asyncio.to_thread(any_to_vet):
+                    return
                 # Whoever found the file just before it was replaced may begin to wait only later.
-                while waiting := await _waiting_for(lease) - vetted:
-                    vetted |= waiting
-                    if more := b"".join(await asyncio.gather(*map(vet, waiting))):
+                while waiting := await _waiting_for(lease):
+                    new = sorted(waiting - answers.keys())
+                    answers |= zip(new, await asyncio.gather(*map(vet, new)), strict=True)
+                    if written is None:
+                        written = answers[new[0]]
                         with suppress(OSError):  # a full disk
-                            os.write(lease, more)
+                            os.write(lease, written)
+                    sent = [it for it in waiting if answers[it] != written and _open_again(it)]
+                    if not (new or sent):
+                        break
             finally:
                 os.close(lease)
 
@@ -88,6 +108,30 @@ class Checkpoint:
         finally:
             with suppress(OSError):
                 os.close(self._lease)
+
+
+def in_library_path(folder: Path) -> Checkpoint:
+    """For LD_LIBRARY_PATH. The dynamic loader waits there, and then takes the system's library."""
+    with suppress(OSError):
+        ctypes.CDLL(_LIBRARY)  # or a later import could leave the agent waiting for itself
+    checkpoint = Checkpoint(folder, _FOREIGN_LIBRARY.ljust(1024, b"\0"), _LIBRARY)
+    (link := folder / _OF_DISTRIBUTIONS).unlink(missing_ok=True)
+    if platform.libc_ver()[0] == "glibc":  # musl would fail on it, and never looks for the other
+        with suppress(OSError):
+            link.symlink_to(_LIBRARY)
+    return checkpoint
+
+
+def _open_again(pid: int) -> bool:
+    """All who wait together would read one file. An open that a stop interrupts starts again by
+    itself, and so comes to the next leased file.
+    """
+    with suppress(OSError):
+        if pid > 0:  # which it is not in another namespace
+            os.kill(pid, signal.SIGSTOP)
+            os.kill(pid, signal.SIGCONT)
+            return True
+    return False
 
 
 async def _waiting_for(lease: int) -> set[int]:

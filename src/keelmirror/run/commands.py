@@ -56,6 +56,7 @@ class Commands:
     def __init__(self, in_use: Path) -> None:
         """`in_use` is locked while any command runs, so that no cache is pruned under it."""
         self._running: dict[tuple[int, bool], Command] = {}
+        self.latest: dict[str, str] = {}  # see `Launches`
         self._lock = in_use.open("ab")
 
     def close(self) -> None:
@@ -75,6 +76,10 @@ class Commands:
 
     def launcher(self, pid: int) -> Command | None:
         return self._running.get((pid, True))
+
+    def given_by(self, pid: int) -> dict[str, str]:
+        command = self.launcher(pid)
+        return dict(command.call.env) if command and command.call else {}
 
     def above(self, process: Process) -> list[Command]:
         return [it for each in process.lineage if (it := self.launcher(each.pid))]

@@ -17,11 +17,18 @@ from typing import Any
 import msgspec
 
 from keelmirror.agent import control
-from keelmirror.agent.callers import COMMAND, PROXY, Process
+from keelmirror.agent.callers import COMMAND, PROXY, Process, running
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.service import Service
 from keelmirror.config import config_path, load_client_config, passed_over
-from keelmirror.ecosystems.installer import LAUNCHER, AgentAccess, Invocation, NeedsInput, Plan
+from keelmirror.ecosystems.installer import (
+    LAUNCHER,
+    AgentAccess,
+    Installer,
+    Invocation,
+    NeedsInput,
+    Plan,
+)
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.ecosystems.toolchain import HookQuestion
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
@@ -36,6 +43,7 @@ _MAX_MESSAGE = 32 << 20
 _PAUSE_PATIENCE = 40.0  # the kernel lets a paused process go on after 45 s
 _POLL_SECONDS = 0.02
 _SETUP_PATIENCE = 0.5  # a shell must open without a network
+_STARTED_AS = tuple(it for each in INSTALLERS for it in each.started_as)
 
 Message = dict[str, Any]
 
@@ -75,6 +83,7 @@ class Conversations:
         self.vetter = CommandVetter(access, guard)
         self._leftovers = Leftovers()
         self._last_config: Path | None = None
+        self._vetted_at_start: list[Process] = []
 
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Answer one request, and then the exit code of its command."""
@@ -164,6 +173,41 @@ class Conversations:
         if error := next(filter(None, errors), None):
             raise error
 
+    def any_to_vet_at_start(self) -> bool:
+        with suppress(OSError):  # out of descriptors
+            return any(map(self._is_to_vet_at_start, running(_STARTED_AS)))
+        return True
+
+    def _is_to_vet_at_start(self, pid: int) -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            installer, call = (process := Process(pid)).installer, process.call
+            return bool(
+                installer
+                and str(self._access.at_start) in call.env.get("LD_LIBRARY_PATH", "")
+                and installer.is_vetted_at_start(call)
+                and not self._was_vetted_at_start(pid)
+                and not self._is_seen_to(process, installer)
+            )
+        return False
+
+    def _was_vetted_at_start(self, pid: int) -> bool:
+        return any(it.pid == pid and it.alive for it in self._vetted_at_start)
+
+    def _is_seen_to(self, process: Process, installer: Installer) -> bool:
+        """By its hook, or by the shim that has started it."""
+        above = self._guard.commands.launcher(process.parent)
+        is_shims = above and above.installer is installer and not installer.vetted_again
+        return bool(is_shims) or installer.is_hooked(process.call)
+
+    async def paused_at_start(self, pid: int) -> bytes:
+        """As `paused`, for a program that the dynamic loader is still putting together."""
+        with suppress(OSError):
+            if self._is_to_vet_at_start(pid):
+                await self._vet_paused(pid)
+                vetted = (*self._vetted_at_start, Process(pid))
+                self._vetted_at_start = [it for it in vetted if it.alive]
+        return b""
+
     async def paused_at_bundle(self, pid: int) -> bytes:
         """As `paused`, for any program that takes the leased file for all that it trusts."""
         await self.paused(pid)
@@ -185,13 +229,12 @@ class Conversations:
     async def _vet_paused(self, pid: int) -> bytes:
         commands = self._guard.commands
         try:
-            process = Process(pid)
-            installer, above = process.installer, commands.launcher(process.parent)
+            installer = (process := Process(pid)).installer
         except OSError:
             return b""
-        if not installer or not installer.pauses or installer.is_hooked(process.call):
+        if not installer or not installer.pauses or self._is_seen_to(process, installer):
             return b""
-        if above and above.installer is installer and not installer.vetted_again:
+        if self._was_vetted_at_start(pid):
             return b""
         command, settings = Command(process, launcher=False, installer=installer), b""
         try:
@@ -266,6 +309,7 @@ class Conversations:
             env = environment.baseline(
                 request.env, self._access, self._guard.caches.link, Path(request.cwd)
             )
+            self._guard.commands.latest = environment.changed(env, {COMMAND: None})
             if request.how != "setup":
                 return await self._launch(request, service, command, env)
         except Refused as error:

@@ -79,6 +79,8 @@ def baseline(
         changes |= {name: _with_ca(own(name) or "", access) for name in toolchain.ca_variables}
     if access.checkpoint:
         changes["SSL_CERT_DIR"] = in_front(access.checkpoint, own("SSL_CERT_DIR") or _SYSTEM_FOLDER)
+    if access.at_start:
+        changes["LD_LIBRARY_PATH"] = in_front(access.at_start, env.get("LD_LIBRARY_PATH", ""))
     general = changed(result, changes | {"XDG_CACHE_HOME" + KEPT: own("XDG_CACHE_HOME")})
     for installer in INSTALLERS:
         changes |= installer.baseline(general, access)

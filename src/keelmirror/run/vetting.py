@@ -88,7 +88,7 @@ class CommandVetter:
     async def vet_paused(self, service: Service, installer: Installer, command: Command) -> None:
         """One that no shim saw. It is too late to change its settings, so they must be right."""
         call, way_out = command.process.call, "put `keel run --` in front of it"
-        if setting := self._escape(installer, call):
+        if not installer.only_runs(call) and (setting := self._escape(installer, call)):
             why = f"it was started past the shim, with its own {setting}"
             raise unsafe(f"this {call.name}", why, way_out)
         try:

@@ -30,7 +30,8 @@ from keelmirror.ecosystems.settings_files import configured
 _OURS = ("--cache-dir", "--backend", "--ca", "--cafile")
 _VALUED = (*_OURS, "--cwd", "--registry", "--filter", "-F", "--package", "--linker", "--omit")
 _ADDS = ("install", "i", "add", "a", "ci")
-_REPAIRS = ("update", "remove", "rm", "uninstall", "audit", "outdated", "why")
+_CHANGES = ("update", "remove", "rm", "uninstall")
+_REPAIRS = (*_CHANGES, "audit", "outdated", "why")
 _OTHERS = ("x", "create", "c", "init", "link", "patch", "info")
 _NARROWING = ("--production", "-p", "--omit", "--filter", "-F")
 _COMMANDS = (*_ADDS, *_REPAIRS, *_OTHERS)
@@ -41,6 +42,7 @@ class Bun(JsInstaller):
     commands = ("bun", "bunx")
     programs = r"bunx?"
     passive = ".*"  # Node never runs it
+    started_as = ("bun",)
     managing = "upgrade"
     cache_query = ("pm", "cache")
     own_options = ("--cache-dir", "--backend")
@@ -61,8 +63,7 @@ class Bun(JsInstaller):
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         ours = r'--backend=\w+|"--cafile=[^"]*/checkpoint-bundle/[^"]*"'
         options = [_COPYING, re.sub(ours, "", env.get("BUN_OPTIONS", "")).strip()]
-        # Last, since Bun opens only one. Only its downloads wait there, so what it copies
-        # meanwhile from a local file is judged when the command ends.
+        # Last, since Bun opens only one. It is for a Bun that was not paused at its start.
         if access.leased_bundle:
             options.append(f'"--cafile={access.leased_bundle}"')
         return {
@@ -71,6 +72,10 @@ class Bun(JsInstaller):
             "BUN_INSTALL": env.get("BUN_INSTALL") or str(_home(env) / ".bun"),
             "BUN_INSTALL_GLOBAL_STORE": "0",  # from which what is installed would run
         }
+
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """It copies local files while only its downloads wait for their certificates."""
+        return _read(call)[0] in (*_ADDS, *_CHANGES)
 
     def installs(self, call: Invocation) -> bool:
         """A script may install what it imports, which the proxy and the cache vet."""

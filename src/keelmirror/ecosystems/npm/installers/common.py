@@ -197,6 +197,7 @@ def judge_project(
     repairs: bool,
     adds: Collection[str] = (),
     frozen: bool = False,
+    is_cache_vetted: bool = False,
     is_left_out: Callable[[Holding, Sequence[Target]], bool] = lambda *_: False,
     past_stop: Changes | None = None,
 ) -> list[Lock]:
@@ -219,7 +220,7 @@ def judge_project(
         return locks
     plan.left_is_new = command in _REMOVES
     plan.left = partial(trees.installed, project.members, time.time() if plan.left_is_new else 0)
-    if call.paused and _is_node(call):  # so it may have a cache that no stop reaches
+    if call.paused and _is_node(call) and not is_cache_vetted:  # no stop may reach that cache
         plan.check += [holding for holding, _ in found] or trees.installed(project.members)
         plan.check += holdings.local_files(project.tarballs())
         return locks

@@ -78,6 +78,7 @@ class NpmCli(JsInstaller):
             "config|c|get|set|login|logout|adduser|token|owner|access|team|org|profile",
         ]
     )
+    started_as = ("node",)
     usual_caches = (".npm",)
     cache_keys = "cache"
     source_files = (
@@ -110,8 +111,21 @@ class NpmCli(JsInstaller):
             proxies[CA_FILE] = str(access.leased_bundle)
         return preloaded(env, access) | spelled_once(env, proxies | {"npm_config_noproxy": NO_HOST})
 
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """Its first act is to erase its arguments."""
+        is_projects_own = call.name.endswith(("npm.js", "npx.js"))
+        return not is_projects_own
+
     def installs(self, call: Invocation) -> bool:
         return _is_unknown(call) or super().installs(call)
+
+    def only_runs(self, call: Invocation) -> bool:
+        words = Words(call.arguments, _VALUED).plain
+        if call.name.startswith("npx") or not words:
+            return False
+        # After an option, whose value it may also be.
+        may_install = not {*_CLEAN, *_ADDS, *_REPAIRS}.isdisjoint(words[1:])
+        return bool(re.fullmatch(self.passive, f"npm {words[0]}")) and not may_install
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return not _is_unknown(call) and super().downloads_only_packages(call)
@@ -128,9 +142,7 @@ class NpmCli(JsInstaller):
         plan = self.start(call, access, arguments, {})
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         prefix = words.value("--prefix", "-C")
-        # After an option, whose value it may also be.
-        may_install = not {*_CLEAN, *_ADDS, *_REPAIRS}.isdisjoint(specs)
-        if words.plain and re.fullmatch(self.passive, f"npm {command}") and not may_install:
+        if self.only_runs(call):
             plan.offline = {}
             return plan
         if command in ("exec", "x", "init", "create"):
@@ -158,6 +170,7 @@ class NpmCli(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=command in _CLEAN,
+            is_cache_vetted=_uses_vetted_cache(call, words, access),
             is_left_out=partial(
                 leaves_out, words, call, [] if command in _CLEAN else project.members
             ),
@@ -197,8 +210,14 @@ def _global_prefixes(call: Invocation, prefix: str, files: Sequence[str]) -> lis
     return found
 
 
+def _uses_vetted_cache(call: Invocation, words: Words, access: AgentAccess) -> bool:
+    named = [call.env[it] for it in spellings(call.env, "npm_config_cache")]
+    is_ours = bool(named) and all(Path(it).is_relative_to(access.folder) for it in named)
+    return is_ours and not words.has("--cache") and not _is_unknown(call)
+
+
 def _is_unknown(call: Invocation) -> bool:
-    """By the time that npm is paused, it has overwritten its arguments with its name."""
+    """One that was not paused at its start has overwritten its arguments with its name."""
     return call.paused and call.name == "npm" and not call.arguments
 
 

@@ -58,8 +58,9 @@ _INSTALLS = (
     *("ic", "install-clean", "patch-remove"),
 )
 _REPAIRS = ("update", "up", "upgrade", "remove", "rm", "uninstall", "un", "uni", "audit", "import")
-_OTHERS = ("run", "exec", "dlx", "create", "store", "publish", "test", "start")
+_RUNS = ("run", "exec", "test", "start")
 _RECURSIVE = ("recursive", "multi", "m")
+_COMMANDS = (*_INSTALLS, *_REPAIRS, *_RUNS, *_RECURSIVE, "dlx", "create", "store", "publish")
 # pnpm 12 holds a lockfile against the listings, which lack what is stopped, before it changes it.
 _PAST_STOP: Changes = {"pnpm_config_trust_lockfile": "true"}
 _COPYING = "clone-or-copy"  # through a hard link, an edit would reach the store
@@ -119,10 +120,14 @@ class Pnpm(JsInstaller):
 
         return [it for it in Words(call.arguments, ()).names() if is_ours(it)]
 
+    def only_runs(self, call: Invocation) -> bool:
+        first = Words(call.arguments, _VALUED, commands=_COMMANDS, stop_at=1).plain[:1]
+        return "".join(first) in _RUNS and not call.name.startswith(("pnpx", "pnx"))
+
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         dlx = call.name.startswith(("pnpx", "pnx"))
         ours = self.options_to_drop(call)
-        commands = () if dlx else (*_INSTALLS, *_REPAIRS, *_OTHERS, *_RECURSIVE)
+        commands = () if dlx else _COMMANDS
         read = partial(Words, call.arguments, (*_VALUED, *ours), commands=commands)
         words = read(stop_at=1)
         command = "dlx" if dlx else "".join(words.plain[:1])
@@ -175,6 +180,7 @@ class Pnpm(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=frozen,
+            is_cache_vetted=self.only_runs(call),
             # Before a script it installs by starting another pnpm, which is vetted in turn.
             is_left_out=partial(leaves_out, words, call, project.members)
             if plan.offline is None

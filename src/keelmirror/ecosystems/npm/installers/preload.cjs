@@ -109,6 +109,18 @@ function route(address) {
   }
 }
 
+// Behind a proxy, npm holds the certificate of an IP address against the name "localhost".
+function checkAddressesByProxyToo() {
+  const https = require('https')
+  const direct = https.request
+  https.request = function (options, ...rest) {
+    const host = String((options && options.hostname) || '').replace(/^\[|\]$/g, '')
+    if (options instanceof URL || !require('net').isIP(host)) return direct.call(this, options, ...rest)
+    const checkServerIdentity = (_, certificate) => require('tls').checkServerIdentity(host, certificate)
+    return direct.call(this, { checkServerIdentity, ...options }, ...rest)
+  }
+}
+
 // `caches` are the project's own, in which Yarn looks before it asks a registry.
 function watchArchives({ caches = [], lockfile }) {
   const { basename, dirname, resolve } = require('path')
@@ -216,6 +228,7 @@ if (process.env.KEEL_JS_AHEAD) {
 } else if ((corepack || installer) && require('worker_threads').isMainThread) {
   const plan = takePlan()
   if (installer && installer.family === 'npm') delete process.env.npm_config_store_dir // or it would warn
+  if (!plan.agent) checkAddressesByProxyToo()
   if (corepack) {
     overseeCorepack()
   } else if (plan.family !== installer.family) {

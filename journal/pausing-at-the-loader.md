@@ -1,0 +1,45 @@
+# Pausing a program before its code runs
+
+## The problem
+
+[The leased `cafile`](hooks-that-scripts-replace.md) came too late for two installers that a script starts by their path. npm without the
+preloaded script had erased its arguments by then. Bun opens that file in the thread that downloads, and copies local files meanwhile.
+Each let a revoked package in, and npm was also killed for commands that install nothing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A leased file in `NODE_ICU_DATA`. Node 20 and 24 open `cnvalias.icu` there before their script, and no other program does | Built, and every Node then failed with `U_INVALID_FORMAT_ERROR`. We had assumed that ICU passes over a bad file. The file would have to be ICU's real table |
+| A leased `OPENSSL_CONF` | Not tried. It would replace the system's settings for every program |
+| npm's log, which has its arguments | Written after the last point at which npm can be paused |
+| For Bun, a leased `NPM_CONFIG_USERCONFIG`. By `strace`, it is the only file that Bun 1.5's main thread opens at a variable's word | Not built. `npm config set` would write tokens into it |
+| **A leased `libdl.so.2` in `LD_LIBRARY_PATH`** | Chosen |
+
+The file is the header of a 32-bit library for no processor. glibc's loader waits for it, passes over it, and takes the system's.
+The portable builds of Node and Bun name that library. Since glibc 2.34 a distribution's own programs do not, so the shell, Python, git and curl
+do not wait. Debian's Node loads `libuv.so.1`, which is a link to the same file. musl's loader would fail on that name, so there the link is left out.
+Only npm and Bun's installing commands are vetted at this point. All others go on at once, and meet the later files as before.
+
+The agent loads the library before it takes the lease. A wheel's extension could otherwise make it wait for itself.
+
+## What it costs
+
+At first the agent read `/proc/locks` for each pause, as it does for the other files. On a machine with a load of 196 on 32 cores, `node -e 0` then took 2.9 to 3.4 s
+against 0.12 s, as medians of 15. Now it first looks through the running processes for an npm or a Bun that nothing has vetted, and lets all go on if there is none.
+At a load of 74, with about 850 processes, that gave 111 and 129 ms against 104 and 102. The two loads differ, so only the order means anything.
+
+A paused agent now holds up such a program for the 45 s after which the kernel ends a lease.
+
+## Those who wait together
+
+All who wait for one lease read one file, and it used to get the settings of all of them. So two Go commands could read each other's.
+Now it gets the first one's. Each waiter whose settings differ is stopped and continued, which makes the kernel start its `open` again, at the
+next leased file. It is vetted a second time there. An interactive shell that is its parent may report the stop.
+
+## What it does not cover
+
+- With musl, or below a script that replaces `LD_LIBRARY_PATH` too, both installers are handled as before.
+- `env -i` drops this variable as it does the others, so **run-cleared-environment-installs-revoked stays open**. Beyond variables, a child inherits
+  only descriptors and limits, which no installer consults, a seccomp filter or a tracer, and namespaces. A filter needs `no_new_privs` and a
+  tracer has the same effect, so either would break `sudo` in every command. Namespaces are `--isolate`.
