@@ -81,7 +81,8 @@ class Process:
             at = next((at for at, it in enumerate(arguments) if not it.startswith("-")), 0)
             name, *arguments = arguments[at:] or [name]
         program, cwd = ((self._folder / link).readlink() for link in ("exe", "cwd"))
-        return Invocation(os.path.basename(name), program, arguments, cwd, self.env, paused=True)
+        call = Invocation(os.path.basename(name), program, arguments, cwd, self.env, paused=True)
+        return call._replace(parent=self.parent)
 
     @property
     def installer(self) -> Installer | None:

@@ -68,7 +68,10 @@ async def serve(
         bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
         leased = bundle.folder and bundle.folder / CHECKPOINT
         start = in_library_path(folder.run / "checkpoint-start")
-        access = AgentAccess(agent.url, public, folder.run, checkpoint.folder, leased, start.folder)
+        log = Checkpoint(folder.run / "checkpoint-log", b"")
+        emptied = log.folder and log.folder / CHECKPOINT
+        leases = checkpoint.folder, leased, emptied, start.folder
+        access = AgentAccess(agent.url, public, folder.run, *leases)
         talks = Conversations(agent, access, guard, services.switch)
         stack.push_async_callback(talks.vetter.close)
         # The socket was bound through a descriptor that is closed now, so its name means nothing.
@@ -83,6 +86,7 @@ async def serve(
                 guard.watch(lambda: services.current),
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
+                log.serve(talks.paused),
                 start.serve(talks.paused_at_start, talks.any_to_vet_at_start),
             ]
             tasks = list(map(group.create_task, jobs))

@@ -43,6 +43,7 @@ class Invocation(NamedTuple):
     sites: Sequence[Path] = ()  # from the hook: where the calling Python finds packages
     input: str | None = None  # all of its standard input, once a plan has needed that
     paused: bool = False  # it has started, so a plan can no longer change its settings
+    parent: int = 0  # the id of the process that has started a paused one
 
 
 class NeedsInput(Exception):
@@ -63,6 +64,7 @@ class AgentAccess(NamedTuple):
     # The same as one file, for settings that replace all that a program trusts. Its reader finds
     # its own certificates there too.
     leased_bundle: Path | None = None
+    leased_log: Path | None = None  # the same for a program that empties the file as it opens it
     at_start: Path | None = None  # for LD_LIBRARY_PATH: it pauses programs before their code runs
 
 
