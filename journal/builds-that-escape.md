@@ -114,3 +114,16 @@ machine, which sets that variable, and on few others. `--isolate` closes the net
 It asks only if neither variable has the checkpoint and its parent's command line names `gradle` or `gradlew`. `JAVA_OPTS` keeps its hook,
 since a script that sets `GRADLE_OPTS` and its home may also put `/usr/bin` first. Dropping it would trade that leak for
 maven-java-opts-drop-script-defaults, which so stays open: no value is empty for `${JAVA_OPTS:-...}` and also carries an option.
+
+**Clippy: the compiler's log.** `strace` of `cargo clippy` 1.96.0 with the script's own home and wrapper showed what is opened before a build script runs.
+
+| Candidate | Result |
+|---|---|
+| `SSL_CERT_FILE`, `OPENSSL_CONF` | Cargo opens both, but so does every program that uses OpenSSL |
+| `CARGO_HTTP_CAINFO`, `GIT_CONFIG_GLOBAL` | Not opened in an offline build |
+| `CARGO_BUILD_RUSTC` | Clippy's driver gets it as an argument and never runs it. For dependencies it would miss a warm `target` and a compiler cache's hits |
+| A shim of `cargo-clippy` | Lost as soon as a script puts Cargo's folder first on `PATH` |
+| `RUSTC_LOG_OUTPUT_TARGET` | Chosen. Each compiler opens it, also for `-vV` and without `RUSTC_LOG` |
+
+It is opened with `O_TRUNC`, so it has a leased file of its own: at the shared one it would erase the settings that a Go is about to read.
+Keel's wrappers unset it, so that only a compiler outside them waits. It also covers a script that replaces both wrappers by itself.

@@ -12,6 +12,24 @@ from tests.support.tools import CARGO
 pytestmark = pytest.mark.xdist_group("cargo-unusual")
 
 
+@pytest.mark.parametrize("command", ["clippy", "check"])
+def test_a_cargo_without_any_of_keels_wrappers_is_vetted(site, trial, name, command):
+    witness = trial.dist / "ran"
+    script = f'fn main() {{ std::fs::write("{witness}", "").unwrap(); }}'
+    site.index.add(name, files={"build.rs": script})
+    cargo.project(trial.project, {name: "1"})
+    write(trial.project / "home/config.toml", (trial.user / ".cargo/config.toml").read_text())
+    write(trial.project / "forks", '#!/bin/sh\n"$@"\nexit $?\n')
+    own = "CARGO_HOME=$PWD/home RUSTC_WRAPPER=$PWD/forks RUSTC_WORKSPACE_WRAPPER=env"
+    trial.run("sh", "-c", f"{own} {CARGO} {command}")
+    witness.unlink()
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    for _ in ("warm", "cold"):
+        result = trial.run("sh", "-c", f"{own} {CARGO} {command}", code=None)
+        assert result.returncode and REASON in result.output and not witness.exists()
+        shutil.rmtree(trial.project / "target", ignore_errors=True)
+
+
 def test_versions_that_differ_only_in_build_metadata_are_both_served(site, trial, name):
     old = site.index.add(name, "1.1.0+lib.7", line={"yanked": True})
     files = [old, site.index.add(name, "1.1.0", line={"yanked": True})]

@@ -5,8 +5,12 @@ from pathlib import Path
 
 from keelmirror.ecosystems.cargo import CARGO
 from keelmirror.ecosystems.cargo.installers.arguments import ACCOUNTS, Arguments
-from keelmirror.ecosystems.cargo.installers.home import HOME, linked_home
-from keelmirror.ecosystems.cargo.installers.wrapper import with_wrapper, without_wrapper
+from keelmirror.ecosystems.cargo.installers.home import HOME, is_linked, linked_home
+from keelmirror.ecosystems.cargo.installers.wrapper import (
+    cargo_above,
+    with_wrapper,
+    without_wrapper,
+)
 from keelmirror.ecosystems.installer import (
     AgentAccess,
     CachedFile,
@@ -26,6 +30,10 @@ class CargoCli(Installer):
     vetted_again = True  # by then it has also copied the crates of `file:` addresses
     own_variables = ("CARGO_HTTP_PROXY",)
     usual_caches = (".cargo/registry",)
+
+    def is_running(self, call: Invocation) -> bool:
+        """A compiler stands for a Cargo that meets neither the checkpoint nor keel's wrappers."""
+        return not is_linked(call.env) and cargo_above(call) is not None
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {CACHE: cache}
@@ -53,7 +61,7 @@ class CargoCli(Installer):
         }
 
     def installs(self, call: Invocation) -> bool:
-        return Arguments(call.arguments).takes_crates
+        return Arguments((cargo_above(call) or call).arguments).takes_crates
 
     def manages(self, call: Invocation) -> bool:
         words = Arguments(call.arguments)
@@ -70,6 +78,8 @@ class CargoCli(Installer):
         return call.name == "cargo" and self.installs(call)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
-        from keelmirror.ecosystems.cargo.installers.build import plan
+        from keelmirror.ecosystems.cargo.installers.build import in_own_home, plan
 
+        if cargo := cargo_above(call):
+            return Plan(check=in_own_home(cargo))
         return plan(call, access, cache)

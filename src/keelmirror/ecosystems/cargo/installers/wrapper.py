@@ -2,19 +2,34 @@
 
 Every build first asks rustc for its version, through the wrapper that a variable names. A script
 may replace that one, as for sccache, so the wrapper for workspace members is a second hook.
+`cargo clippy` replaces that too. Its compiler then waits at the leased file, as at its log.
 """
 
+import os
 import shlex
 import sys
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.ecosystems.installer import KEPT, LAUNCHER, AgentAccess, Changes, own_value, script
+from keelmirror.ecosystems.installer import (
+    CHECKPOINT,
+    KEPT,
+    LAUNCHER,
+    AgentAccess,
+    Changes,
+    Invocation,
+    own_value,
+    script,
+)
 
 _WRAPPER = "CARGO_BUILD_RUSTC_WRAPPER"
 _FIRST = "RUSTC_WRAPPER"  # which counts before that one, even if it is empty
 _REMEMBERS = "CARGO_CACHE_RUSTC_INFO"  # or a warm target folder answers in rustc's place
 _SECOND = "CARGO_BUILD_RUSTC_WORKSPACE_WRAPPER"
+_LOG = "RUSTC_LOG_OUTPUT_TARGET"  # which a compiler opens as it starts, also if it logs nothing
+_WITHOUT_LOG = f'case "${_LOG}" in */{CHECKPOINT}) unset {_LOG}; esac\n'
+_COMPILERS = "rustc", "clippy-driver"
 _NAME = "keel-rustc-wrapper"
 _SECOND_NAME = "keel-workspace-wrapper"
 _MEMBERS = "-members"  # after the name of a link: that to the user's wrapper for workspace members
@@ -47,12 +62,28 @@ exec "$@\""""
 def with_wrapper(env: Mapping[str, str], access: AgentAccess) -> Changes:
     ask = shlex.join([sys.executable, "-IS", str(LAUNCHER), "--cargo"])
     words = {"ask": ask, "first": _NAME, "second": _SECOND_NAME, "members": _MEMBERS}
-    path = script(access.folder / "cargo" / _NAME, env, _BODY.format(**words))
-    body = _SECOND_BODY.format(**words, indirect=INDIRECT)
+    path = script(access.folder / "cargo" / _NAME, env, _WITHOUT_LOG + _BODY.format(**words))
+    body = _WITHOUT_LOG + _SECOND_BODY.format(**words, indirect=INDIRECT)
     second = without_wrapper(env)[_SECOND] or script(path.with_name(_SECOND_NAME), env, body)
     kept = {name + KEPT: it for name, it in without_wrapper(env).items()}
     first = {_FIRST: str(path)} if _FIRST in env else {}
-    return {_WRAPPER: str(path), _SECOND: str(second), _REMEMBERS: "0"} | first | kept
+    logs = "RUSTC_LOG" in env or not env.get(_LOG, CHECKPOINT).endswith(CHECKPOINT)
+    log = {_LOG: str(access.leased_log)} if access.leased_log and not logs else {}
+    return {_WRAPPER: str(path), _SECOND: str(second), _REMEMBERS: "0"} | first | log | kept
+
+
+def cargo_above(call: Invocation) -> Invocation | None:
+    """The Cargo that is asking a paused compiler for its version."""
+    at = call.parent if call.name in _COMPILERS and "-vV" in call.arguments else 0
+    with suppress(OSError):
+        while at:
+            process = Path("/proc", str(at))
+            program, *arguments = os.fsdecode((process / "cmdline").read_bytes()[:-1]).split("\0")
+            if os.path.basename(program) == "cargo":
+                cwd = (process / "cwd").readlink()
+                return Invocation("cargo", Path(program), arguments, cwd, call.env, paused=True)
+            at = int((process / "stat").read_bytes().rpartition(b")")[2].split()[1])
+    return None
 
 
 def without_wrapper(env: Mapping[str, str]) -> Changes:
