@@ -6,5 +6,5 @@
 - **Fix:** A settled lockfile does too. If Cargo resolves after all, the checkpoint judges the new one. See [the
   design](../valid-builds.md).
 - **Test:** tests/cargo/test_unusual_work.py::test_a_stopped_vendored_crate_refuses_only_the_build_that_takes_it
-- **Cost:** A Cargo before 1.75 meets no checkpoint, so a feature that is newly turned on could bring in a stopped vendored crate once. Not
-  run.
+- **Cost:** A Cargo before 1.75 meets no checkpoint. If a feature that is newly turned on brings in a stopped vendored crate, it is
+  judged only when it has ended, and exits 3. Such a Cargo was not run.

@@ -86,6 +86,19 @@ def test_a_stopped_vendored_crate_refuses_only_the_build_that_takes_it(site, tri
     assert REASON in result.stderr and not [*trial.project.glob(f"target/*/deps/lib{name}-*")]
 
 
+def test_a_vendored_crate_that_no_checkpoint_saw_fails_the_command(site, trial, name):
+    """`cargo tree` resolves without the build lock, as every command of an old Cargo does."""
+    optional = {name: {"version": "=1.0.0", "optional": True}}
+    for file in (site.index.add(name), site.index.add(top := f"{name}top", needs=optional)):
+        cargo.vendor(trial.project / "vendor", file)
+    write(trial.project / ".cargo/config.toml", cargo.replacing("vendored", directory="vendor"))
+    cargo.project(trial.project, {top: "1"})
+    trial.run("cargo", "tree")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    cargo.project(trial.project, {top: {"version": "1", "features": [name]}})
+    assert REASON in trial.run("cargo", "tree", code=3).stderr
+
+
 def test_cargos_git_folder_may_be_cleaned(trial):
     for path, text in cargo.sources("fromgit").items():
         write(trial.dist / path, text)

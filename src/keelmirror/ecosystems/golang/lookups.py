@@ -38,7 +38,8 @@ async def without_retracted(exchange: Exchange, listing: Listing) -> Listing:
     highest = _highest_first(it for it in known if "+" not in str(it.version))[:1]
     spans = []
     with suppress(Refused):
-        if await exchange.stops(highest):
+        offered = {Target.of(it.entry) for it in listing.offers}
+        if await exchange.stops([it for it in highest if file_of(it, ".zip") not in offered]):
             text = await exchange.content(file_of(highest[0], ".mod"))
             spans = [
                 it

@@ -122,6 +122,9 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
     if words.command not in _REPAIRS:
         unpacked.restore(cache, locked if only or result.settled else None)
         if build.is_replaced and (local := list(_local_crates(settings))):
+            if is_settled and not call.paused:  # a Cargo before 1.75 meets no checkpoint
+                locks = [it.path for it in result.check]
+                result.left = lambda: [holdings.lockfile(it) for it in locks if it.exists()]
             result.check += (it for it in local if only is None or _has_any(it, only))
             result.prefetch, result.needs = [], []
     if call.paused:
