@@ -6,6 +6,7 @@ from hashlib import sha256
 
 import pytest
 
+from keelmirror.ecosystems.golang.paths import unescape
 from tests.support import golang
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
@@ -161,7 +162,10 @@ def test_a_module_cache_is_imported_and_checked_and_go_sum_is_fetched_ahead(site
     golang.project(site.project, [], imports=wanted[:-1])
     trial.plain("sh", "-c", "go mod tidy && go mod vendor && go build -o plain")
     assert not (cache / f"cache/download/{HOST}/shared/@v/v1.0.0.zip").exists()
-    site.cluster.keel("import", cache / "cache/download")
+    assert "may be public" in site.cluster.keel("import", cache / "cache/download", code=1).stderr
+    cached = (it.parent.relative_to(cache / "cache/download") for it in cache.glob("cache/**/@v"))
+    (names := site.project / "names").write_text("\n".join(unescape(str(it)) for it in cached))
+    site.cluster.keel("import", cache / "cache/download", "--names", names)
     site.cluster.keel("import", site.proxy.at(f"{HOST}/fork").parent, site.proxy.at(f"{HOST}/old"))
     site.proxy.asked.clear()
     site.go("build", "-mod=readonly", "-o", "app")

@@ -41,6 +41,8 @@ def test_versions_are_ordered_and_spelled_as_go_and_advisories_have_them():
         ("v1.0.0", ["aux.go"], "no file named"),
         ("v1.0.0", ["a:b.go"], "no file named"),
         ("v1.0.0", ["a/b.go", "A/c.go"], "two letter cases"),
+        ("v1.0.0", ["s.go", "\u017f.go"], "two letter cases"),
+        ("v1.0.0", ["\u03c3.go", "\u03c2.go"], "two letter cases"),
         ("v1.0.0", ["a", "a/c.go"], "twice"),
         ("v1.0.0", ["sub/go.mod"], "only a go.mod at the top"),
         ("v1.0.0", ["LICENSE"], "limit of 16 MiB"),

@@ -315,7 +315,7 @@ def test_after_a_start_admissions_wait_for_the_feed_beyond_a_clients_timeout(sit
     site.cluster.kill("intake-0")
     site.upstream.advisories = [advisory("MAL-1", "npm", "bad", ["1.0.0"])]
     answer = threading.Event()
-    site.upstream.twists["/feed.json"] = lambda said: answer.wait(60) and said
+    site.upstream.twists["/feed.json"] = lambda said: said._replace(padded_until=answer)
     site.cluster.start("intake-0")
     with ThreadPoolExecutor() as pool:
         fetches = [

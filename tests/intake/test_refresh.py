@@ -83,7 +83,6 @@ def test_a_package_that_npm_takes_down_is_held(site):
 def test_outages_and_broken_replies_remove_nothing(site):
     upstream = site.upstream
     version = site.cluster.status()["version"]
-    upstream.html = True
     for twist in (
         lambda said: Said(503),
         lambda said: Said(404),
@@ -94,6 +93,7 @@ def test_outages_and_broken_replies_remove_nothing(site):
         lambda said: Said(body=said.body.partition(b"<br>")[0]),
     ):
         upstream.twists[".*"] = twist
+        upstream.html = True  # only now, or a look could store the page in its other form
         site.warns("not refreshed")  # only when a round has ended, and its retries are requests too
         upstream.after("/simple/lib/", 4)
         assert site.cluster.status()["version"] == version
@@ -137,7 +137,10 @@ def test_a_public_project_is_the_witness_when_every_known_one_is_gone(site):
 
 
 def test_an_outage_that_ends_as_a_witness_is_asked_removes_nothing(site):
-    version, upstream = site.cluster.status()["version"], site.upstream
+    before, upstream = site.cluster.status()["version"], site.upstream
+    site.fetch("pkg:pypi/unknown@1.0", code=5)  # the first witness is noted in the catalog
+    eventually(lambda: site.cluster.status()["version"] > before)
+    version = site.cluster.status()["version"]
     upstream.add_python("six")
     upstream.twists["/simple/six/"] = lambda said: upstream.twists.clear() or said
     upstream.twists["/simple/lib/"] = lambda said: Said(404)

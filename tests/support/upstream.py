@@ -14,6 +14,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from urllib.parse import quote, unquote, urlsplit
 
+from keelmirror.intake.web import STEP_BYTES
 from tests.support import packages
 
 
@@ -22,6 +23,7 @@ class Said(NamedTuple):
     body: bytes = b""
     headers: dict = {}
     cut: int | None = None  # close the connection after this many bytes of the body
+    padded_until: threading.Event | None = None  # white space keeps coming first, until it is set
 
 
 def as_json(document):
@@ -47,6 +49,7 @@ class Upstream:
         self.folder, self.html = folder, False
         self.pypi, self.npm, self.files, self.twists = {}, {}, {}, {}
         self.advisories, self.posted = [], []
+        self.refuses_head = 0  # with this status
         self.hits, self.authorizations = Counter(), set()
         self.server = _Server((host, 0), _Handler)
         self.server.upstream = self
@@ -166,6 +169,8 @@ class _Handler(BaseHTTPRequestHandler):
             said = Said(304)
         with suppress(ConnectionError):
             self.send_response(said.status)
+            if said.padded_until:
+                return self._send_slowly(said)
             for name, value in (
                 {"Content-Length": len(said.body), "ETag": etag} | said.headers
             ).items():
@@ -173,11 +178,20 @@ class _Handler(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(said.body[: said.cut])
         self.close_connection = said.cut is not None
+        return None
+
+    def _send_slowly(self, said):
+        self.send_header("Connection", "close")
+        self.end_headers()
+        while not said.padded_until.wait(0.2):
+            self.wfile.write(b" " * STEP_BYTES)
+        self.wfile.write(said.body)
 
     def do_HEAD(self):
         said = self.server.upstream.answer(unquote(self.path))
-        self.send_response(said.status)
-        self.send_header("Content-Length", str(len(said.body)))
+        self.send_response(self.server.upstream.refuses_head or said.status)
+        for name, value in ({"Content-Length": len(said.body)} | said.headers).items():
+            self.send_header(name, str(value))
         self.end_headers()
 
     def do_POST(self):

@@ -51,7 +51,7 @@ from keelmirror.verify.verdict import is_revoked, is_stopped
 from keelmirror.wire import writes
 from keelmirror.wire.messages import encode
 
-FEED_SETTINGS = "feeds"  # one for each feed that has been read whole
+FEED_SETTINGS = "feeds"  # one for each feed that has been read whole, and upstream's sign
 COMPARED_FILES = 10_000
 
 

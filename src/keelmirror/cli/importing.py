@@ -15,16 +15,19 @@ from keelmirror.cli.targets import SHOWN
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.config import home_path, load_client_config, parse_source
-from keelmirror.ecosystems.archives import find_archives
 from keelmirror.ecosystems.pins import read_text
 from keelmirror.errors import UsageError
+from keelmirror.intake.folders import find
 from keelmirror.intake.importing import Report, run_import
 
 
 @click.command()
 @click.argument("sources", metavar="SOURCE...", nargs=-1, required=True)
 @click.option(
-    "--names", "listed", type=FILE, help="Only these projects of the registry, one a line."
+    "--names",
+    "listed",
+    type=FILE,
+    help="Only these projects of the registry, or else of the folders, one a line.",
 )
 @json_option
 @timeout_option
@@ -36,9 +39,9 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
     After an interruption, run the same command again.
     """
     registries = [parse_source(text, "SOURCE") for text in sources if "://" in text]
-    if len(registries) > 1 or (listed and not registries):
-        raise UsageError("name one registry at a time; --names needs one")
-    paths = find_archives(text for text in sources if "://" not in text)
+    if len(registries) > 1:
+        raise UsageError("name one registry at a time")
+    found = find([Path(text) for text in sources if "://" not in text])
     lines = read_text(listed).splitlines() if listed else []
     names = [name for line in lines if (name := line.partition("#")[0].strip())]
     if listed and not names:
@@ -52,8 +55,8 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
             Writer(config, timeout=timeout) as writer,
             Client(config, home_path(), timeout=timeout) as client,
         ):
-            with progress("Importing", None if source else len(paths)) as advance:
-                return await run_import(client, writer, paths, source, names, secret, advance)
+            with progress("Importing", None if source else len(found.files)) as advance:
+                return await run_import(client, writer, found, source, names, secret, advance)
 
     report = uvloop.run(run())
     problems = report.problems

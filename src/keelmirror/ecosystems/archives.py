@@ -103,7 +103,7 @@ def find_archives(paths: Iterable[Path | str]) -> list[Path]:
     found: list[Path] = []
     for path in map(Path, paths):
         if path.is_dir():
-            if not (inside := _walk(path)):
+            if not (inside := sorted(filter(_is_archive, walk(path)))):
                 raise UsageError(f"{path} holds no archive ({', '.join(SUFFIXES)})")
             found += inside
         elif path.is_file():
@@ -122,18 +122,22 @@ def _with_companions(paths: list[Path]) -> Iterator[Path]:
                 yield from map(path.with_name, kind.companions(path, neighbours(path.parent)))
 
 
-def _walk(folder: Path) -> list[Path]:
+def walk(folder: Path) -> Iterator[Path]:
+    """Its files at any depth, and its links to folders, which are not followed."""
+
     def fail(error: OSError) -> None:
         raise KeelError(f"cannot read {error.filename}: {error.strerror}")
 
-    found = []
     for parent, folders, names in os.walk(folder, onerror=fail):
         # Hidden things are never meant: `.venv`, `.git`, and the `._NAME` files of macOS.
         folders[:] = [name for name in folders if name[0] != "." and name != "node_modules"]
-        for path in (Path(parent, name) for name in names if name[0] != "."):
-            claims = (kind.claims(path) for kind in ECOSYSTEMS.values())
-            found += [path] if path.name.lower().endswith(SUFFIXES) or any(claims) else []
-    return sorted(found)
+        yield from filter(Path.is_symlink, (Path(parent, name) for name in folders))
+        yield from (Path(parent, name) for name in names if name[0] != ".")
+
+
+def _is_archive(path: Path) -> bool:
+    claims = (kind.claims(path) for kind in ECOSYSTEMS.values())
+    return (path.name.lower().endswith(SUFFIXES) or any(claims)) and not path.is_dir()
 
 
 def _describe(path: Path, filename: str, only: str | None) -> tuple[Ecosystem, Description]:

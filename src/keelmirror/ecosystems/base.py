@@ -94,6 +94,21 @@ class Ecosystem(ABC):
         """Which of the sorted names in a file's folder are published with it."""
         return ()
 
+    def is_by_product(self, path: Path) -> bool:
+        """Whether a registry's folder has this for its own ends, so that an import needs none."""
+        return False
+
+    def is_cached(self, path: Path) -> bool:
+        """Whether a file is an installer's copy of a download, and so may be a public package."""
+        return False
+
+    def is_misfiled(self, path: Path, folders: Sequence[str], file: "Target") -> bool:
+        """Whether its address in a registry's folder is not the one that its content gives it.
+
+        `folders` are those between the imported one and the file.
+        """
+        return False
+
     def describe_upload(self, path: Path, stated: "Target") -> "Description":
         """As `describe`, for a file that came alone and with all its names."""
         return self.describe(path, stated.filename or path.name)

@@ -83,7 +83,9 @@ class IndexPage(NamedTuple):
     emptied: str = ""  # how it says in so many words that the project was taken down
     document: bytes = b""  # all of it, as `pack_document` gives it
     open_ended: bool = False  # it lacks the mark of its end, so it may have been cut short
+    is_closed: bool = False  # it has that mark, in a form that can do without
     etag: str = ""
+    changed: tuple[Remote, ...] = ()  # admitted files whose checksum or size has become another
     unsure: tuple[tuple[str, str], ...] = ()  # versions with a file that failed to answer, and why
 
     @property
@@ -155,7 +157,7 @@ class FileStatus(NamedTuple):
 class UpstreamFiles(Protocol):
     """One upstream. Each call gives None for a 404, and raises KeelError for other trouble.
 
-    For an `optional` file a 403 is as good, since a bucket answers so for what it lacks.
+    For an `optional` file so does a 403, as from a bucket that may not be listed.
     """
 
     base: str
@@ -184,6 +186,10 @@ class AddressedUpstream(UpstreamProtocol):
     @abstractmethod
     async def find_files(self, upstream: UpstreamFiles, wanted: Target) -> list[Remote]:
         """The usual files of a release that are there, and the wanted one if it names a file."""
+
+    async def hashes_of(self, upstream: UpstreamFiles, file: Remote) -> dict[str, str]:
+        """What lies beside a file, if the protocol has checksums."""
+        return {}
 
     def remote(self, base: str, file: Target) -> Remote:
         """A file of which nothing is known but its names."""

@@ -1,8 +1,8 @@
 """An upstream whose pages name only versions, so that its files are looked for by their address."""
 
 import asyncio
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -18,10 +18,23 @@ from keelmirror.ecosystems.upstream import (
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.web import Absent, Blocked, NotFound, Trouble, Web, shown
 from keelmirror.intake.work import ProcessPool
+from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry, State
 
 RECHECKED = 4  # at each look, of the files that were there before
 FILE_WITNESSES = 3
+DATED_AT_ONCE = 16
+
+
+@contextmanager
+def _unless_absent(optional: bool) -> Iterator[None]:
+    try:
+        yield
+    except NotFound:
+        pass
+    except Blocked as error:
+        if not (optional and error.status == 403):
+            raise
 
 
 class AddressedRegistry(Registry):
@@ -47,14 +60,29 @@ class AddressedRegistry(Registry):
         self._checked: dict[str, dict[str, Remote]] = {}  # likewise admitted files, by their name
 
     async def read(self, url: str, *, optional: bool = False) -> bytes | None:
-        with suppress(NotFound, *[Blocked] * optional):
+        with _unless_absent(optional):
             return (await self.web.page(url, source=self.base)).body
         return None
 
     async def status(self, url: str, *, optional: bool = False) -> FileStatus | None:
-        with suppress(NotFound, *[Blocked] * optional):
+        with _unless_absent(optional):
             return await self.web.status(url, source=self.base)
         return None
+
+    async def dated(self, page: IndexPage) -> IndexPage:
+        """By the catalog, or else by asking for the file."""
+        if not page.files:
+            return page
+        entries = self._known(Target(self.ecosystem, page.files[0].project))
+        times = {it.filename: it.published for it in entries if it.published}
+
+        async def date(file: Remote) -> None:
+            if status := await self.status(file.url):
+                times[file.filename] = status.modified
+
+        await each([it for it in page.files if it.filename not in times], date, DATED_AT_ONCE)
+        files = [it._replace(published=times.get(it.filename, 0)) for it in page.files]
+        return page._replace(files=files)
 
     async def release(self, wanted: Target) -> list[Remote]:
         try:
@@ -76,7 +104,7 @@ class AddressedRegistry(Registry):
         known = (it for it in self._known(Target(self.ecosystem, project)) if not it.digest)
         wanted = {it.version: Target.of(it) for it in known if it.version in versions}
         return [
-            it for each in await asyncio.gather(*map(self.release, wanted.values())) for it in each
+            it for some in await asyncio.gather(*map(self.release, wanted.values())) for it in some
         ]
 
     async def page(self, project: str, etag: str = "") -> IndexPage | None:
@@ -108,7 +136,7 @@ class AddressedRegistry(Registry):
     async def look(self, project: str, etag: str = "") -> IndexPage | None:
         """A page may go on naming what has been deleted, so admitted files are asked for too."""
         entries = self._known(Target(self.ecosystem, project))
-        admitted = {it.filename for it in entries if it.state in (State.ALLOWED, State.HELD)}
+        admitted = {it.filename: it for it in entries if it.state in (State.ALLOWED, State.HELD)}
         if not (page := await super().look(project, "" if admitted else etag)):
             return None
         files = {it.filename: it for it in page.files if it.filename in admitted}
@@ -125,7 +153,25 @@ class AddressedRegistry(Registry):
         kept = [it for it in page.files if it.filename not in gone]
         if gone:
             await self._require_a_file(kept)
-        return page._replace(files=kept, named=frozenset(), unsure=tuple(unsure.items()))
+        # Those that were asked for last, so that each has its turn.
+        latest = [checked[it] for it in islice(reversed(checked), RECHECKED) if it in admitted]
+        changed = await asyncio.gather(*(self._changed(it, admitted[it.filename]) for it in latest))
+        return page._replace(
+            files=kept,
+            named=frozenset(),
+            unsure=tuple(unsure.items()),
+            changed=tuple(filter(None, changed)),
+        )
+
+    async def _changed(self, file: Remote, entry: Entry) -> Remote | None:
+        """The file, if its checksum or else its size is no longer that of the admitted bytes."""
+        with suppress(Trouble):  # the look itself has said so
+            file = file._replace(hashes=await self.protocol.hashes_of(self, file))
+            if file.hashes and file.is_comparable(entry):
+                return file if file.contradicts(entry) else None
+            if (status := await self.status(file.url)) and status.size not in (0, entry.size):
+                return file
+        return None
 
     async def has_unlisted(self, project: str, version: str) -> bool:
         return False  # the look has asked for it

@@ -81,7 +81,7 @@ class Admitter:
 
     async def _list(self, target: Target) -> int:
         await self._screened()
-        registry, page = await self._page(target)
+        registry, page = await self._dated(await self._page(target))
         known = self._reconciler.known(target)
         ops, contents = self._reconciler.whole_listing(target, known, page, registry.source)
         if not ops and not known.entries:
@@ -92,7 +92,7 @@ class Admitter:
 
     async def _move(self, target: Target, upstream: Followed) -> int:
         """Give a name to an upstream that was added, or got it, after the default one had."""
-        registry, page = await self._first_with(target, [upstream])
+        registry, page = await self._dated(await self._first_with(target, [upstream]))
         known = self._reconciler.known(target)
         for entry in known.entries.values():
             release = known.releases.get(release_id(entry))
@@ -102,6 +102,11 @@ class Admitter:
         ops, contents = self._reconciler.whole_listing(target, left, page, registry.source)
         self._forget(target)
         return await self._saver.save([*dropping(known), *ops], contents) if ops else 0
+
+    async def _dated(self, found: _Found) -> _Found:
+        if self._reconciler.config.min_age:
+            return found._replace(page=await found.registry.dated(found.page))
+        return found
 
     def _used(self, project: Target, registry: Registry) -> None:
         if upstream := self._registries.named(project.ecosystem, registry.source):
@@ -204,6 +209,12 @@ class Admitter:
                 await last.witnesses.confirm_unknown(target.whole)
         if files:
             return _Found(upstream.registry, IndexPage(files))
+        source, is_known = upstream.registry.source, self._reconciler.has_files(target)
+        if source and (is_known or upstream is not last):
+            raise Absent(
+                f"the upstream {source} does not have it. That one has the project, and no project"
+                " is taken from two: add this version there"
+            )
         raise Absent("the upstream registry does not have it")
 
     async def _page(self, project: Target) -> _Found:

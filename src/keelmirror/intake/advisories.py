@@ -13,6 +13,7 @@ from keelmirror.authority.alarm import repaired_at
 from keelmirror.authority.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
+from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import Spans
 from keelmirror.intake.osv import Advisory
@@ -36,7 +37,7 @@ SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, change
 
 class Adviser:
     """A version is held while any feed's record of an id names it. So a hold is narrowed only
-    once every feed has had its say since this node started.
+    once every feed that may name it has had its say since this node started.
     """
 
     def __init__(
@@ -48,6 +49,7 @@ class Adviser:
             url: {} for url in reconciler.config.feeds
         }
         self._unheard = set(self._records)
+        self._ids = {url: FeedIds(reconciler.memory.folder, url) for url in self._records}
         self._pending: set[str] = set()  # ids that the catalog may not agree with
         self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
@@ -63,7 +65,10 @@ class Adviser:
     async def apply(self, feed: str, advisories: Sequence[Advisory], *, whole: bool) -> None:
         """Returns once this node's catalog has the result. `whole`: no more is to be had."""
         async with self._acting:
+            is_first = whole and feed in self._unheard
             self._note(feed, advisories, whole)
+            if advisories or is_first:
+                await asyncio.to_thread(self._ids[feed].add, self._records[feed], whole=whole)
             await self._act()
 
     async def _act(self) -> None:
@@ -173,16 +178,16 @@ class Adviser:
                 self._memory.alert(f"suspect {name}", text)
         if whole and feed in self._unheard:
             self._unheard.remove(feed)
-            if not self._unheard:
-                self._pending |= self._deferred
-                self._deferred.clear()
+            self._pending |= self._deferred
+            self._deferred.clear()
 
     def _changes(self, name: str) -> Iterator[tuple[Target, Advise, list[Hold]]]:
         """The ops that one id needs, each with its project and the holds that it replaces."""
         records = [by_id[name] for by_id in self._records.values() if name in by_id]
         wanted = _wanted(records)
         unsure = any(it.partial for it in records) or any(
-            name not in self._records[feed] for feed in self._unheard
+            name not in self._records[feed] and self._ids[feed].may_have(name)
+            for feed in self._unheard
         )
         for project in self._index.advised.get(name, ()):
             wanted.setdefault(project, Advise(project.ecosystem, project.project, name))

@@ -4,10 +4,12 @@ import asyncio
 import os
 import re
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from hashlib import file_digest
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import quote, urljoin, urlsplit
 
 from msgspec import structs
@@ -31,6 +33,8 @@ ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
 _FRACTION = re.compile(r"\.([0-9]+)")
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -59,6 +63,11 @@ class Feed:
         self._done = self._next = _Progress()
         self._latest = 0  # that a record can have been modified
         self.trouble = ""  # with a part of the last news
+        self.parsing = 0  # files that have arrived, and are being read
+
+    @property
+    def received(self) -> int:
+        return self._web.received[self.url]
 
     @property
     def lacking(self) -> int:
@@ -81,6 +90,13 @@ class Feed:
 
     def done(self) -> None:
         self._done = self._next
+
+    async def _parse(self, reader: Callable[..., T], *arguments: object) -> T:
+        self.parsing += 1
+        try:
+            return await self._workers.run(reader, *arguments)
+        finally:
+            self.parsing -= 1
 
     def _warn(self, unreadable: int, outdated: int) -> None:
         counts = {"cannot be read": unreadable, "are out of date": outdated}
@@ -131,9 +147,9 @@ class Feed:
             reply = await self._web.download(url, path, limit, etag, source=self.url)
             if reply.unchanged:
                 return etag, None
-            if (digest := await self._workers.run(_digest, path)) == self._done.digest:
+            if (digest := await self._parse(_digest, path)) == self._done.digest:
                 return reply.etag, None
-            batch = await self._workers.run(osv.read_file, path)
+            batch = await self._parse(osv.read_file, path)
             progress.digest = digest
             return reply.etag, batch
         finally:
@@ -145,7 +161,7 @@ class Feed:
         reply = await self._web.page(self.url, etag=done.etag, source=self.url)
         if reply.unchanged:
             return done.waiting
-        rows, self._next.bad_rows = await self._workers.run(_rows, reply.body)
+        rows, self._next.bad_rows = await self._parse(_rows, reply.body)
         self._next.etag = reply.etag
         return {path: at for path, at in rows.items() if done.caught_up.get(path) != at}
 

@@ -3,18 +3,28 @@
 import asyncio
 import tempfile
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import product
 from pathlib import Path
 
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
-from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
+from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import AddressedUpstream, IndexPage, Remote
+from keelmirror.ecosystems.upstream import (
+    AddressedUpstream,
+    IndexPage,
+    Remote,
+    integrity_hashes,
+    usable_hashes,
+)
 from keelmirror.errors import Forbidden, KeelError, Refused, UnknownFate, UsageError
+from keelmirror.intake.folders import Found
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -74,16 +84,31 @@ class Importer:
         self.report.present += 1
         self._advance(1, entry.size)
 
-    async def files(self, paths: Sequence[Path]) -> None:
+    async def files(self, found: Found, names: Sequence[str]) -> None:
+        """With `names`, only those projects."""
+        self.report.problems += () if names else found.left_out
+        paths = list(found.files)
         batches = (paths[at : at + FOLDER_BATCH] for at in range(0, len(paths), FOLDER_BATCH))
-        await each(batches, self._some_files, 3)
+        await each(batches, partial(self._some_files, found, _projects(names)), 3)
 
-    async def _some_files(self, paths: Sequence[Path]) -> None:
+    async def _some_files(self, listed: Found, only: set[Target], paths: Sequence[Path]) -> None:
         packages: list[tuple[Path, InspectedArchive, Path | bytes]] = []
 
         async def read(path: Path) -> None:
             async with self._attempt(path.name):
-                packages.extend([(path, *it) for it in await self._workers.run(files_from, path)])
+                made = await self._workers.run(files_from, path)
+                file = Target.of(made[0][0].entry)
+                if only and file.whole not in only:
+                    return
+                kind = ecosystem(file.ecosystem)
+                if not only and kind.is_cached(path):
+                    raise KeelError(
+                        f"it is in an installer's cache, so {file.project} may be public."
+                        " Name your own projects with --names"
+                    )
+                if kind.is_misfiled(path, listed.files[path], file):
+                    raise KeelError(f"it lies in {path.parent}, but is {file.release} by its POM")
+                packages.extend([(path, *it) for it in made])
 
         async def send(at: int) -> None:
             path, package, content = packages[at]
@@ -124,33 +149,49 @@ class Importer:
         own = next((leaf for leaf in leaves if type(leaf) is Project), None)
         if own and own.upstream:
             there = {}  # for the authority to refuse, rather than to pass for imported
-        versions: dict[str, list[Remote]] = defaultdict(list)
+        offered, versions, fresh = defaultdict(list), set[str](), set[str]()
+        for remote in page.files:
+            offered[remote.version].append(remote)
+        stated = await self._stated_hashes(page, there)
 
         async def one(remote: Remote) -> None:
             async with self._attempt(remote.filename):
-                if (old := there.get(remote.filename)) and not remote.contradicts(old):
+                if remote.notice is not None and notice_of(offered[remote.version]) is None:
+                    raise KeelError("it is yanked, and keel can only yank a whole release")
+                old = there.get(remote.filename)
+                if not (old and _matches(remote, old, stated.get(old.filename, {}))):
+                    async with registry.file(remote._replace(internal=True)) as (package, path):
+                        if not (old and _same(old, package.entry)):
+                            await self._publish(package, path)
+                            fresh.add(remote.version)
+                            old = None
+                if old:
                     if 0 < remote.published < old.published and old.state is not State.REVOKED:
                         await self._saver.save([Publish(old, dated=remote.published)])
                     self._skip(old)
-                else:
-                    async with registry.file(remote._replace(internal=True)) as (package, path):
-                        await self._publish(package, path)
-                versions[remote.version].append(remote)
+                versions.add(remote.version)
 
         await each(page.files, one, FILES_AT_ONCE)
         usable = {name for remote in page.files for name in (remote.filename, remote.version)}
         for name in sorted(page.named - usable):
             self.report.problems.append(f"{project}: {name[:200]} is nothing that installers take")
-        # What has been said here since an earlier run stays as it is.
-        noticed = {it.version for it in leaves if type(it) is Release and it.notice is not None}
+        # What has been said here since an earlier run stays as it is, also that a notice has ended.
+        noticed = {
+            it.version
+            for it in leaves
+            if type(it) is Release
+            and (it.notice is not None or not (it.holds or it.version in fresh))
+        }
         names = project.ecosystem, project.project
         ops: list[AnyOp] = [
             Notice(*names, version, text)
-            for version, files in versions.items()
-            if (text := notice_of(files)) is not None and version not in noticed
+            for version in versions - noticed
+            if (text := notice_of(offered[version])) is not None
         ]
-        tags = own.tags if own and versions.keys() <= {it.version for it in there.values()} else {}
-        ops += [Tag(*names, t, v) for t, v in page.tags.items() if v in versions and t not in tags]
+        local = {it.version for it in there.values()} - offered.keys()
+        tags = {tag: version for tag, version in page.tags.items() if version in versions}
+        before = own.tags if own and not own.upstream else {}
+        ops += [Tag(*names, *it) for it in _tags_to_set(tags, before, fresh, local).items()]
 
         async def say(op: AnyOp) -> None:
             async with self._attempt(project):
@@ -158,11 +199,64 @@ class Importer:
 
         await each(ops, say, FILES_AT_ONCE)
 
+    async def _stated_hashes(
+        self, page: IndexPage, there: Mapping[str, Entry]
+    ) -> dict[str, dict[str, str]]:
+        """The other hashes that the catalog has of files for which a page states no SHA-256."""
+        manifests = {
+            it.filename: old.manifest
+            for it in page.files
+            if (old := there.get(it.filename)) and old.state is State.ALLOWED and old.manifest
+            if it.hashes and "sha256" not in it.hashes
+        }
+        contents = await self._client.blobs(set(manifests.values())) if manifests else {}
+        read = {name: decode_manifest(contents[it.digest]) for name, it in manifests.items()}
+        return {
+            name: usable_hashes(integrity_hashes(it.integrity) | {"sha1": it.shasum})
+            for name, it in read.items()
+        }
+
+
+def _matches(remote: Remote, old: Entry, others: Mapping[str, str]) -> bool:
+    """Whether it needs no download. A revoked file is compared only if that takes none."""
+    known = {**others, "sha256": old.digest.hex()}
+    agree = [known[name] == text for name, text in remote.hashes.items() if name in known]
+    return all(agree) and (bool(agree) or old.state is State.REVOKED)
+
+
+def _tags_to_set(
+    theirs: Mapping[str, str], ours: Mapping[str, str], fresh: set[str], local: set[str]
+) -> dict[str, str]:
+    """A tag follows the old registry to a version that has just come, unless it has been put on
+    one of the `local` versions, which only this catalog has. Otherwise it stays.
+    """
+    # A publish leaves `latest` implied, so an import's own has erased the stated one.
+    tags = {"latest": ours["latest"]} if fresh and "latest" in ours else {}
+    for tag, version in theirs.items():
+        if tag in ours:
+            follows = version in fresh and ours[tag] not in local
+        else:
+            follows = not (tag == "latest" and local)
+        if follows:
+            tags[tag] = version
+    return tags
+
+
+def _projects(names: Sequence[str]) -> set[Target]:
+    """In each ecosystem in which the name is valid."""
+    found = set()
+    for name, kind in product(names, ECOSYSTEMS.values()):
+        with suppress(KeelError):
+            found.add(Target(kind.name, kind.normalize(name)))
+    if names and not found:
+        raise UsageError("--names has no valid name")
+    return found
+
 
 async def run_import(
     client: Client,
     writer: Writer,
-    paths: Sequence[Path],
+    found: Found,
     source: tuple[str, str] | None,
     names: Sequence[str],
     authorization: str,
@@ -174,7 +268,7 @@ async def run_import(
         stack.callback(workers.close)
         stack.callback(asyncio.create_task(saver.run()).cancel)
         await client.refresh(current=True)
-        await importer.files(paths)
+        await importer.files(found, () if source else names)
         if source:
             name, base = source
             if isinstance(ecosystem(name).upstream(), AddressedUpstream):

@@ -113,13 +113,13 @@ class Intake:
             proxy=config.proxy,
         )
         registries = [self._registry(name, base, spool) for name, base in config.upstreams.items()]
-        self._registries = Registries(self._reconciler, registries)
-        self._index = CatalogIndex(self._reconciler, self._registries)
         self._writer = Writer(
             ClientConfig(1, node.token, node.root, (), authorities=node.authorities, ca=node.ca),
             moved=catalog_writer.membership.moved,
         )
         self._saver = Saver(self._writer)
+        self._registries = Registries(self._reconciler, registries, self._saver)
+        self._index = CatalogIndex(self._reconciler, self._registries)
         self._notary = Notary(catalog_writer, registries, self._saver)
         self._refreshers = {
             it.registry.name: Refresher(self._reconciler, it, self._saver, self._period)
@@ -193,6 +193,7 @@ class Intake:
             for upstream in self._registries:
                 registry = upstream.registry
                 group.create_task(self._refreshers[registry.name].run())
+                group.create_task(upstream.signs.run())
                 if registry.source and reconciler.config.feeds:
                     group.create_task(self._adviser.watch(upstream, self._period))
                 if feed := reconciler.config.changes.get(registry.name, registry.changes):
@@ -287,7 +288,7 @@ class Intake:
         try:
             progress = self._progress()
             while not (await asyncio.wait([work], timeout=REPORT_SECONDS))[0]:
-                if progress != (progress := self._progress()) or self._poller.is_awaited:
+                if progress != (progress := self._progress()) or self._poller.is_working:
                     await response.write(frame(WORKING))
             index = max([(await self._catalog_writer.beat_at()).says.index, *work.result()])
         finally:
@@ -299,4 +300,6 @@ class Intake:
         return response
 
     def _progress(self) -> tuple[int, int]:
-        return self._web.received, self._saver.batches
+        if self._poller.is_awaited:  # whatever else goes on brings no admission nearer
+            return self._poller.received, 0
+        return self._web.received.total(), self._saver.batches

@@ -26,7 +26,7 @@ class Kept(msgspec.Struct, omit_defaults=True):
 
 class Memory:
     def __init__(self, path: Path) -> None:
-        self._path, self._changed = path, True
+        self.folder, self._path, self._changed = path.parent, path, True
         try:
             sealed = path.read_bytes()
             self.kept = msgspec.msgpack.decode(unseal(FORMAT, sealed, path), type=Kept)

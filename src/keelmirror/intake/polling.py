@@ -2,11 +2,10 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Sequence
-from hashlib import sha256
 
 from prometheus_client import Gauge
-from yarl import URL
 
 from keelmirror.authority.upstream import FEED_SETTINGS
 from keelmirror.errors import KeelError
@@ -15,6 +14,7 @@ from keelmirror.intake.feeds import Feed
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import Saver
+from keelmirror.intake.signs import setting_name
 from keelmirror.intake.web import Trouble, shown
 from keelmirror.verify.leaves import HoldSource
 from keelmirror.wire.writes import FeedRead
@@ -25,6 +25,7 @@ FEED_SECONDS = 30
 RETRY_SECONDS = 2  # while admissions wait
 MAX_LACKING = 100  # records that the feed itself lacks, in a reading that counts as whole
 DOWNLOAD_SECONDS = 60  # that admissions wait for a feed's records to arrive
+SILENT_SECONDS = 10  # and for one that sends nothing, well within a client's default timeout
 
 FEED_READ = Gauge("keel_intake_feed_timestamp_seconds", "When a feed was last read", ["feed"])
 
@@ -46,7 +47,17 @@ class FeedPoller:
         self._signed_catalog, self._memory = reconciler.signed_catalog, reconciler.memory
         self._pause = min(FEED_SECONDS, period / 3)
         self._awaited: dict[Feed, str] = dict.fromkeys(feeds, "")  # with why a reading failed
+        self._asked: set[Feed] = set()  # for their news, just now
         self._changed = asyncio.Event()
+
+    @property
+    def received(self) -> int:
+        return sum(feed.received for feed in self._awaited)
+
+    @property
+    def is_working(self) -> bool:
+        """Whether admissions wait for this node's own work, and not only for feeds to send."""
+        return any(feed not in self._asked or feed.parsing for feed in self._awaited)
 
     @property
     def is_awaited(self) -> bool:
@@ -109,15 +120,29 @@ class FeedPoller:
 
     async def _news(self, feed: Feed) -> list[Advisory]:
         """A feed that is silent or slow goes on being read, but counts as down meanwhile."""
-        late = f"it has taken more than {DOWNLOAD_SECONDS} s so far"
-        timer = asyncio.get_running_loop().call_later(DOWNLOAD_SECONDS, self._note, feed, late)
+        self._asked.add(feed)
+        watching = asyncio.create_task(self._watch(feed))
         try:
             return await feed.news(self._adviser.now())
         except Exception as error:
             self._note(feed, str(error) or repr(error))
             raise
         finally:
-            timer.cancel()
+            self._asked.remove(feed)
+            watching.cancel()
+
+    async def _watch(self, feed: Feed) -> None:
+        began = heard = time.monotonic()
+        received = feed.received
+        while (now := time.monotonic()) < began + DOWNLOAD_SECONDS:
+            if received != (received := feed.received) or feed.parsing:
+                heard = now
+            elif now >= heard + SILENT_SECONDS and self._was_read(feed):
+                silent = f"the feed {shown(feed.url)} has sent nothing for {SILENT_SECONDS} s"
+                self._memory.trouble(feed.url, silent)
+                return self._note(feed, silent)
+            await asyncio.sleep(0.5)
+        return self._note(feed, f"it has taken more than {DOWNLOAD_SECONDS} s so far")
 
     def _note(self, feed: Feed, failure: str, *, outage: bool = True) -> None:
         """Only the feed's own outage ends the wait: records that have arrived must be saved."""
@@ -132,13 +157,8 @@ class FeedPoller:
         self._changed = asyncio.Event()
 
     def _was_read(self, feed: Feed) -> bool:
-        return bool(self._signed_catalog.view().setting(FEED_SETTINGS, _name(feed)))
+        return bool(self._signed_catalog.view().setting(FEED_SETTINGS, setting_name(feed.url)))
 
     async def _record(self, feeds: Sequence[Feed]) -> None:
-        ops = [FeedRead(_name(feed)) for feed in feeds if not self._was_read(feed)]
+        ops = [FeedRead(setting_name(feed.url)) for feed in feeds if not self._was_read(feed)]
         await self._signed_catalog.beat_at(await self._saver.save(ops))
-
-
-def _name(feed: Feed) -> str:
-    """Any client can read a setting, and a URL's query may be a secret."""
-    return sha256(str(URL(feed.url).with_user(None)).encode()).hexdigest()

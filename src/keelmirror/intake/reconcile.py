@@ -105,7 +105,10 @@ class Reconciler:
                 old = known.entries.get(remote.filename)
                 if old and remote.contradicts(old):
                     self.note_changed(remote, old)
-                if not self.barred(remote) and (new := _relisted(old, remote)):
+                if self.barred(remote):
+                    if old and old.state is State.SEEN:  # listed before the minimum age was set
+                        ops.append(_dropped(old, source))
+                elif new := _relisted(old, remote):
                     takes.append(Take(new, source))
                     contents[Blob.of(remote.manifest)] = remote.manifest
             if not takes and not any(each.filename in known.entries for each in remotes):
@@ -159,7 +162,11 @@ def dropping(known: KnownProject) -> list[AnyOp]:
     """The ops that take a project's files off its listing, as far as they are not admitted."""
     seen = (entry for entry in known.entries.values() if entry.state is State.SEEN)
     source = known.project.source if known.project else ""
-    return [Take(replace(it, dropped=True, manifest=None), source) for it in seen]
+    return [_dropped(it, source) for it in seen]
+
+
+def _dropped(entry: Entry, source: str) -> Take:
+    return Take(replace(entry, dropped=True, manifest=None), source)
 
 
 def _relisted(old: Entry | None, remote: Remote) -> Entry | None:

@@ -54,7 +54,7 @@ class Refresher:
     ) -> None:
         self._reconciler, self._saver = reconciler, saver
         self._registry, self._schedule = upstream.registry, upstream.schedule
-        self._witnesses = upstream.witnesses
+        self._witnesses, self._signs = upstream.witnesses, upstream.signs
         self._confirm_seconds = min(CONFIRM_SECONDS, period / 2)
         self._etags: dict[Target, tuple[str, _Compared]] = {}
         self._returns = Returns(reconciler, upstream.registry)
@@ -137,19 +137,26 @@ class Refresher:
         if page is None:
             self._etags[project] = etag, now
             return 0
-        if leaf.listed:
-            files, changes = page.files, reconciler.whole_listing(project, known, page, source)
-        else:
+        for remote in page.changed:
+            if old := known.entries.get(remote.filename):
+                reconciler.note_changed(remote, old)
+        offered = page
+        if not leaf.listed:
             releases = {release_id(entry) for entry in known.entries.values()}
-            files = [it for it in page.files if release_id(it) in releases]
-            changes = reconciler.listing(project, known, files, source)
+            offered = page._replace(files=[it for it in page.files if release_id(it) in releases])
+        if reconciler.config.min_age:
+            offered = await self._registry.dated(offered)
+        if leaf.listed:
+            changes = reconciler.whole_listing(project, known, offered, source)
+        else:
+            changes = reconciler.listing(project, known, offered.files, source)
         lacking = frozenset(missing_from(known, page))
         removals = await self._removals(project, page, lacking, suspicion)
         returns, unsettled = await self._returns.ops(known, page)
         index = await self._saver.save([*changes.ops, *removals, *returns], changes.contents)
         if page.unsure:
             raise Trouble(page.unsure[0][1])
-        young = any(map(reconciler.barred, files))  # those may come of age
+        young = any(map(reconciler.barred, offered.files))  # those may come of age
         if not (lacking or returns or unsettled or young):
             stored = Blob.of(page.document) if leaf.listed and page.files else leaf.document
             self._etags[project] = page.etag, now._replace(document=stored)
@@ -172,7 +179,7 @@ class Refresher:
     ) -> list[Removal]:
         """Those that an earlier look agrees with. The others get another look soon."""
         now, vanished = time.monotonic(), not (page.files or page.emptied)
-        if missing and page.open_ended and self._registry.closes_pages:
+        if missing and page.open_ended and self._signs.has("closes pages"):
             raise Trouble(f"its listing of {project} stops short")
         if page.files and len(missing) <= FEW_MISSING:
             has = self._registry.has_unlisted

@@ -37,7 +37,8 @@ class Registry:
         public = urlsplit(base).hostname in ecosystem(self.ecosystem).public_hosts
         self.changes = self.protocol.PUBLIC_CHANGES if public else ""
         self._workers, self._spool = workers, spool
-        self.closes_pages = False  # it has been seen to mark their ends
+        # Only an end mark says for good how it writes pages: it may give up JSON for bare links.
+        self.on_whole_page: Callable[[bool], None] = lambda is_closed: None
         self._settings, self._settings_due, self._reading_settings = b"", 0.0, asyncio.Lock()
 
     async def page(self, project: str, etag: str = "") -> IndexPage | None:
@@ -53,7 +54,8 @@ class Registry:
         page = await self._read(self.protocol.read_page, project, reply)
         if not page.files:
             self._check_address(project, reply.url)
-        self.closes_pages |= bool(page.files) and not page.open_ended
+        elif not page.open_ended:
+            self.on_whole_page(page.is_closed)
         return page
 
     async def look(self, project: str, etag: str = "") -> IndexPage | None:
@@ -67,6 +69,10 @@ class Registry:
             if error.status in self.protocol.TAKEDOWNS:
                 raise Absent(str(error)) from None
             raise
+
+    async def dated(self, page: IndexPage) -> IndexPage:
+        """With each file's time of upload, where that takes more than the page."""
+        return page
 
     async def has_unlisted(self, project: str, version: str) -> bool:
         """Whether it has a version that a look lacks. npm's cached page can be minutes behind."""

@@ -3,13 +3,16 @@
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
+from keelmirror.intake.saving import Saver
 from keelmirror.intake.schedule import IN_USE_SECONDS, Schedule
+from keelmirror.intake.signs import Signs
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.witnesses import Witnesses
 
@@ -21,6 +24,7 @@ class Followed:
     registry: Registry
     schedule: Schedule
     witnesses: Witnesses
+    signs: Signs
 
     async def page(self, project: str) -> IndexPage | None:
         """None for a 404 or a blank page, which is yet to be confirmed. Raises Trouble."""
@@ -41,17 +45,19 @@ class Followed:
 class Registries:
     """A project stays with the upstream that it first came from, whatever the others have."""
 
-    def __init__(self, reconciler: Reconciler, registries: Iterable[Registry]) -> None:
+    def __init__(
+        self, reconciler: Reconciler, registries: Iterable[Registry], saver: Saver
+    ) -> None:
         self._reconciler = reconciler
         refresh = reconciler.config.refresh
         period = refresh or reconciler.signed_catalog.config.max_age
         periods = period, refresh or min(period, IN_USE_SECONDS)
-        self._all = {
-            (it.ecosystem, it.source): Followed(
-                it, Schedule(*periods), Witnesses(it, reconciler.memory, self.is_private)
-            )
-            for it in sorted(registries, key=lambda it: not it.source)
-        }
+        self._all: dict[tuple[str, str], Followed] = {}
+        for it in sorted(registries, key=lambda it: not it.source):
+            signs = Signs(reconciler.signed_catalog, saver, it.base)
+            it.on_whole_page = partial(signs.note, "closes pages")
+            witnesses = Witnesses(it, reconciler.memory, signs, self.is_private)
+            self._all[it.ecosystem, it.source] = Followed(it, Schedule(*periods), witnesses, signs)
 
     def __iter__(self) -> Iterator[Followed]:
         return iter(self._all.values())

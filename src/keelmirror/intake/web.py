@@ -4,6 +4,7 @@ import asyncio
 import ipaddress
 import socket
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from datetime import UTC
@@ -160,7 +161,7 @@ class Web:
         self._page_turns = asyncio.Semaphore(CONNECTIONS)
         self._file_turns = asyncio.Semaphore(CONNECTIONS)
         self._paused_until: dict[tuple[Origin, str], float] = {}
-        self.received = 0
+        self.received = Counter[str]()  # bytes, by source
 
     async def close(self) -> None:
         await self._direct.close()
@@ -183,7 +184,7 @@ class Web:
         async def attempt() -> WebPage:
             answer, request = BytesIO(), self._open(url, source, headers, raw=False, body=body)
             async with self._page_turns, request as response:
-                reply = await self._copy(response, answer, MAX_PAGE_BYTES)
+                reply = await self._copy(response, answer, MAX_PAGE_BYTES, source)
             return reply._replace(body=answer.getvalue())
 
         return await self._insist(url, attempt)
@@ -199,7 +200,7 @@ class Web:
                 with naming_disk_trouble(path.parent):
                     file = path.open("wb", buffering=0)
                 with file:
-                    return await self._copy(response, file, limit)
+                    return await self._copy(response, file, limit, source)
 
         return await self._insist(url, attempt)
 
@@ -211,7 +212,8 @@ class Web:
             request = self._open(url, source, headers, raw=True, method="HEAD")
             async with self._page_turns, request as response:
                 modified = _http_date(response.headers.get("Last-Modified", "")) or 0
-                return FileStatus(response.content_length or 0, max(0, int(modified)))
+                size = 0 if "Content-Encoding" in response.headers else response.content_length
+                return FileStatus(size or 0, max(0, int(modified)))
 
         return await self._insist(url, attempt)
 
@@ -222,9 +224,11 @@ class Web:
                 return b"".join(await read_at_least(response.content, STEP_BYTES, self._patience))
         return b""
 
-    async def _copy(self, response: aiohttp.ClientResponse, file: BinaryIO, limit: int) -> WebPage:
+    async def _copy(
+        self, response: aiohttp.ClientResponse, file: BinaryIO, limit: int, source: str
+    ) -> WebPage:
         while chunks := await read_at_least(response.content, STEP_BYTES, self._patience):
-            self.received += sum(map(len, chunks))
+            self.received[source] += sum(map(len, chunks))
             with naming_disk_trouble(Path(getattr(file, "name", "")).parent):
                 left = memoryview(b"".join(chunks))
                 while left:  # unbuffered, so that closing it cannot fail
@@ -290,6 +294,10 @@ class Web:
                     auto_decompress=not raw,
                 )
             async with response:
+                if method == "HEAD" and response.status in (400, 403, 405, 501):
+                    # No route for it, or a link that is signed for GET. The body is not read.
+                    method, url = "GET", _parse(link)
+                    continue
                 if response.status not in (301, 302, 303, 307, 308):
                     self._check_status(response, source, bool(headers.get("If-None-Match")))
                     yield response

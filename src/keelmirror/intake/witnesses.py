@@ -12,6 +12,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.intake.memory import Memory
 from keelmirror.intake.registry import Registry
+from keelmirror.intake.signs import Signs
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights
 
@@ -21,7 +22,7 @@ WITNESSES = 3
 SAMPLED_NAMES = 100
 
 
-class _Signs(NamedTuple):
+class _Round(NamedTuple):
     """What one round of asking has shown. The other fields matter only without a witness."""
 
     witness: bool
@@ -34,15 +35,15 @@ class Witnesses:
     """A witness is another project of the same upstream, which is asked for after an absence."""
 
     def __init__(
-        self, registry: Registry, memory: Memory, is_private: Callable[[Target], bool]
+        self, registry: Registry, memory: Memory, signs: Signs, is_private: Callable[[Target], bool]
     ) -> None:
         self._registry, self._memory, self._is_private = registry, memory, is_private
         self._answering: dict[str, str] = {}  # projects and their ETags, the likeliest last
         self.denied: set[str] = set()  # known projects that it denies, and that are not yet held
         self.loaded = asyncio.Event()  # `answered` has been told of all that the catalog has
         self._listed = ""  # the last witness from its own list of names
-        self._had_projects = self._had_witness = self._was_up = False
-        self._asking: Flights[_Signs] = Flights(0)
+        self._had_projects, self._earlier = False, signs
+        self._asking: Flights[_Round] = Flights(0)
         self._round, self._turn = 0, asyncio.Lock()
 
     def answered(self, project: str, etag: str = "") -> None:
@@ -64,7 +65,7 @@ class Witnesses:
             return
         if not signs.was_new and (self._answering or self.denied - {project.project}):
             raise self._denies_all()
-        if self._was_up or self._had_witness:
+        if self._earlier.has("first page") or self._earlier.has("witness"):
             raise Trouble("it answers 404 even for its own first page")
 
     async def confirm_removal(self, *, blank: bool) -> None:
@@ -86,7 +87,7 @@ class Witnesses:
         if (found := await ask()) is None:
             signs = await self._signs()
             is_empty = signs.first_page and signs.was_new and not signs.lists_names
-            if signs.witness or (is_empty and not self._had_witness):
+            if signs.witness or (is_empty and not self._earlier.has("witness")):
                 found = await ask()
             else:
                 trouble = (
@@ -104,10 +105,10 @@ class Witnesses:
     def _denies_all(self) -> Trouble:
         return Trouble(f"it denies having {len(self.denied):,} known projects")
 
-    async def _signs(self) -> _Signs:
+    async def _signs(self) -> _Round:
         """Callers share a round only until it begins, so no answer is older than their question."""
 
-        async def one_round() -> _Signs:
+        async def one_round() -> _Round:
             async with self._turn:
                 self._round += 1
                 return await self._ask()
@@ -115,20 +116,21 @@ class Witnesses:
         await self.loaded.wait()
         return await self._asking.run(self._round, one_round)
 
-    async def _ask(self) -> _Signs:
+    async def _ask(self) -> _Round:
         was_new, registry = not self._had_projects, self._registry
         known = [*islice(reversed(self._answering), WITNESSES), *islice(self.denied, 1)]
         if await self._first_answering([*known, self._listed, registry.protocol.WITNESS]):
-            return _Signs(True)
+            return _Round(True)
         names = self._some_of(await registry.names())
         others = [it for it in names if it not in self.denied]
         self._listed = await self._first_answering(others[:WITNESSES])
         if self._listed:
-            return _Signs(True)
-        self._was_up |= (first_page := await registry.is_up())
+            return _Round(True)
+        if first_page := await registry.is_up():
+            self._earlier.note("first page")
         # A project may have come from it meanwhile.
         late = [it for it in islice(reversed(self._answering), 1) if it not in known]
-        return _Signs(bool(await self._first_answering(late)), first_page, bool(names), was_new)
+        return _Round(bool(await self._first_answering(late)), first_page, bool(names), was_new)
 
     def _some_of(self, names: list[str]) -> list[str]:
         """Those that may be taken from it, in their normal form."""
@@ -152,7 +154,7 @@ class Witnesses:
             if answers:
                 if name in self._answering or name in self.denied:
                     self.answered(name, page.etag if page else etag)
-                self._had_witness = True
+                self._earlier.note("witness")
                 return name
             if self._answering.pop(name, None) is not None:
                 self.denied.add(name)

@@ -142,9 +142,11 @@ class Removal(Op, frozen=True):
 
 
 class FeedRead(Op, frozen=True):
-    """Record that the catalog has the holds of one whole reading of a feed."""
+    """Record that the catalog has the holds of one whole reading of a feed, or that an upstream
+    has shown a sign: see `intake.signs`.
+    """
 
-    feed: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]  # a hash of its URL
+    feed: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]  # a hash of its URL and the sign
 
 
 class Inspected(Op, frozen=True):

@@ -33,6 +33,9 @@ class Cargo(Ecosystem):
     public_hosts = ("index.crates.io", "static.crates.io")
     names_by_registry = True
 
+    def is_cached(self, path: Path) -> bool:
+        return path.absolute().parent.match("registry/cache/*")
+
     def normalize(self, project: str) -> str:
         if not re.fullmatch(NAME, project):
             raise KeelError(f"{project[:300]!r} is not a valid crate name")

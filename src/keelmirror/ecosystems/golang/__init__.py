@@ -79,6 +79,13 @@ class Golang(Ecosystem):
     def companions(self, path: Path, neighbours: Sequence[str]) -> Iterable[str]:
         return [mod.name] if (mod := path.with_suffix(".mod")).is_file() else []
 
+    def is_by_product(self, path: Path) -> bool:
+        is_note = path.stem == "list" or path.suffix in (".info", ".lock", ".ziphash")
+        return (path.parent.name == "@v" and is_note) or bool({"@latest", "sumdb"} & {*path.parts})
+
+    def is_cached(self, path: Path) -> bool:
+        return "/cache/download/" in f"{path.absolute()}" or path.with_suffix(".ziphash").exists()
+
     def describe(self, path: Path, filename: str) -> "Description":
         from keelmirror.ecosystems.golang.archive import describe
 

@@ -147,9 +147,14 @@ def _check_members(members: list[zipfile.ZipInfo], prefix: str) -> None:
         folders.add(name[:-1]) if name.endswith("/") else files.append(name)
     seen = set[str]()
     for name in (*files, *folders | folders_of([*files, *folders])):
-        if (folded := name.lower()) in seen:
+        if (folded := "".join(map(_folded, name))) in seen:
             raise KeelError(f"it holds {name[:300]!r} twice, or in two letter cases")
         seen.add(folded)
+
+
+def _folded(letter: str) -> str:
+    """Unicode's simple folding, as Go has it: the long s is an s, but the sharp s is no `ss`."""
+    return next((it for it in (letter.casefold(), letter.lower()) if len(it) == 1), letter)
 
 
 def _is_portable(name: str) -> bool:

@@ -42,8 +42,10 @@ class GoProxy(AddressedUpstream):
 
     def read_page(self, project: str, url: str, body: bytes) -> IndexPage:
         """It leaves out pseudo-versions, and so may be empty."""
-        versions = re.findall(r"^[ \t]*(\S+)", body.decode("utf-8-sig"), re.MULTILINE)
-        if not all(it.startswith("v") for it in versions):
+        words = re.findall(r"^[ \t]*(\S+)", body.decode("utf-8-sig"), re.MULTILINE)
+        # Go passes over a line that is no version, such as a branch's.
+        versions = [it for it in words if re.match(r"v\d", it)]
+        if words and (not versions or words[0].startswith(("<", "{"))):
             raise ValueError("it is no list of versions")
         base = url.removesuffix(self.page_url("", project))
         releases = filter(None, (release_of(project, it) for it in dict.fromkeys(versions)))

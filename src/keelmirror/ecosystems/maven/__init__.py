@@ -86,6 +86,21 @@ class Maven(Ecosystem):
 
         return companions(path, neighbours)
 
+    def is_by_product(self, path: Path) -> bool:
+        from keelmirror.ecosystems.maven.imported import is_by_product
+
+        return is_by_product(path)
+
+    def is_cached(self, path: Path) -> bool:
+        from keelmirror.ecosystems.maven.imported import is_cached
+
+        return is_cached(path)
+
+    def is_misfiled(self, path: Path, folders: Sequence[str], file: "Target") -> bool:
+        from keelmirror.ecosystems.maven.imported import is_misfiled
+
+        return is_misfiled(path, folders, file)
+
     def describe(self, path: Path, filename: str) -> "Description":
         from keelmirror.ecosystems.maven.archive import describe
 

@@ -63,27 +63,33 @@ class MavenUpstream(AddressedUpstream):
         text, found = await asyncio.gather(
             upstream.read(self.usual_url(upstream.base, pom)), self._found(upstream, list(first))
         )
-        extensions = []
+        main, module = list[Target](), list[Target]()
         with suppress(ValueError):
             said = await asyncio.to_thread(read_pom, text or b"")
-            extensions = [extension_of(said.own.type), *["module"] * said.has_module]
-        more = [it for each in extensions if (it := file_of(wanted, each)) not in first]
-        return found + await self._found(upstream, more, optional=".module")
+            main = [file_of(wanted, extension_of(said.own.type))]
+            module = [file_of(wanted, "module")] * said.has_module
+        more = await asyncio.gather(
+            self._found(upstream, [it for it in main if it not in first]),
+            self._found(upstream, [it for it in module if it not in first], optional=True),
+        )
+        return [*found, *more[0], *more[1]]
 
     async def _found(
-        self, upstream: UpstreamFiles, files: list[Target], optional: str | tuple[()] = ()
+        self, upstream: UpstreamFiles, files: list[Target], *, optional: bool = False
     ) -> list[Remote]:
         async def find(remote: Remote) -> Remote | None:
-            status, text = await asyncio.gather(
-                upstream.status(remote.url, optional=remote.filename.endswith(optional)),
-                upstream.read(f"{remote.url}.{self.CHECKSUM}", optional=True),
+            status, hashes = await asyncio.gather(
+                upstream.status(remote.url, optional=optional), self.hashes_of(upstream, remote)
             )
-            stated = stated_hash((text or b"")[:1000], self.CHECKSUM)
-            hashes = {self.CHECKSUM: stated} if stated else {}
             return status and remote._replace(hashes=hashes, published=status.modified)
 
         found = await asyncio.gather(*(find(self.remote(upstream.base, it)) for it in files))
         return list(filter(None, found))
+
+    async def hashes_of(self, upstream: UpstreamFiles, file: Remote) -> dict[str, str]:
+        text = await upstream.read(f"{file.url}.{self.CHECKSUM}", optional=True)
+        stated = stated_hash((text or b"")[:1000], self.CHECKSUM)
+        return {self.CHECKSUM: stated} if stated else {}
 
     def read_archive(self, remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes]]:
         """With no hash to go by, a file must at least be of its kind, and so no error page."""

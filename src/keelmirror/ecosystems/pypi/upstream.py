@@ -2,9 +2,9 @@
 
 import json
 import re
-import tarfile
 import xmlrpc.client
 import zipfile
+from collections import deque
 from contextlib import suppress
 from html.parser import HTMLParser
 from pathlib import Path
@@ -18,6 +18,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.archives import hash_file, inspect
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest, encode_manifest
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.unpack import items
 from keelmirror.ecosystems.upstream import (
     MAX_NOTICE,
     IndexPage,
@@ -58,7 +59,7 @@ def usual_url(base: str, file: Target) -> None:
 
 
 def read_page(project: str, url: str, body: bytes) -> IndexPage:
-    page, open_ended = _page(project, body.decode("utf-8-sig", "replace"))
+    page, open_ended = _page(project, text := body.decode("utf-8-sig", "replace"))
     remotes = {}
     for file in page["files"]:
         with suppress(KeelError, ValueError):  # one odd file must not cost the others
@@ -77,6 +78,7 @@ def read_page(project: str, url: str, body: bytes) -> IndexPage:
         emptied="quarantined" if status == "quarantined" else "",
         document=pack_document(page, url),
         open_ended=open_ended,
+        is_closed=not (open_ended or _is_json(text)),
     )
 
 
@@ -134,8 +136,13 @@ def read_archive(remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes
     except Rejected:
         # Old releases break today's rules for publishing, and installers take them all the same.
         # No verdict depends on what is in a Python archive.
-        if not (remote.hashes or zipfile.is_zipfile(path) or tarfile.is_tarfile(path)):
-            raise KeelError(f"{remote.filename} has no hash, and is no archive") from None
+        if not (remote.hashes or zipfile.is_zipfile(path)):
+            try:
+                deque(items(path), maxlen=0)  # to its end, since it may still be being copied
+            except KeelError as error:
+                raise KeelError(
+                    f"{remote.filename} has no hash, and is no archive, or no whole one: {error}"
+                ) from None
         blob, chunks = hash_file(path)
         return blob, Manifest(chunks=chunks), []
 

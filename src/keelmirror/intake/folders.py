@@ -1,0 +1,46 @@
+"""What `keel import` takes from folders, and what it must say that it has left there."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from keelmirror.ecosystems import ECOSYSTEMS
+from keelmirror.ecosystems.archives import find_archives, walk
+
+# Checksums, signatures, pages and notes, which a registry keeps beside its packages.
+_BY_PRODUCT = re.compile(
+    r"(README|LICEN[CS]E|[A-Z\d]+SUMS).*"
+    r"|.*\.(md5|sha\d+|asc|sig|sigstore|attestation|provenance|metadata|html?|json|txt|md)",
+    re.IGNORECASE,
+)
+
+
+class Found(NamedTuple):
+    files: dict[Path, tuple[str, ...]]  # each with the folders that it lies in, below the named one
+    left_out: list[str]
+
+
+def find(sources: Sequence[Path]) -> Found:
+    files = dict.fromkeys(find_archives(sources), tuple[str, ...]())
+    left_out, folders = list[str](), [it for it in sources if it.is_dir()]
+    roots = [it.resolve() for it in folders]
+    for folder in folders:
+        for path in walk(folder):
+            if path in files:
+                files[path] = path.relative_to(folder).parts[:-1]
+            else:
+                left_out += (f"{path}: {why}" for why in _why_left(path, roots))
+    return Found(files, left_out)
+
+
+def _why_left(path: Path, roots: Sequence[Path]) -> Iterator[str]:
+    if os.path.isdir(path):
+        if not any(map(path.resolve().is_relative_to, roots)):
+            yield "it is a link to a folder, which is imported only if it is named"
+    elif not (
+        _BY_PRODUCT.fullmatch(path.name)
+        or any(it.is_by_product(path) for it in ECOSYSTEMS.values())
+    ):
+        yield "it is no archive that keel publishes, and belongs to no POM"

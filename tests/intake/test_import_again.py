@@ -1,0 +1,110 @@
+"""An import names all that it leaves out, and a second one undoes nothing."""
+
+import bz2
+import gzip
+import shutil
+
+import pytest
+
+from keelmirror.wire.writes import Notice
+from tests.support.agent import RunningAgent
+from tests.support.authority import write
+from tests.support.golang import HOST, Proxy
+from tests.support.maven import GROUP, Repository
+from tests.support.packages import npm_tarball, sdist, wheel
+from tests.support.upstream import running_upstream
+
+
+@pytest.fixture
+def old(tmp_path):
+    with running_upstream(tmp_path / "old") as registry:
+        yield registry
+
+
+@pytest.fixture(scope="module")
+def agent(shared_cluster):
+    return RunningAgent(shared_cluster)
+
+
+def imported(cluster, *words, code=0):
+    return cluster.keel("import", "--json", *words, code=code).json
+
+
+def test_links_and_other_archives_are_named_and_by_products_are_not(shared_cluster, tmp_path):
+    plain = wheel(folder := tmp_path / "packages", "plainly")
+    wheel(tmp_path / "volume", "linked"), wheel(folder / "real", "aliased")
+    (folder / "linked").symlink_to(tmp_path / "volume")
+    (folder / "alias").symlink_to("real")
+    tar = gzip.decompress(sdist(tmp_path, "older").read_bytes())
+    (folder / "older-1.0.tar.bz2").write_bytes(bz2.compress(tar))
+    for name in ("index.html", "README", f"{plain.name}.asc", f"{plain.name}.metadata"):
+        (folder / name).write_text("text")
+    report = imported(shared_cluster, folder, code=1)
+    named = sorted(it.partition(": ")[0] for it in report["problems"])
+    assert (report["imported"], named) == (2, [f"{folder}/linked", f"{folder}/older-1.0.tar.bz2"])
+
+
+def test_what_a_maven_folder_would_lose_is_named(shared_cluster, tmp_path):
+    repository = Repository(folder := tmp_path / "m2")
+    for name in ("sound", "bare", "vendors", "cached"):
+        repository.add(name, "1.0")
+    group = folder / GROUP.replace(".", "/")
+    (group / "bare/1.0/bare-1.0.pom").unlink()
+    shutil.move(group / "vendors", folder / "thirdparty/vendors")
+    (group / "cached/1.0/_remote.repositories").write_text("cached-1.0.pom>central=\n")
+    (group / "maven-metadata.xml").write_text("<metadata><prefix>sound</prefix></metadata>")
+    report = imported(shared_cluster, folder, code=1)
+    named = {it.partition(": ")[0].rpartition("/")[2] for it in report["problems"]}
+    lost = {"bare-1.0.jar", "vendors-1.0.pom", "vendors-1.0.jar", "maven-metadata.xml"}
+    assert named == {*lost, "cached-1.0.pom"}
+    shared_cluster.keel("fetch", f"pkg:maven/{GROUP}/sound@1.0", "--to", tmp_path / "out")
+    shared_cluster.keel("fetch", f"pkg:maven/{GROUP}/vendors@1.0", "--to", tmp_path / "out", code=5)
+
+
+def test_only_named_modules_are_taken_from_a_cache(shared_cluster, tmp_path):
+    proxy = Proxy(cache := tmp_path / "mod/cache/download")
+    proxy.add(f"{HOST}/own"), proxy.add(f"{HOST}/public")
+    assert imported(shared_cluster, cache, code=1)["imported"] == 0
+    (tmp_path / "names").write_text(f"{HOST}/own\n")
+    imported(shared_cluster, cache, "--names", tmp_path / "names")
+    for name, code in ("own", 0), ("public", 5):
+        target = f"pkg:golang/{HOST}/{name}@v1.0.0"
+        shared_cluster.keel("fetch", target, "--to", tmp_path / name, code=code)
+
+
+def test_other_bytes_of_an_npm_version_are_named(shared_cluster, old, tmp_path):
+    shared_cluster.publish(npm_tarball(tmp_path, "built-twice", files={"a.js": "one"}))
+    old.add_npm("built-twice", files={"a.js": "two"}), old.add_npm("built-once")
+    for _ in range(2):
+        (problem,) = imported(shared_cluster, f"npm={old.url}/npm", code=1)["problems"]
+        assert "built-twice" in problem
+    assert old.hits["/npm/built-once/-/built-once-1.0.0.tgz"] == 1
+
+
+def test_a_file_that_is_yanked_alone_is_named_and_left_out(shared_cluster, agent, old):
+    sound = old.add_python("half-yanked", build=sdist)
+    broken = old.add_python("half-yanked", listed={"yanked": "broken"})
+    (problem,) = imported(shared_cluster, f"pypi={old.url}/simple", code=1)["problems"]
+    page = agent.get("/pypi/simple/half-yanked/").body.decode()
+    assert broken["filename"] in problem and broken["filename"] not in page
+    assert sound["filename"] in page
+
+
+def test_a_second_import_keeps_what_was_decided_since(shared_cluster, agent, old, tmp_path):
+    def again():
+        imported(shared_cluster, f"npm={old.url}/npm")
+        shared_cluster.keel("run", "--", "true", home=agent.home)
+        return agent.get("/npm/moved").json
+
+    old.add_npm("moved", "1.0.0")["deprecated"] = "use another"
+    assert again()["versions"]["1.0.0"]["deprecated"] == "use another"
+    old.add_npm("moved", "1.0.1")
+    assert again()["dist-tags"] == {"latest": "1.0.1"}
+    shared_cluster.publish(npm_tarball(tmp_path, "moved", "2.0.0"))
+    write(shared_cluster, Notice("npm", "moved", "1.0.0", None))
+    for version in ("1.0.1", "1.0.2"):
+        if version not in old.npm["moved"]["versions"]:
+            old.add_npm("moved", version)
+        page = again()
+        assert page["dist-tags"] == {"latest": "2.0.0"} and version in page["versions"]
+        assert "deprecated" not in page["versions"]["1.0.0"]
