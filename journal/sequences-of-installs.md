@@ -73,7 +73,8 @@ pnpm's minimum age has exceptions, and pip's order of tags depends on its versio
 `tests/install/test_sequences.py` plays seeded rounds of switches of branch, kills at a rename, edits, deletions, emptied files and runs of the real installer, against npm, pnpm, uv and pip. After each
 `keel install` the tree must equal the installer's from a fresh checkout. `SEEDS` chooses other seeds. No script runs in it.
 
-It was first run after the fixes above, with two seeds, and found only empty folders: those that a removed wheel had outside of its packages, and an empty `.pnpm/node_modules`, which pnpm 12 does not always make. It passes over both.
+It was first run after the fixes above, with four seeds, and found only empty folders: those that a removed wheel had outside of its packages, and an empty `.pnpm/node_modules`, which pnpm 12 does not always make. It passes over both.
+With the fixes taken out, the first seed fails for uv and pip, and passes for npm and pnpm.
 
 ## Leads
 
