@@ -30,9 +30,15 @@ A saved root that the trusted root's offline keys have signed is this cluster's,
 adopted. If it is later, its beat is kept and nothing is released until a mirror has supplied the roots between. If it is
 earlier, the state does not count as lost.
 
+A suspect beat was at first kept only in memory, and any later beat cleared it, also one of the other history. Saving it would not have been enough: once that history has
+overtaken the client's, the replicas' index clears it too. So their answer now counts only within a beat's lifetime of the sighting. Otherwise the first beat that is
+later than both decides, by whether its records lead from the client's head. A suspect beat whose date is yet to come is cleared at once. A settled suspicion stays in the file, so that another process does not raise it again.
+`test_a_suspicion_that_no_replica_settled_outlasts_its_process` in `tests/client/test_history.py` shows both outcomes.
+
 ## Cost, and what is left
 
 - Machines that saw a contradiction are down until `keel repair`, also for valid files.
-- A suspect beat is not saved. A client that gets no answer from the replicas learns nothing lasting from it.
+- A client refuses until a repair, without a fork, if four things meet: a replica's fast clock was put back, a mirror replays a beat from before, its date has passed and the replicas do not answer first,
+  and the next beat comes without the records that link it.
 - A client that saw none of the other history before that overtook its own cannot tell.
 - Retiring one key of a beat that has a bare majority ends the refusal, as it drops such a head.

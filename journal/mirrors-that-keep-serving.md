@@ -38,3 +38,20 @@ The crash is a gap of its own.
 
 The audit log does not say what role a withdrawn token had. Counting only withdrawals that come with a list of mirrors would miss a mirror whose
 withdrawal `resend` repeats alone, which is a false all-clear. So only those that come with another list are left out.
+
+## A restart in an outage
+
+A mirror cannot tell its own disk from a backup, so it waited for a majority. It now writes each beat to a marker outside the data folder before passing it on.
+If no majority answers for a second, and the catalog has that beat's record, it serves as it did. Asking first keeps every ordinary start as strict as it was.
+The marker is not synced, so it counts only in the same boot, and only for a beat's lifetime. A mirror that is not serving never writes it, or an old disk would lower it.
+
+## Dates in the access log
+
+The date is the later of the wall clock and the newest beat's date carried on by the timer. Correcting a fast clock by the beats too was rejected: a beat that
+comes late would then date records early, and hide machines from `--since`. Syncing went by the files' times, and now goes by their sizes.
+
+## Misses on a full disk
+
+A limit on the shared queues would let one slow reader stall all, so each answer paces itself. A first window of 4 MB that grew while the store took the files
+left 529 MB of the 793: each install has many connections, and each had its window. The window is now the answer's share of the free disk, from 128 KiB to 32 MiB,
+and the least while writes fail.

@@ -41,3 +41,8 @@ asks for a beat anyway. An installer that is pointed straight at the agent stays
 - The trusted state has format 4. An older bound has no wall time, so it is asked for again.
 
 `spec/time.pml` is unchanged, and does not model the wall clock's part.
+
+## A step of a signer's clock
+
+Adding a step to the bound was rejected above, since a fast wall clock that is put right after a suspension hides a part of it. But then the wall clock itself is right.
+So the later of the two is an upper bound in both cases, and signers use it. They do so only up to a third of `max-age`: a time far ahead would get fresh beats refused by clients that took it.

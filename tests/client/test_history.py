@@ -12,6 +12,7 @@ from keelmirror.disk import seal
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tuf_files import make_root
+from keelmirror.verify.records import Record
 from keelmirror.verify.roots import Root
 from tests.client.test_trusted import ask_time
 from tests.support.cluster import eventually
@@ -108,6 +109,39 @@ async def test_a_contradiction_outlasts_later_beats_and_restarts(tmp_path, rival
         show(trusted, head(statement(99, 9, dated, keys=2), KEYS[1:], roots))
     await trusted.sync()
     assert is_fresh(trusted) and is_fresh(Trusted(TRUSTING, tmp_path, clock))
+
+
+@pytest.mark.parametrize("forked", [True, False])
+async def test_a_suspicion_that_no_replica_settled_outlasts_its_process(tmp_path, forked):
+    clock, own = HandClock(START + 90_000), Record(5, b"r" * 32, b"", b"")
+    first = Trusted(TRUSTING, tmp_path, clock)
+    show(first, head(statement(50, 5, record=own.hash)))
+    show(first, head(RIVALS["an earlier index, signed later"]))
+    await first.sync()
+
+    clock.uptime += 600_000
+    second = Trusted(TRUSTING, tmp_path, clock)
+    ask_time(second, clock, clock.wall(), index=99)
+    record = Record(6, b"r" * 32, b"x" * 32 if forked else own.hash, b"")
+    with suppress(BadAnswer):
+        show(second, head(statement(99, 6, clock.wall(), record=record.hash), records=[record]))
+    await second.sync()
+    await first.sync()
+
+    third = Trusted(TRUSTING, tmp_path, clock)
+    with suppress(BadAnswer):
+        show(third, head(statement(200, 99, clock.wall())))
+    assert bool(third.fork) == forked != is_fresh(third)
+
+
+async def test_a_replay_from_before_a_clock_was_put_back_leaves_no_suspicion(tmp_path):
+    trusted = Trusted(TRUSTING, tmp_path, clock := HandClock())
+    show(trusted, head(statement(50, 5)))
+    show(trusted, head(statement(20, 4, dated=START + 300_000)))
+    await trusted.sync()
+    clock.uptime += 600_000
+    show(later := Trusted(TRUSTING, tmp_path, clock), head(statement(99, 9, clock.wall())))
+    assert is_fresh(later)
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -2,8 +2,10 @@
 
 import asyncio
 import random
+import threading
 
 import pytest
+from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.client import large
@@ -90,3 +92,42 @@ async def test_on_a_slow_link_one_connection_takes_over(download, monkeypatch):
             await asyncio.Event().wait()
 
     assert None in await download(stalls_on_spans)
+
+
+async def test_a_late_answer_does_not_bring_again_what_another_has_brought(
+    shared_cluster, content, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(large, "WIDE_CHUNKS", 1000)
+    monkeypatch.setattr("keelmirror.client.fetcher.MANIFEST_SECONDS", 600)
+    monkeypatch.setattr("keelmirror.client.race.Race._watch_pace", lambda *_: None)
+    both_asked, first_has_broken = threading.Event(), threading.Event()
+
+    async def stream(request, size):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(content[:size])
+        return response
+
+    async def breaks(liar, request, body):
+        if not request.path.startswith(messages.BLOB):
+            return None
+        if "Range" in request.headers:
+            first_has_broken.set()
+            return web.Response(status=502)
+        await asyncio.to_thread(both_asked.wait, 60)
+        return await stream(request, 15 * CHUNK)
+
+    async def is_late(liar, request, body):
+        if not request.path.startswith(messages.BLOB) or "Range" in request.headers:
+            return None
+        both_asked.set()
+        await asyncio.to_thread(first_has_broken.wait, 60)
+        await stream(request, 2 * CHUNK)
+        return await asyncio.sleep(600)
+
+    with lying_mirror(shared_cluster) as first, lying_mirror(shared_cluster) as second:
+        first.lie, second.lie = breaks, is_late
+        config = replace(shared_cluster.admin_config, mirrors=(Peer(first.url), Peer(second.url)))
+        async with Client(config, tmp_path, timeout=600) as client, asyncio.timeout(120):
+            ((entry,),) = await client.allowed([TARGET])
+            assert (await client.fetch([TARGET])).content(entry).read_bytes() == content

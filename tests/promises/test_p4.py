@@ -152,13 +152,16 @@ async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(star
     await probe.fetch(M0, [bad])
     cluster.stop(M0)
     shutil.copytree(cluster.data(M0), tmp_path / "backup", symlinks=True)
+    cluster.start(M0)
     cluster.pause(M1)  # so it has an old, unexpired beat to offer
-    await probe.stop("revoke", [bad])
+    await probe.stop("revoke", [bad], [M0])
+    cluster.wipe(M0)
+    (tmp_path / "backup").rename(cluster.data(M0))
     cluster.kill(A)
     cluster.resume(M1)
     cluster.start(M0, wait=False)
     eventually(lambda: cluster.log(M0).count("cannot follow") and answers(cluster, M0))
-    for _ in range(20):
+    for _ in range(50):
         assert cluster.get(M0, bad.path)[0] == cluster.get(M0, "/healthz")[0] == 503
         await asyncio.sleep(0.1)
     cluster.start(A)
@@ -166,6 +169,23 @@ async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(star
         await asyncio.sleep(0.01)
     assert code == 410
     eventually(lambda: not on_disk(cluster.data(M0), bad.data))
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+async def test_a_mirror_that_restarts_in_an_outage_serves_what_it_did(start, ending):
+    cluster, probe = await start(mirrors=1, workers=2, max_age=900)
+    good, bad = File("good"), File("bad")
+    await probe.publish([good, bad], [M0])
+    await probe.fetch(M0, [good, bad])
+    await probe.stop("revoke", [bad], [M0])
+    before = (await probe.fetch(M0)).head.beat.says
+    cluster.kill(A)
+    getattr(cluster, ending)(M0)
+    cluster.start(M0, wait=False)
+    eventually(lambda: (answers(cluster, M0) or [0])[0] == 200)
+    fetched = await probe.fetch(M0, [good, bad])
+    assert fetched.blobs == {good.digest: good.data}
+    assert fetched.head.beat.says.index >= before.index
 
 
 def answers(cluster, name):

@@ -23,6 +23,7 @@ from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import LocalCluster, local_url
 from keelmirror.cluster.ports import free_ports
 from keelmirror.errors import KeelError
+from keelmirror.mirror.marker import BeatMarker
 
 KEEL = (sys.executable, "-m", "keelmirror")
 _INSTALLERS = re.compile("(PIP|UV|POETRY|NPM|PNPM|YARN|COREPACK)_", re.IGNORECASE)
@@ -281,6 +282,9 @@ class Cluster:
                 for name in self.names("authority"):
                     with suppress(KeelError):
                         marker_path(self.node_config(name)).unlink(missing_ok=True)
+                for name in self.names("mirror"):
+                    with suppress(KeelError):
+                        BeatMarker(self.node_config(name)).path.unlink(missing_ok=True)
                 for log in sorted(self.folder.glob("logs/*.log")):  # shown if the test has failed
                     print(f"--- {log.name}\n{log.read_text(errors='replace')[-3000:]}")
 

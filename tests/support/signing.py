@@ -33,7 +33,7 @@ def head(says, signers=KEYS[:2], roots=(), records=()):
 
 
 def show(state, message):
-    return state.take_beat(message.beat, message.roots)
+    return state.take_beat(message.beat, message.roots, message.records)
 
 
 def time_answer(nonce, times, index=1):

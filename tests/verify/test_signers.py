@@ -94,10 +94,17 @@ def test_a_signer_carries_the_replicas_time_through_an_outage_and_no_longer(cloc
     assert keeper.now() is None
 
 
-def test_a_signer_whose_timer_may_have_stood_still_signs_nothing(clock):
-    keeper = Timekeeper(clock, 90)
+@pytest.mark.parametrize("error", [-3_600_000, -5000, 0, 5000, 20_000, 3_600_000])
+@pytest.mark.parametrize("step", [2001, 5000, 25_000, 30_001, 3_600_000])
+def test_a_signer_whose_timer_may_have_stood_still_signs_no_time_that_has_passed(error, step):
+    keeper = Timekeeper(clock := HandClock(START + error), 90)
     keeper.take(keeper.moment(), Reading(START, 1, START))
-    clock.offset += 2001
-    assert keeper.now() is None
-    keeper.take(keeper.moment(), Reading(START + 2001, 1, START + 2001))
-    assert keeper.now() > START + 2000
+    clock.offset += step
+    # Its wall clock has run on through a suspension, or has been put right after one.
+    possible = max(START + step, clock.wall())
+    if step > 30_000 or error > 30_000:
+        assert keeper.now() is None
+    else:
+        assert possible <= keeper.now() < possible + 100
+    keeper.take(keeper.moment(), Reading(possible, 1, possible))
+    assert keeper.now() > possible - 1

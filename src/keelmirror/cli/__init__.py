@@ -1,6 +1,7 @@
 """The keel command: finds a subcommand, and imports nothing but that one."""
 
 import gc
+import os
 import sys
 
 from keelmirror import __version__
@@ -58,6 +59,7 @@ _MANY = 9  # connections: one for the time, and the others for files
 
 
 def main() -> None:
+    _open_closed_streams()
     name, arguments = sys.argv[1:2], sys.argv[2:]
     if name == ["run"] and arguments[:1] == ["--"] and arguments[1:] and arguments[1][:1] != "-":
         from keelmirror.run import launcher
@@ -73,6 +75,16 @@ def main() -> None:
     from keelmirror.cli.report import run_reporting
 
     sys.exit(run_reporting(_dispatch, sys.argv[1:]))
+
+
+def _open_closed_streams() -> None:
+    """Or the next file or event loop that is opened would take their descriptors."""
+    for fd, name in enumerate(("stdin", "stdout", "stderr")):
+        if getattr(sys, name) is None:
+            os.dup2(os.open(os.devnull, os.O_RDWR), fd)
+            os.set_inheritable(fd, True)
+            mode = "w" if fd else "r"
+            setattr(sys, name, os.fdopen(fd, mode, errors="backslashreplace", closefd=False))
 
 
 def _start_agent() -> None:

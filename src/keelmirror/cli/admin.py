@@ -136,7 +136,7 @@ def new_node_options(command: F) -> F:
 @new_node_options
 @operator_options
 def add_mirror(**options: Any) -> None:
-    """Add a mirror. Running mirrors and agents learn of it by themselves."""
+    """Add a mirror. Running mirrors and used machines learn of it by themselves."""
     _add("mirror", **options)
 
 

@@ -19,7 +19,9 @@ def run_with_client(work: Callable[[Client, Path], Awaitable[T]], timeout: float
     async def run() -> T:
         client = Client(config, home, timeout=timeout)
         try:
-            return await work(client, home)
+            result = await work(client, home)
+            await client.learn_mirrors_if_due()
+            return result
         finally:
             await client.close()
 

@@ -29,7 +29,8 @@ def fetch(
     """Download and verify files: all of them, or none.
 
     A TARGET is a package URL with a version, such as pkg:npm/express@5.1.0. It means all that
-    version's files, unless it ends in ?file_name=NAME.
+    version's files, unless it ends in ?file_name=NAME. Files of one name get their
+    project's in front.
     """
     targets = gather(texts, lists)
     for target in targets:

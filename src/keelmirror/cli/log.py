@@ -51,7 +51,7 @@ def log(
         targets=[str(target) for target in gather(texts, lists)] if texts or lists else [],
         actions=list(actions),
         who=by.strip().encode(errors="replace").decode(),
-        since=since or 0,
+        since=int(since or 0),
         until=until or 0,
         limit=min(limit or sys.maxsize, sys.maxsize - 1) + 1,  # one more, to know if there are more
         subjects=None if full or as_json else SHOWN,

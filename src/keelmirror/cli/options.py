@@ -28,6 +28,12 @@ class Seconds(click.FloatRange):
         return seconds
 
 
+class Ago(int):
+    """A time that was given as so many `seconds` ago, and so rests on this machine's clock."""
+
+    seconds: int
+
+
 class TimeParameter(click.ParamType):  # type: ignore[type-arg]
     """Gives seconds since 1970."""
 
@@ -37,7 +43,9 @@ class TimeParameter(click.ParamType):  # type: ignore[type-arg]
         text = str(value).strip().upper()
         if ago := re.fullmatch(r"([0-9]{1,9}) ?([SMHD])", text):
             unit = {"S": 1, "M": 60, "H": 3600, "D": 86400}[ago[2]]
-            return max(int(time.time()) - int(ago[1]) * unit, 1)
+            then = Ago(max(int(time.time()) - int(ago[1]) * unit, 1))
+            then.seconds = int(ago[1]) * unit
+            return then
         try:
             moment = datetime.fromisoformat(text)
         except ValueError:

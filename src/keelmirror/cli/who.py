@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import uvloop
 
-from keelmirror.cli.options import json_option, since_option, timeout_option
+from keelmirror.cli.options import Ago, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, say, table
 from keelmirror.cli.targets import SHOWN, from_option, gather, targets_argument, with_builds
@@ -34,7 +34,8 @@ def who(
     given = with_builds(gather(texts, lists), timeout)
     config = load_client_config(to="inspect")
     with progress("Asking the mirrors"):
-        report = uvloop.run(find_fetchers(config, given, since or 0, timeout))
+        ago = since.seconds if isinstance(since, Ago) else 0
+        report = uvloop.run(find_fetchers(config, given, int(since or 0), timeout, ago=ago))
     rows, mirrors, unlisted, bundlers, doubt = report
     if not any(each["since"] for each in mirrors):
         lines = ["no mirror answered", *map(inert, _gap_lines(mirrors)[:10])]

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from http import HTTPStatus
 
 from keelmirror import __version__
 from keelmirror.client.downloads import Downloads, Wanted
@@ -18,7 +19,7 @@ from keelmirror.verify.leaves import PROJECT_BYTES, Entry
 from keelmirror.verify.proofs import Answer, Proof
 from keelmirror.verify.verdict import allowed_files
 from keelmirror.wire import frames, messages
-from keelmirror.wire.calls import NODE_FAILURES
+from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames
 from keelmirror.wire.messages import MAX_BATCH, Ask, decode
 
@@ -27,6 +28,7 @@ LIMITS = {
 }
 SOURCE_CONNECTIONS = 16
 PROOF_BYTES = 500  # about what proving a file again costs
+RELEASE_PROOF_BYTES, PROJECT_PROOF_BYTES = 4 << 10, 1 << 20  # of large ones
 
 
 def record_bytes(evidence: Evidence) -> int:
@@ -58,6 +60,9 @@ class Batch(Job):
         self._listings, self._on_large = {} if listings is None else listings, on_large
         self._recheck = False
         self._overtaken = False
+        projects = sum(len(key) == PROJECT_BYTES for key in prove)
+        proof = PROJECT_PROOF_BYTES * projects + RELEASE_PROOF_BYTES * (len(files) + len(prove))
+        self.step_bytes = INLINE_LIMIT + min(proof, LIMITS[frames.PROOF])
 
     def done(self) -> bool:
         if self._files or self._prove:
@@ -79,8 +84,21 @@ class Batch(Job):
                 self._overtaken = not self._evidence.stands()
 
     async def _ask_mirror(self, attempt: Attempt) -> None:
-        link, downloads = self._link, self._downloads
-        files, prove, blobs = self._files, self._prove, list(self.wanted)[:MAX_BATCH]
+        """For less at once, if it says so. That holds for this attempt only, since it may lie."""
+        most = len(self._files) + len(self._prove)
+        while True:
+            files = self._files[:most]
+            try:
+                await self._ask(attempt, files, self._prove[: most - len(files)])
+            except HttpError as error:
+                if error.status != HTTPStatus.REQUEST_ENTITY_TOO_LARGE or most <= 1:
+                    raise
+                most = -(-most // 2)
+            if not (self._files or self._prove):
+                return
+
+    async def _ask(self, attempt: Attempt, files: list[bytes], prove: list[bytes]) -> None:
+        link, downloads, blobs = self._link, self._downloads, list(self.wanted)[:MAX_BATCH]
         earlier = {key: self._listings[key] for key in prove if key in self._listings}
         head = link.trusted.head
         ask = Ask(
@@ -100,6 +118,7 @@ class Batch(Job):
         async with link.caller.open(
             attempt.place.url, messages.FETCH, ask, patience=patience
         ) as reply:
+            attempt.others += filter(None, [attempt.stream])
             attempt.stream = reply.content
             async for arrived in read_frames(reply.content, patience, LIMITS):
                 for kind, content in arrived:
@@ -118,7 +137,7 @@ class Batch(Job):
                         raise BadAnswer("an answer's frames are out of order")
                 if downloads and not downloads.caches:
                     downloads.flush()
-        if self._files or self._prove:
+        if not {*self._files, *self._prove}.isdisjoint([*files, *prove]):
             raise BadAnswer("it has no proof at a version that this client can use")
 
     def _verify(

@@ -3,14 +3,16 @@
 import asyncio
 import os
 import resource
+import tempfile
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path, PosixPath
 
 from keelmirror.blobs.packs import HEADER
+from keelmirror.blobs.spool import naming_disk_trouble
 from keelmirror.blobs.store import BlobStore, DiskTrouble, Spool
 from keelmirror.client.budget import FILES, Budget, Unit, remove_oldest
 from keelmirror.errors import BadAnswer
@@ -45,13 +47,18 @@ class HeldFile(PosixPath):
         return path
 
 
+def _reserved(spool: Spool) -> Spool:
+    with naming_disk_trouble(spool.path.parent):
+        os.posix_fallocate(spool.fd, 0, max(spool.size, 1))
+    return spool
+
+
 class Cache:
     def __init__(self, home: Path, cache_bytes: int) -> None:
         self._budget = budget = Budget(home, cache_bytes)
         self.store = BlobStore(
             home / "blobs", durable=False, budget=max(budget.for_files(), 1), reserve=budget.reserve
         )
-        self._spools: set[Spool] = set()
         self._used: set[bytes] = set()  # of which the store has not heard yet
         self._touch_due = 0.0
 
@@ -72,19 +79,22 @@ class Cache:
 
     @contextmanager
     def spool(self, digest: bytes, size: int) -> Iterator[Spool]:
-        """For a large file, once the disk has room for it."""
-        coming = size + sum(each.size - each.written for each in self._spools)
+        """For a large file. If the cache cannot make room, it is a temporary file instead."""
         with suppress(DiskTrouble):
-            while (lack := self._budget.shortfall(coming)) > 0 and remove_oldest(
-                self.units(), lack
-            ):
+            while (lack := self._budget.shortfall(size)) > 0 and remove_oldest(self.units(), lack):
                 pass
-        with self.store.spool(digest, size) as spool:
-            self._spools.add(spool)
+        with ExitStack() as stack:
             try:
-                yield spool
-            finally:
-                self._spools.remove(spool)
+                spool = _reserved(stack.enter_context(self.store.spool(digest, size)))
+            except DiskTrouble as trouble:
+                stack.close()
+                try:
+                    folder = Path(tempfile.gettempdir())
+                    spool = stack.enter_context(Spool(folder, digest, size, lambda _: None))
+                    _reserved(spool).path.unlink()
+                except (DiskTrouble, OSError):
+                    raise DiskTrouble(f"{trouble}; TMPDIR has no room either") from None
+            yield spool
 
     def read(self, wanted: Sequence[bytes]) -> dict[bytes, bytes]:
         """The small blobs that are here and intact."""

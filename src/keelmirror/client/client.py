@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -32,6 +32,7 @@ from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Setting, settin
 from keelmirror.verify.verdict import allowed_files
 
 PROMPT_SECONDS = 3.0  # well within what installers wait for an answer
+LEARNING_SECONDS = 1.0
 
 
 class Beginning(NamedTuple):
@@ -127,18 +128,29 @@ class Client:
 
         It asks on a timer of its own, so that a write makes no client ask for anything.
         """
-        key, version = setting_key(CLUSTER_SETTINGS, MIRRORS_SETTING), 0
+        version = 0
         while self._config.learn_mirrors:
             await asyncio.sleep(self._config.max_age * random.uniform(1, 2))
             await self.locate()  # a laptop moves, and a region comes back
-            if (head := self.head) and head.version > version:
-                with suppress(KeelError, OSError, ValueError):
-                    evidence = self._fetcher.begin()
-                    if await self._fetcher.prove([key], evidence, Patience(self.timeout)):
-                        version = head.version
-                        for leaf in evidence.leaves([key]):
-                            if type(leaf) is Setting:
-                                self._link.members.adopt(leaf.value)
+            head = self.head
+            if head and head.version > version and await self._learn_mirrors(self.timeout):
+                version = head.version
+
+    async def learn_mirrors_if_due(self) -> None:
+        """For a command that has just been served: a brief question, once in `max_age` a home."""
+        if self._config.learn_mirrors and self._link.members.take_turn(self._config.max_age):
+            await self._learn_mirrors(LEARNING_SECONDS)
+
+    async def _learn_mirrors(self, timeout: float) -> bool:
+        key = setting_key(CLUSTER_SETTINGS, MIRRORS_SETTING)
+        with suppress(KeelError, OSError, ValueError):
+            evidence = self._fetcher.begin()
+            if await self._fetcher.prove([key], evidence, Patience(timeout)):
+                for leaf in evidence.leaves([key]):
+                    if type(leaf) is Setting:
+                        self._link.members.adopt(leaf.value)
+                return True
+        return False
 
     async def replicas(self) -> tuple[Peer, ...]:
         """Where writes go."""
@@ -348,17 +360,21 @@ class Client:
         lookup = self._lookup(targets)
         await self._release(lookup)
         chunks = (await self._fetcher.chunk_hashes([entry], lookup.patience)).get(entry.digest, ())
+        file = None
         if not chunks:
             content = (await self.fetch(targets, wasted=lookup.patience.wasted)).content(entry)
             if not isinstance(content, Path):
                 yield bytes(content[start:stop])
                 return
-        for number in range(start // CHUNK, -(-stop // CHUNK)):
-            chunk = await self._fetcher.large.chunk(entry, chunks, number)
-            await self._release(lookup)
-            if isinstance(chunk, str):
-                raise Refused([unavailable(targets[0], "its bytes", chunk, 0)])
-            yield chunk[max(0, start - number * CHUNK) : stop - number * CHUNK]
+            file = content
+        numbers = range(start // CHUNK, -(-stop // CHUNK))
+        async with aclosing(self._fetcher.large.chunks(entry, chunks, numbers, file)) as each:
+            for number in numbers:
+                chunk = await anext(each)
+                await self._release(lookup)
+                if isinstance(chunk, str):
+                    raise Refused([unavailable(targets[0], "its bytes", chunk, 0)])
+                yield chunk[max(0, start - number * CHUNK) : stop - number * CHUNK]
 
     async def _is_allowed(self, entry: Entry) -> bool:
         await (lookup := self._lookup([Target.of(entry)], use_facts=False)).prove()

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import quote
 
 from keelmirror.blobs.packs import write_all
 from keelmirror.client.cache import Bytes
@@ -32,15 +33,17 @@ class Delivery:
         return self._downloads.get(entry.digest)
 
     def names(self) -> dict[str, Entry]:
-        """The files by name. Where npm's names clash, a scoped one is named as `npm pack` does."""
+        """The files by name. Where names clash the project comes first, as with `npm pack`."""
         entries = {(e.filename, e.digest): e for files in self.files for e in files}.values()
         uses = Counter(entry.filename for entry in entries)
         named: dict[str, Entry] = {}
         for entry in entries:
             name = entry.filename
-            if uses[name] > 1 and entry.project.startswith("@"):
-                name = f"{entry.project[1:].partition('/')[0]}-{name}"
             ecosystem(entry.ecosystem).check_filename(name)
+            if uses[name] > 1 and entry.project.startswith("@"):
+                name = f"{quote(entry.project[1:].partition('/')[0], safe='')}-{name}"
+            elif uses[name] > 1 and entry.ecosystem != "npm":
+                name = f"{quote(entry.project, safe='')}-{name}"
             if (other := named.setdefault(name, entry)) is not entry:
                 raise KeelError(f"{other.project} and {entry.project} both have a file {name}")
         return named

@@ -94,7 +94,7 @@ class Fetcher:
         if patience.gave_up:
             return
         race = self._link.download(batch, places, patience.timeout)
-        if await race.run(wasted=patience.wasted):
+        if await race.run(wasted=patience.wasted, call=patience):
             patience.wasted = 0
         else:
             patience.give_up(race.trouble())
@@ -232,7 +232,7 @@ class Fetcher:
             if path := await self._cache.intact(each.digest):
                 downloads.report(0, each.size)
             elif worthwhile():
-                job, task = self.large.start(each, chunks.get(each.digest, ()), patience.wasted)
+                job, task = self.large.start(each, chunks.get(each.digest, ()), patience)
                 job.report = downloads.report
                 trouble = await asyncio.shield(task)
                 path = job.file

@@ -42,9 +42,9 @@ HEAD_ONLY = {frames.HEAD: frames.LIMITS[frames.HEAD], frames.END: 0}
 class Link:
     def __init__(self, config: ClientConfig, home: Path, timeout: float, clock: Clock) -> None:
         self.timeout, self.clock = timeout, clock
-        self.trusted = Trusted(config, home, clock)
+        self.trusted = Trusted(config, home, clock, timeout)
         self.facts = StoredFacts(self.trusted)
-        self.caller = Caller(reading_token(config.token), config.ca)
+        self.caller = Caller(reading_token(config.token), config.ca, signed_time=self._signed_time)
         self.probes, self.hints = HealthProbes(self.caller), HintSocket()
         self.machine = machine_name()
         self.members = Members(config, self.trusted.folder / "mirrors", f"{self.machine} {home}")
@@ -69,6 +69,9 @@ class Link:
         self._latest: Race | None = None  # of those two, which can say what is going wrong
         self._looking = asyncio.Lock()
         self.reload()
+
+    def _signed_time(self) -> int:
+        return self.trusted.head.dated if self.trusted.head else 0
 
     async def close(self) -> None:
         started = self._timing, self._checking, self._searching, self._rechecking
@@ -106,7 +109,7 @@ class Link:
         """Verify a Head. What it says may be older than this client's head."""
         self.metadata_bytes += len(content)
         head = decode(content, Push).head(self.trusted.root) if pushed else decode(content, Head)
-        says = self.trusted.take_beat(head.beat, head.roots)
+        says = self.trusted.take_beat(head.beat, head.roots, head.records)
         self._advanced(says, head)
         return says
 
@@ -253,7 +256,8 @@ class Link:
             timeless = self.trusted.now() is None and self._timed >= since and not self._got_time()
             trouble = self._why_stale(self._latest) if timeless else ""
             if trouble := trouble or await self._search_until(deadline):
-                if self.trusted.fork:  # which must outlast this process, however it ends
+                # These must outlast this process, however it ends.
+                if self.trusted.fork or self.trusted.open_suspicion():
                     with suppress(KeelError):
                         await self.trusted.sync()
                 step = "check `keel status`: installs resume once a mirror has a new beat"

@@ -5,12 +5,13 @@ import mmap
 import os
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from itertools import pairwise
+from pathlib import Path
 from urllib.parse import quote
 
-from keelmirror.blobs.store import Spool
+from keelmirror.blobs.store import DiskTrouble, Spool
 from keelmirror.client.cache import Cache, HeldFile, Progress
 from keelmirror.client.endpoints import Endpoint
 from keelmirror.client.freshness import Link
@@ -31,6 +32,7 @@ LANES = 4  # connections for one file
 WIDE_CHUNKS = 16  # a smaller file would have come before their windows had opened
 WIDE_FILES = 2
 SPAN_CHUNKS = 32  # in one request
+BEHIND_CHUNKS = 4
 BRISK = 1.0  # seconds for a chunk, beyond which more connections are no help
 SLOW_SECONDS = 60.0
 LANE_BYTES = 2 << 20  # of a file in memory, for each connection
@@ -59,6 +61,7 @@ class _FileJob(Job):
     ) -> None:
         self._link, self._sources, self._entry, self.report = link, sources, entry, report
         self._recheck = False
+        self.step_bytes = entry.size
 
     def _open(
         self, attempt: Attempt, start: int, stop: int, lane: bool
@@ -159,6 +162,8 @@ class Download(_FileJob):
         self._early: set[int] = set()  # where verified chunks lie beyond the spool's end
         self._has_tried = False
         self._chunks, self._is_allowed = chunks, is_allowed
+        if chunks:
+            self.step_bytes = min(entry.size, LANES * CHUNK)
         self._spools = ExitStack()
         self.spool = (
             self._spools.enter_context(cache.spool(entry.digest, entry.size)) if chunks else None
@@ -187,7 +192,8 @@ class Download(_FileJob):
             try:
                 await self._receive(attempt, spool)
                 if not self.file:
-                    spool.commit()
+                    with suppress(DiskTrouble):  # it is verified, and only not cached
+                        spool.commit()
                     self.file = HeldFile.of(os.dup(spool.fd))
             except HttpError as error:
                 if error.status == 410 and type(entry) is Entry:
@@ -240,6 +246,7 @@ class Download(_FileJob):
             self._open(attempt, at, stop, bool(each)) as response,
         ):
             attempt.others += filter(None, [attempt.stream])
+            takes_ranges = response.status == 206 or not at
             attempt.stream, at, rest = response.content, at if response.status == 206 else 0, b""
             while at < stop:
                 length = min(CHUNK, stop - at)
@@ -254,6 +261,8 @@ class Download(_FileJob):
                 await self._take(spool, chunk, at)
                 limit.reschedule(each and loop.time() + each)
                 at += length
+                if takes_ranges and spool.written - at > BEHIND_CHUNKS * CHUNK:
+                    return  # another attempt has gone on meanwhile, so it asks again from there
 
     async def _take(self, spool: Spool, chunk: memoryview, at: int) -> None:
         due = self._chunks[at // CHUNK] if at >= spool.written and self._chunks else None
@@ -321,7 +330,7 @@ class LargeFiles:
         job = MemoryDownload(self._link, self._sources, entry, report)
         self._in_memory[job] = entry.size
         race = self._link.download(job, self._places([entry]), patience.timeout)
-        if not await race.run(wasted=patience.wasted):
+        if not await race.run(wasted=patience.wasted, call=patience):
             patience.give_up(race.trouble())
         content, job.content = job.content, None
         del self._in_memory[job]
@@ -332,7 +341,7 @@ class LargeFiles:
         return content
 
     def start(
-        self, entry: Entry | Blob, chunks: Sequence[bytes], wasted: float = 0
+        self, entry: Entry | Blob, chunks: Sequence[bytes], patience: Patience | None = None
     ) -> tuple[Download, asyncio.Task[str]]:
         """The download, and a task that ends with it and tells of any trouble."""
         if entry.digest not in self._running:
@@ -345,37 +354,48 @@ class LargeFiles:
                 self._is_allowed,
                 self._lanes,
             )
-            self._running[entry.digest] = job, asyncio.create_task(self._run(entry, job, wasted))
+            run = self._run(entry, job, patience or Patience(self._link.timeout))
+            self._running[entry.digest] = job, asyncio.create_task(run)
         return self._running[entry.digest]
 
-    async def _run(self, entry: Entry | Blob, job: Download, wasted: float) -> str:
+    async def _run(self, entry: Entry | Blob, job: Download, patience: Patience) -> str:
         try:
             race = self._link.download(job, self._places([entry]), self._link.timeout)
-            await race.run(wasted=wasted)
+            await race.run(wasted=patience.wasted, call=patience)
             return "" if job.file else race.trouble() or "no place has it"
         finally:
             del self._running[entry.digest]
             job.close()
 
-    async def chunk(self, entry: Entry, chunks: Sequence[bytes], number: int) -> bytes | str:
-        """One verified chunk, from the cache or as soon as it arrives; or what went wrong.
+    async def chunks(
+        self, entry: Entry, hashes: Sequence[bytes], numbers: range, file: Path | None = None
+    ) -> AsyncGenerator[bytes | str]:
+        """Verified chunks, from the cache or as soon as each arrives; or what went wrong.
 
-        Without chunk hashes, the caller must have verified the cached file as a whole.
+        Without `hashes`, the caller must have verified the `file` as a whole.
         """
-        store = self._cache.store
-        for _ in range(3):
-            with suppress(FileNotFoundError):
-                if path := store.path(entry.digest):
-                    with path.open("rb") as file:
-                        if chunk := read_chunk(file.fileno(), number, chunks):
+        job: Download | None = None  # it keeps its file open, which the cache may evict at once
+        if not file:
+            with suppress(OSError):
+                file = HeldFile.of(os.open(self._cache.store.own_file(entry.digest), os.O_RDONLY))
+
+        async def get(number: int) -> bytes | str:
+            nonlocal job, file
+            for _ in range(3):
+                if held := (job and job.file) or file:
+                    with held.open("rb") as opened:
+                        if chunk := read_chunk(opened.fileno(), number, hashes):
                             return chunk
-                    if await self._cache.intact(entry.digest):
+                    if await self._cache.intact(entry.digest):  # which drops a damaged one
                         break
-            job, task = self.start(entry, chunks)
-            while job.spool and job.readable() <= number * CHUNK:
-                await job.grew.wait()
-            if job.spool and (chunk := read_chunk(job.spool.fd, number, chunks)):
-                return chunk
-            if trouble := await asyncio.shield(task):
-                return trouble
-        return "its chunks do not match their hashes"
+                file, (job, task) = None, self.start(entry, hashes)
+                while job.spool and job.readable() <= number * CHUNK:
+                    await job.grew.wait()
+                if job.spool and (chunk := read_chunk(job.spool.fd, number, hashes)):
+                    return chunk
+                if trouble := await asyncio.shield(task):
+                    return trouble
+            return "its chunks do not match their hashes"
+
+        for number in numbers:
+            yield await get(number)

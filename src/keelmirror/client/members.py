@@ -49,6 +49,16 @@ class Members:
             self._measure_at = time.monotonic() + LOCATED_SECONDS
             self._arrange()
 
+    def take_turn(self, seconds: float) -> bool:
+        """Whether this home last asked for the list that long ago. A new one does not ask."""
+        asked, due = self._path.with_suffix(".asked"), False
+        with suppress(OSError):
+            with suppress(FileNotFoundError):
+                if not (due := abs(time.time() - asked.stat().st_mtime) >= seconds):
+                    return False
+            asked.touch()
+        return due
+
     def adopt(self, setting: bytes) -> None:
         """Take the catalog's list, in the configured order."""
         listed = {peer.url: peer for peer in msgspec.json.decode(setting, type=Peers)}

@@ -10,6 +10,7 @@ class Patience:
         self.timeout = timeout
         self.wasted = wasted  # since the last progress, on something that it then did without
         self.gave_up, self.trouble = False, ""  # after the timeout, and why
+        self.progressed = 0.0  # when any of its parts last did (monotonic): they share one link
 
     def give_up(self, trouble: str) -> None:
         self.gave_up, self.trouble = True, trouble

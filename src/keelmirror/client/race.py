@@ -10,10 +10,12 @@ from contextvars import copy_context
 from dataclasses import dataclass, field
 
 from keelmirror.client.endpoints import Endpoint
+from keelmirror.client.patience import Patience
 from keelmirror.client.probes import HealthProbes
 from keelmirror.client.survey import BRIEF, Survey
 from keelmirror.errors import KeelError
 from keelmirror.wire.calls import NODE_FAILURES, Body, HttpError, describe
+from keelmirror.wire.frames import PROGRESS_BYTES
 from keelmirror.wire.pool import IS_LATE
 
 TICK = 0.25  # seconds of silence before another place is asked
@@ -23,6 +25,8 @@ FIRST_PLACES = 4  # may be asked at once, and after them one more each second
 # An answer this soon shows that its mirror is not overloaded. One that is behind waits a second.
 PROMPT = 1.5
 BUSY_SECONDS = 10  # before one more overloaded mirror is tried
+SILENT_BUSY_SHARE = 1 / 15  # of the timeout, for the same, once it is late and none has answered
+TRIES_OF_A_STEP = 4  # whose bytes put the timeout off
 SURVEY_SHARE = 0.3  # of the timeout without progress, after which all mirrors are asked for hints
 LATE_SHARE = 0.4  # and after which all places are tried
 TRICKLE = 2 << 10  # bytes a second, below which a stream is no reason to pass over others
@@ -52,6 +56,7 @@ class Job(ABC):
     """Attempts may overlap, and each does only what is still left."""
 
     progress = 0  # rises only with what is verified, or never received before
+    step_bytes = 0  # the most that an honest place has to send before `progress` rises
 
     @abstractmethod
     def done(self) -> bool: ...
@@ -102,6 +107,8 @@ class Race:
         self._prompt: set[Endpoint] = set()  # whose last answer came at once, and was not "busy"
         self._repeats = 0
         self._stalled = 0.0  # seconds in long silences that some progress has ended
+        self._unproved = 0  # bytes that have arrived since the last progress
+        self._flowed = 0.0  # when they last grew
         self._pace = 0.0  # of the fastest attempt, over the last tick
         self._search: asyncio.Task[Endpoint | None] | None = None
         self._wanted = False  # another attempt, as soon as one may start
@@ -116,6 +123,7 @@ class Race:
         rounds: int | None = None,
         hopeless_after: float | None = None,
         wasted: float = 0,
+        call: Patience | None = None,
         troubled: bool = False,
     ) -> bool:
         """Until the job is done, or has made no progress for the timeout. Returns whether done.
@@ -123,9 +131,11 @@ class Race:
         It ends earlier once every place has been asked `rounds` times, or, once all of them
         have had their say, after `hopeless_after` seconds. The caller has already waited
         `wasted` seconds in vain, which count until there is progress. If it is `troubled`, it
-        expects the first place to be of no use.
+        expects the first place to be of no use. Bytes that are still arriving count as progress,
+        and so does the progress of other parts of the same `call`.
         """
-        self._troubled = troubled
+        self._troubled, call = troubled, call or Patience(self._timeout)
+        shared = call.progressed  # from before this began
         self._progressed -= wasted
         job, progress, ticked = self._job, self._job.progress, self._started
         try:
@@ -135,7 +145,10 @@ class Race:
                     if now - self._progressed >= PATIENCE and self._pace < TRICKLE:
                         self._stalled += now - self._progressed
                     progress, self._progressed = job.progress, now
-                left = self._progressed + self._timeout - now
+                    self._unproved, self._flowed = 0, now
+                call.progressed = max(call.progressed, self._flowed)
+                latest = call.progressed if call.progressed > shared else self._progressed
+                left = latest + self._timeout - now
                 if self._troubled and self._tries:
                     self._follow_hints(now)
                 spent = rounds is not None and self._spent(now)
@@ -161,6 +174,7 @@ class Race:
                     Race._starved = time.monotonic()
                 for task in [task for task in self._running if task.done()]:
                     self._collect(task, rounds)
+            call.progressed = time.monotonic()
             return True
         finally:
             now = time.monotonic()
@@ -185,7 +199,7 @@ class Race:
         # Waiting costs a busy mirror nothing, but a connection to another does.
         waiting = {attempt.place for attempt in self._running.values()}
         waiting.update(place for place, error in self._results.items() if _retry_after(error))
-        if len(survey.busy & waiting) <= (now - self._started) // BUSY_SECONDS:
+        if len(survey.busy & waiting) <= self._busy_turns(now):
             spared.difference_update([place for place in untried if place in survey.busy][:1])
         self._untried = [place for place in untried if place not in spared]
         self._spared = [place for place in untried if place in spared]
@@ -193,6 +207,14 @@ class Race:
         self._pending = survey.pending and not known
         # An attempt that is known to be in vain is no reason to wait with the next.
         self._wanted |= known and all(it.place in self._futile for it in self._running.values())
+
+    def _busy_turns(self, now: float) -> float:
+        """One that is overloaded but alive answers within its 8 s, if only to say so."""
+        turns = (now - self._started) // BUSY_SECONDS
+        if self._answers() or any(attempt.stream for attempt in self._running.values()):
+            return turns
+        late = now - self._progressed - LATE_SHARE * self._timeout
+        return turns + max(0, late // (SILENT_BUSY_SHARE * self._timeout))
 
     def _spent(self, now: float) -> bool:
         running = [
@@ -310,7 +332,11 @@ class Race:
         self._wanted = not self._receiving(now) and place not in self._tries
 
     def _watch_pace(self, now: float, seconds: float) -> None:
-        paces = {task: attempt.received() / seconds for task, attempt in self._running.items()}
+        paces: dict[asyncio.Task[None], float] = {}
+        for task, attempt in self._running.items():
+            paces[task] = (received := attempt.received()) / seconds
+            if now - attempt.started > PROMPT:  # or a liar's quick answers would add up
+                self._count(received, now)
         self._pace = max(paces.values(), default=0)
         if not self._pace:
             return
@@ -318,9 +344,18 @@ class Race:
         best = max(paces, key=paces.__getitem__)
         if len(paces) > 1 and now - self._launched >= 4 * TICK and self._pace >= TRICKLE:
             for task in paces.keys() - {best}:
-                task.cancel()
+                # One that is still waiting, as for a miss, takes nothing from the link.
+                if paces[task] or now - self._running[task].started >= PATIENCE:
+                    task.cancel()
         elif paces[best] < FAST_ENOUGH and now >= max(self._challenge, Race._starved + 1):
             self._challenge, self._wanted = now + 2 * (now - self._started), True
+
+    def _count(self, received: int, now: float) -> None:
+        """Only as many bytes as the job can need, or a liar could hold the call for ever."""
+        before, self._unproved = self._unproved, self._unproved + received
+        needed = before < TRIES_OF_A_STEP * self._job.step_bytes
+        if needed and self._unproved // PROGRESS_BYTES > before // PROGRESS_BYTES:
+            self._flowed = now
 
     def _collect(self, task: asyncio.Task[None], rounds: int | None) -> None:
         attempt, now = self._running.pop(task), time.monotonic()

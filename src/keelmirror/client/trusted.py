@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import time
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -19,10 +20,13 @@ from keelmirror.verify.state import Saved, TrustedState
 
 FORMAT = 4
 FACTS_FORMAT = 3
+USUAL_SAVE_SECONDS = 0.5  # for which a running process may have the lock
 
 
 class Trusted(TrustedState):
-    def __init__(self, config: ClientConfig, home: Path, clock: Clock) -> None:
+    def __init__(self, config: ClientConfig, home: Path, clock: Clock, timeout: float = 30) -> None:
+        self._timeout = timeout
+        self._blocked: float | None = None  # since when (monotonic) the lock has been refused
         try:
             root = Root(config.root.encode())
         except BadAnswer as error:
@@ -73,17 +77,27 @@ class Trusted(TrustedState):
             durable, passed = self._durable, state.head is not self.head
             if durable and (durable == state or (passed and _rank(durable) > _rank(state))):
                 return
+            # One timeout for all the saves that the same stopped process holds up.
+            began = self._blocked or time.monotonic()
             try:
-                await asyncio.to_thread(self._write, state)
+                await asyncio.to_thread(self._write, state, began + self._timeout)
+            except BlockingIOError:
+                self._blocked = began
+                raise KeelError(
+                    f"cannot save {self._path}: another keel process holds its lock."
+                    " Resume or end any that is suspended"
+                ) from None
             except OSError as error:
                 raise KeelError(f"cannot save {self._path}: {error.strerror}") from None
-            self._durable, self.on_disk = state, state.head
+            self._durable, self.on_disk, self._blocked = state, state.head, None
 
-    def _write(self, state: Saved) -> None:
+    def _write(self, state: Saved, deadline: float) -> None:
         if not self.folder.exists():
             make_folders(self.folder.parent)
             make_folders(self.folder)
-        with locked(self.folder / "lock"):
+        with locked(
+            self.folder / "lock", deadline=max(deadline, time.monotonic() + USUAL_SAVE_SECONDS)
+        ):
             try:
                 other = self._read()
             except Damaged:

@@ -37,8 +37,12 @@ async def find_fetchers(
     since: int,
     timeout: float,
     silent: Mapping[str, str] = {},
+    ago: int = 0,
 ) -> FetchReport:
-    """`silent` has the URLs of mirrors that are not worth waiting for, each with why."""
+    """`silent` has the URLs of mirrors that are not worth waiting for, each with why.
+
+    `ago` is the age that `since` was worked out from, if any.
+    """
     targets = [str(target) for target in given]
     if len(targets) > MAX_BATCH:
         raise UsageError(f"one call takes at most {MAX_BATCH:,} targets, not {len(targets):,}")
@@ -49,7 +53,7 @@ async def find_fetchers(
     carriers = {each for files in bundlers.found.values() for each in files} - set(targets)
     if (left_out := len(targets) + len(carriers) - MAX_BATCH) > 0:
         bundlers.gaps.append(f"{left_out:,} of the files that bundle them were not asked for")
-    question = Who([*targets, *sorted(carriers)][:MAX_BATCH], since)
+    question = Who([*targets, *sorted(carriers)][:MAX_BATCH], since, ago)
     replies = await ask_who(config, [it for it in asked if it not in unasked], question, timeout)
     named = {_name(peer): reply for peer, reply in replies.items()}
     answers = {name: each for name, each in named.items() if isinstance(each, Fetchers)}

@@ -17,6 +17,7 @@ from keelmirror.mirror.access.log import FLUSH_SECONDS
 from keelmirror.mirror.fill.dispatch import Dispatcher
 from keelmirror.mirror.fill.misses import Misses
 from keelmirror.mirror.fill.repair import repair
+from keelmirror.mirror.marker import BeatMarker
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.front import Front
 from keelmirror.mirror.serve.hints import HintResponder
@@ -43,6 +44,7 @@ log = logging.getLogger(__name__)
 
 ASK_AGAIN_SECONDS = 0.1
 CATCH_UP_SECONDS = 5
+OUTAGE_SECONDS = 1  # without a majority at the start, before the marker has to do
 SHRINK_SECONDS = 2
 CHECKPOINT_SECONDS = 60
 AUDIT_SECONDS = 6 * 3600
@@ -59,7 +61,7 @@ class Mirror:
         config = catalog_writer.config
         self._catalog_writer, self._tasks, self._ranks = catalog_writer, Tasks(), Owners(config)
         self._ranks.follow(catalog_writer.view())
-        self._caller = catalog_writer.caller()
+        self._caller = catalog_writer.caller(any_clock=True)
         self._guarded = open_blobs(catalog_writer)
         self._write_trouble = ""  # why the last write to the store failed
         misses = Misses(self._guarded, self._caller, self._ranks, self._tasks, self._note_write)
@@ -79,7 +81,8 @@ class Mirror:
         self._workers = Workers(
             self._guarded, dispatcher, methods, self._front.access_log, self._tasks
         )
-        self._gaps = GapRecorder(config)
+        self._gaps = GapRecorder(config, catalog_writer.now)
+        self._marker = BeatMarker(config)
 
     def audit(self) -> None:
         self._doubt.set()
@@ -120,6 +123,7 @@ class Mirror:
                 await self._catch_up()
                 beat = await self._catalog_writer.beat_at()
                 self._front.access_log.gaps = await asyncio.to_thread(self._gaps.start, beat)
+                self._marker.write(self._catalog_writer.beat or beat)
                 self._front.serving = True
                 self._tell_workers()
                 log.info("serving version %d", self._catalog_writer.view().version)
@@ -141,18 +145,37 @@ class Mirror:
             await self._catalog_writer.in_thread(self._guarded.close)
 
     async def _catch_up(self) -> None:
-        """Reach every write saved so far. The disk may be a backup, and the clock wrong."""
-        catalog, index = self._catalog_writer, math.inf
+        """Reach every write saved so far. The disk may be a backup, and the clock wrong.
+
+        While no majority is in reach, it is enough to have all that this mirror had before.
+        """
+        catalog, index, began = self._catalog_writer, math.inf, time.monotonic()
         while not catalog.beat or catalog.beat.says.index < index:
             if found := await self.time(nonce := secrets.token_bytes(NONCE_BYTES), False):
                 said = self._stamps.read(nonce, found).index
                 assert said is not None
                 index = min(index, said)  # one may be too high
                 await catalog.briefly(CATCH_UP_SECONDS, index=int(index))
+            elif time.monotonic() - began > OUTAGE_SECONDS and self._resume():
+                log.warning("no majority of the replicas is in reach: going on from its last beat")
+                return
             else:
                 await asyncio.sleep(ASK_AGAIN_SECONDS)
 
+    def _resume(self) -> bool:
+        """Take up the beat in the marker, if the catalog has its version."""
+        catalog, beat = self._catalog_writer, self._marker.read()
+        record = catalog.view().record_of(beat.says.version) if beat else None
+        if not (beat and record and record.hash == beat.says.record):
+            return False
+        if not catalog.beat or catalog.beat.says.index < beat.says.index:
+            self._on_beat(beat)
+        return True
+
     def _on_beat(self, beat: Beat) -> None:
+        known = self._catalog_writer.beat
+        if self._front.serving and not (known and known.says.index >= beat.says.index):
+            self._marker.write(beat)
         self._front.announce(beat)
         self._hints.note_beat()
         self._tell_workers()

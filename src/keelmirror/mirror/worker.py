@@ -166,7 +166,7 @@ async def _work() -> None:
     config = msgspec.msgpack.decode(await link.read(), type=NodeConfig)
     cast(Loop, asyncio.get_running_loop()).ca = config.ca
     signed_catalog, ranks, tasks = SignedCatalog(config), Owners(config), Tasks()
-    guarded, caller = open_blobs(signed_catalog), signed_catalog.caller()
+    guarded, caller = open_blobs(signed_catalog), signed_catalog.caller(any_clock=True)
     guarded.on_overtaken = partial(link.notify, "erase_again")
     misses = Misses(guarded, caller, ranks, tasks, partial(link.notify, "wrote"))
     front = Front(guarded, RemoteFillRequests(link, tasks), ranks, caller)

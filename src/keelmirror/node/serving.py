@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import shutil
+from collections import deque
 from collections.abc import (
     AsyncGenerator,
     AsyncIterator,
@@ -35,6 +37,7 @@ WRITE_BYTES = 1 << 20  # the catalog is looked at again after this much of a bat
 VERSION_SECONDS = 1  # how long to wait for a version that the asker already has
 HASH_SECONDS = 0.15  # how long a download waits for a large blob to be hashed before it starts
 MAX_AWAITING = 5000  # answers that wait for misses. Further ones leave theirs out
+MIN_WINDOW, MAX_WINDOW = 128 << 10, 32 << 20  # bytes of misses that one answer has asked for
 LARGE_FILES = 2  # descriptors that a large download opens
 END = frame(frames.END)
 
@@ -69,6 +72,7 @@ class BlobService:
         self._guarded, self._supply = guarded, supply
         self._signed_catalog, self._store = guarded.signed_catalog, guarded.store
         self._turns, self._awaiting = BulkTurns(), 0
+        self._storing = True  # whether the store took the last misses
         self.on_get: Callable[[web.Request, bytes], None] = lambda request, digest: None
 
     def add_routes(
@@ -102,16 +106,41 @@ class BlobService:
         return found
 
     async def fetched(self, digests: list[bytes], direct: bool = False) -> AsyncGenerator[Frames]:
-        """The frames of missing blobs, as they arrive."""
-        while digests and self._supply:
-            evicted: list[bytes] = []  # before a slow reader got to them
-            async with aclosing(self._supply.small(digests, direct)) as arrivals:
-                async for arrived in arrivals:
-                    loose = {d: frame(frames.BLOB, data) for d, data in arrived if data is not None}
-                    found: Frames = {**self.local([d for d, _ in arrived]), **loose}
-                    evicted += [digest for digest, _ in arrived if digest not in found]
-                    yield found
-            digests = evicted if len(evicted) < len(digests) else []
+        """The frames of missing blobs, as they arrive.
+
+        What the store cannot take waits in memory, so more is asked for only once that is sent.
+        """
+        rest = deque(digests)
+        while rest and self._supply:
+            digests = self._take(rest, self._window())
+            while digests:
+                evicted: list[bytes] = []  # before a slow reader got to them
+                async with aclosing(self._supply.small(digests, direct)) as arrivals:
+                    async for arrived in arrivals:
+                        loose = {d: frame(frames.BLOB, it) for d, it in arrived if it is not None}
+                        found: Frames = {**self.local([d for d, _ in arrived]), **loose}
+                        evicted += [digest for digest, _ in arrived if digest not in found]
+                        self._storing = not loose
+                        yield found
+                digests = evicted if len(evicted) < len(digests) else []
+
+    def _window(self) -> int:
+        """No more than the disk has room for, if every answer asks for as much."""
+        with suppress(OSError):
+            if self._storing:
+                share = shutil.disk_usage(self._signed_catalog.config.dir).free // (
+                    self._awaiting + 1
+                )
+                return min(max(share, MIN_WINDOW), MAX_WINDOW)
+        return MIN_WINDOW
+
+    def _take(self, digests: deque[bytes], room: int) -> list[bytes]:
+        """The first few, up to some bytes."""
+        view, taken = self._signed_catalog.view(), []
+        while digests and room > 0:
+            taken.append(digest := digests.popleft())
+            room -= self._guarded.size(view, digest) or 0
+        return taken
 
     async def send(
         self,

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import sys
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
@@ -55,9 +56,10 @@ class SignedCatalog:
             raise Damaged("the catalog is behind a version that it has stored")
         return view
 
-    def caller(self) -> Caller:
+    def caller(self, *, any_clock: bool = False) -> Caller:
         """For this node's calls to others. It follows replicas that move."""
-        return Caller(self.config.token, self.config.ca, self.membership.moved)
+        signed_time = (lambda: self.beat.says.dated if self.beat else 0) if any_clock else None
+        return Caller(self.config.token, self.config.ca, self.membership.moved, signed_time)
 
     def tuf_file(self, role: str, version: int) -> bytes | None:
         """A root or targets file."""
@@ -123,6 +125,10 @@ class SignedCatalog:
         if not self.beat:
             return 0
         return (SYSTEM.wall() - self.beat.says.dated - (SYSTEM.since_boot() - self._came)) / 1000
+
+    def now(self) -> float:
+        """The time in seconds, which a slow wall clock cannot put before the beats' dates."""
+        return time.time() - min(self.clock_error(), 0)
 
     async def beat_at(self, index: int = 0, version: int = 0) -> Beat:
         """Wait for a beat at or above an index and a version."""

@@ -14,7 +14,8 @@ from typing import Any, TypeVar, cast
 
 import uvloop
 
-from keelmirror.wire.calls import tls_context
+from keelmirror.wire.calls import tls_context, undated_context
+from keelmirror.wire.names import resolve
 
 P = TypeVar("P", bound=asyncio.Protocol)
 Bytes = bytes | bytearray | memoryview
@@ -48,9 +49,13 @@ class Loop(uvloop.Loop):
         super().__init__()
         self.ca = ca
 
+    async def getaddrinfo(self, host: Any, port: Any, **options: Any) -> Any:
+        """For aiohttp's clients, as of stores and webhooks."""
+        return await resolve(host, port, **options)
+
     async def create_connection(self, make: Any, *address: Any, **options: Any) -> Any:  # type: ignore[override]  # it has overloads
         context, connection = options.get("ssl"), options.get("sock")
-        if context and connection and context is tls_context(self.ca):
+        if context and connection and context in (tls_context(self.ca), undated_context(self.ca)):
             return await secure(connection, context, make, options["server_hostname"])
         return await super().create_connection(make, *address, **options)
 

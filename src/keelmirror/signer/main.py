@@ -49,7 +49,7 @@ async def main(config: NodeConfig) -> None:
 class TimeSigner:
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._root = config, Root(config.root.encode())
-        self._caller = Caller(config.token, config.ca)
+        self._caller = Caller(config.token, config.ca, signed_time=self._signed_time)
         self._stamps = StampCollector(self._caller, lambda: self._root, config.max_age)
         self._timekeeper = Timekeeper(SYSTEM, config.max_age)
         self._key: SigningKey | None = None
@@ -59,6 +59,9 @@ class TimeSigner:
         self._mirrors = cycle(peer.url for peer in near or config.mirrors)
         self._replicas = cycle(peer.url for peer in config.authorities)
         self._certificate_expires = 0
+
+    def _signed_time(self) -> int:
+        return self._timekeeper.reached
 
     async def run(self) -> None:
         app = web.Application(client_max_size=MAX_REQUEST_BYTES)

@@ -6,6 +6,7 @@ from keelmirror.verify.bounds import Bound, Moment
 from keelmirror.verify.stamps import Reading
 
 USABLE_AGES = 2  # times `max_age`: by then the last beat of a silent authority has long expired
+STEP_SHARE = 1 / 3  # of `max_age`: a time that may be further ahead would get fresh beats refused
 
 
 class Timekeeper:
@@ -15,6 +16,7 @@ class Timekeeper:
         self._clock, self._max_age = clock, max_age
         self._allowance = allowance_ms(max_age)
         self._bound: Bound | None = None
+        self.reached = 0  # a time that has surely passed
 
     def moment(self) -> Moment:
         return Moment.on(self._clock)
@@ -24,7 +26,7 @@ class Timekeeper:
 
         One is passed over if only some of its stamps are beyond the bound: those clocks are fast.
         """
-        now = self.now()
+        now, self.reached = self.now(), reading.earliest
         if now is None or not reading.earliest <= now + self._allowance < reading.time:
             self._bound = Bound.of(reading, sent, self.moment())
 
@@ -33,4 +35,9 @@ class Timekeeper:
         bound, now = self._bound, self.moment()
         if bound is None or now.since_boot - bound.sent > USABLE_AGES * self._max_age * 1000:
             return None
-        return bound.at(now, self._allowance)
+        step = int(STEP_SHARE * self._max_age * 1000)
+        carried = bound.at(now, max(step, self._allowance))
+        if carried is None or bound.at(now, self._allowance) is not None:
+            return carried
+        # Its wall clock has been stepped. If that was after a suspension, it is right now.
+        return max(carried, now.wall) if now.wall - carried < step else None

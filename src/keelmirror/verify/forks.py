@@ -1,7 +1,10 @@
 """Two signed beats that cannot both be of one history: the authority has lost saved writes."""
 
+from collections.abc import Sequence
+
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Packed
+from keelmirror.verify.records import Record
 
 # A repair or a restore starts this far above every version that a node has, and at no less than
 # its date in milliseconds. Writes alone never take a version to its date.
@@ -17,6 +20,27 @@ class Fork(Packed, frozen=True):
         # Half, since a client may have seen versions that no node still has.
         jumped = max(head.version, other.version) + REPAIR_MARGIN // 2
         return cls(max(jumped, min(head.dated, other.dated)), signers)
+
+
+class Suspicion(Packed, frozen=True):
+    """A beat that `may_be_signed_again`, and the fork that it is if so."""
+
+    fork: Fork
+    dated: int
+    is_open: bool = True
+
+    def joined(self, other: "Suspicion | None") -> "Suspicion":
+        if other is None or (other.fork, other.dated) == (self.fork, self.dated):
+            return self if other is None or other.is_open else other
+        return other if other.is_open and not self.is_open else self
+
+
+def leads(old: Statement, new: Statement, records: Sequence[Record]) -> bool:
+    """Whether the records show that two beats are of one history."""
+    previous, wanted = {record.hash: record.previous for record in records}, new.record
+    while wanted != old.record and wanted in previous:
+        wanted = previous[wanted]
+    return wanted == old.record
 
 
 def contradict(one: Statement, other: Statement) -> bool:

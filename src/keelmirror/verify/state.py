@@ -3,12 +3,15 @@
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import beats, stamps
 from keelmirror.verify.beats import Beat, Statement
 from keelmirror.verify.bounds import Bound, Clocks, Moment
-from keelmirror.verify.forks import Fork, contradict, may_be_signed_again
+from keelmirror.verify.forks import Fork, Suspicion, contradict, leads, may_be_signed_again
 from keelmirror.verify.leaves import Packed
+from keelmirror.verify.records import Record
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NoncePath, Stamp
 
@@ -29,6 +32,7 @@ class Saved(Packed, frozen=True):
     ancestors: tuple[bytes, ...] = ()  # of the root, oldest first; since format 3
     fork: Fork | None = None  # since format 4
     wall_is_behind: bool = False
+    suspicion: Suspicion | None = None
 
 
 class TrustedState:
@@ -46,19 +50,22 @@ class TrustedState:
         self.on_disk: Statement | None = None  # the owner sets it, once a head is durable
         self.forgot = False  # the stored state was unusable, and the versions seen are lost
         self.fork: Fork | None = None
-        # What a beat may have shown, and when (since boot). The replicas' next answer decides.
-        self._suspected: tuple[Fork, int] | None = None
+        self._suspicion: Suspicion | None = None  # a closed one is kept to tell other processes
+        self._suspected: int | None = None  # since boot: when this process saw that beat
         self._signers: tuple[bytes, ...] = ()
         self._awaited_root = 0  # the version of a saved root that no chain has led to yet
         self._forget_time()
 
     # P1: never older than what it has seen.
 
-    def take_beat(self, beat: Beat, roots: Roots) -> Statement:
+    def take_beat(self, beat: Beat, roots: Roots, records: Sequence[Record] = ()) -> Statement:
         """Verify a beat and return what it says. It becomes the head only if it is newer."""
         self._take_root(self.root.follow(roots))
         if beat.says != self.head:
-            self._take_head(beat.says, beats.verified_signers(beat, self.root, whole=False))
+            signers = tuple(sorted(beats.verified_signers(beat, self.root, whole=False)))
+            self._weigh(beat.says, signers, records)
+            self._take_head(beat.says, signers)
+            self._clear_if_misdated()
             if self.fork:
                 raise BadAnswer(FORKED)
         return beat.says
@@ -76,6 +83,42 @@ class TrustedState:
             self.head = None
         if self.fork and not (self.head and root.is_majority(self.fork.signers)):
             self.fork = None
+        if self._suspicion and not (self.head and root.is_majority(self._suspicion.fork.signers)):
+            self._suspicion = None
+
+    def open_suspicion(self) -> Suspicion | None:
+        return self._suspicion if self._suspicion and self._suspicion.is_open else None
+
+    def _weigh(
+        self, says: Statement, signers: tuple[bytes, ...], records: Sequence[Record]
+    ) -> None:
+        """Unless the replicas have settled a suspicion at once, the next later beat does."""
+        head, suspicion = self.head, self.open_suspicion()
+        if head is None:
+            return
+        if may_be_signed_again(says, head):
+            if not self.fork:
+                self._suspicion = suspicion or Suspicion(Fork.of(head, says, signers), says.dated)
+                if not self._is_just_suspected(self._clocks.since_boot()):
+                    self._suspected = self._clocks.since_boot()
+        elif suspicion and says.index > head.index and says.dated >= suspicion.dated:
+            self._settle(suspicion, forked=not leads(head, says, records))
+
+    def _clear_if_misdated(self) -> None:
+        """A beat whose date is yet to come is from before a fast clock was put back."""
+        suspicion, now = self.open_suspicion(), self.now()
+        if suspicion and now is not None and now + self._allowance < suspicion.dated:
+            self._settle(suspicion, forked=False)
+
+    def _settle(self, suspicion: Suspicion, *, forked: bool) -> None:
+        self._suspicion, self._suspected = replace(suspicion, is_open=False), None
+        if forked:
+            self._take_fork(suspicion.fork)
+
+    def _is_just_suspected(self, now: int) -> bool:
+        """Later, another history may have overtaken the head, and an index shows nothing."""
+        since = self._suspected
+        return since is not None and 0 <= now - since < beats.lifetime_ms(self._max_age)
 
     def _take_head(self, says: Statement, signers: Iterable[bytes]) -> None:
         signers = tuple(sorted(signers))
@@ -83,21 +126,16 @@ class TrustedState:
             return
         if self.head and contradict(self.head, says):
             self.fork = Fork.of(self.head, says, signers)
-        elif self.head and may_be_signed_again(says, self.head):
-            fork = Fork.of(self.head, says, signers)
-            self._suspected = self._suspected or (fork, self._clocks.since_boot())
         elif not self.head or (says.index > self.head.index and says.keys >= self.head.keys):
-            self.head, self._signers, self.fork, self._suspected = says, signers, None, None
+            self.head, self._signers, self.fork = says, signers, None
             now = Moment.on(self._clocks)
             if self._bound and self._time_by(self._bound, now) is None:
                 self._bound, self.asked_time = None, -RENEW_MS
             self._wall_is_behind |= self._trust_wall and now.wall < self._earliest()
 
     def saved(self) -> Saved:
-        root, behind = self.root, self._wall_is_behind
-        return Saved(
-            root.raw, self.head, self._bound, self._signers, root.ancestors, self.fork, behind
-        )
+        root, doubts = self.root, (self.fork, self._wall_is_behind, self._suspicion)
+        return Saved(root.raw, self.head, self._bound, self._signers, root.ancestors, *doubts)
 
     def take_saved(self, saved: Saved) -> None:
         """Take in what a process has verified before, which may have had another configuration.
@@ -120,6 +158,8 @@ class TrustedState:
         if saved.head and (ahead or self.root.is_majority(signers)):
             self._take_head(saved.head, signers)
             self._take_fork(saved.fork)
+            if saved.suspicion and self.root.is_majority(saved.suspicion.fork.signers):
+                self._suspicion = (self._suspicion or saved.suspicion).joined(saved.suspicion)
         elif not related and self.head is None:
             self.forgot = True  # it may have taken the place of a later beat of this cluster
         self._wall_is_behind |= saved.wall_is_behind
@@ -149,11 +189,11 @@ class TrustedState:
         # Each answer suffices, so an index that is too high lasts only until the next.
         if reading.index is not None and sent.since_boot >= self.asked_time:
             self.asked_time, self.current_index = sent.since_boot, reading.index
-        if self._suspected and reading.index is not None and sent.since_boot >= self._suspected[1]:
+        self._clear_if_misdated()
+        suspicion, prompt = self.open_suspicion(), self._is_just_suspected(sent.since_boot)
+        if suspicion and prompt and self.head and reading.index is not None:
             # One of any majority has stored the head's entry, unless the authority has lost it.
-            if self.head and reading.index < self.head.index:
-                self._take_fork(self._suspected[0])
-            self._suspected = None
+            self._settle(suspicion, forked=reading.index < self.head.index)
 
     def _forget_time(self) -> None:
         self._bound, self._wall_is_behind = None, False
@@ -185,7 +225,8 @@ class TrustedState:
         return self._bound is not None
 
     def wants_index(self) -> bool:
-        return bool(self._suspected) or (self.forgot and not self.current_index)
+        suspects = self.open_suspicion() and self._is_just_suspected(self._clocks.since_boot())
+        return bool(suspects) or (self.forgot and not self.current_index)
 
     def wants_time(self) -> bool:
         """Whether a nonce should be sent even though nothing has been refused."""

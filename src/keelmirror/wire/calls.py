@@ -6,12 +6,14 @@ import os
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from functools import cache
 from typing import Any, Protocol
 from urllib.parse import SplitResult, urlsplit
 
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.wire.frames import ByteStream
+from keelmirror.wire.names import resolve
 
 # All that a node which is down, slow or lying can cause.
 NODE_FAILURES = (ConnectionError, TimeoutError, BadAnswer)
@@ -20,7 +22,9 @@ RESOLVED_SECONDS = 60
 # How a caller that has been waiting says so, which lets an overloaded mirror serve others first.
 LATE_PRIORITY = "u=7"  # in the header Priority (RFC 9218)
 LATE_PROTOCOL = "keel-late"  # beside http/1.1 in ALPN, where it shows before the handshake
+_NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name
 
+SignedTime = Callable[[], int]  # the newest that a process knows of, in milliseconds, or 0
 Address = tuple[Any, ...]
 _resolved: dict[str, tuple[float, list[tuple[int, Address]]]] = {}
 
@@ -85,9 +89,7 @@ async def addresses(url: str) -> list[tuple[int, Address]]:
         try:
             parts = address(url)
             port = parts.port or (443 if parts.scheme == "https" else 80)
-            found = await asyncio.get_running_loop().getaddrinfo(
-                parts.hostname, port, type=socket.SOCK_STREAM
-            )
+            found = await resolve(parts.hostname, port, type=socket.SOCK_STREAM)
         except (OSError, UnicodeError, KeelError):
             return []
         firsts = {int(family): where for family, *_, where in reversed(found)}
@@ -101,10 +103,30 @@ def tls_context(ca: str) -> ssl.SSLContext:
 
 
 @cache
-def late_tls_context(ca: str) -> ssl.SSLContext:
-    context = ssl.create_default_context(cadata=ca or None)
+def undated_context(ca: str) -> ssl.SSLContext:
+    """It checks the chain and the name. Under a cluster's own CA, dates are left to the caller."""
+    return _context(ca, dated=False)
+
+
+@cache
+def late_tls_context(ca: str, dated: bool = True) -> ssl.SSLContext:
+    context = _context(ca, dated)
     context.set_alpn_protocols(["http/1.1", LATE_PROTOCOL])
     return context
+
+
+def _context(ca: str, dated: bool) -> ssl.SSLContext:
+    context = ssl.create_default_context(cadata=ca or None)
+    if ca and not dated:
+        context.verify_flags |= _NO_CHECK_TIME
+    return context
+
+
+def check_expiry(connection: ssl.SSLObject, now: int) -> None:
+    """By a time in milliseconds that has surely been reached."""
+    end = str((connection.getpeercert() or {})["notAfter"])
+    if ssl.cert_time_to_seconds(end) * 1000 < now:
+        raise ssl.SSLCertVerificationError(f"its certificate expired on {end}")
 
 
 def ignore_given_up_connections() -> None:

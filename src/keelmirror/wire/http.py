@@ -32,11 +32,20 @@ URL_SYNTAX = "/%?&=+:@,;"
 class Caller:
     """Create it inside the event loop. What goes wrong at the other end is among NODE_FAILURES."""
 
-    def __init__(self, token: str, ca: str = "", moved: Mapping[str, str] = {}) -> None:
-        """`moved` may change at any time. Calls to a URL in it go to the one that it gives."""
+    def __init__(
+        self,
+        token: str,
+        ca: str = "",
+        moved: Mapping[str, str] = {},
+        signed_time: calls.SignedTime | None = None,
+    ) -> None:
+        """`moved` may change at any time. Calls to a URL in it go to the one that it gives.
+
+        With `signed_time`, certificates are judged by that, since the wall clock may be anything.
+        """
         if not (token.isascii() and token.isprintable()):
             raise KeelError("the configured token has characters that no token has")
-        self._token, self._moved, self._pool = token, moved, Pool(ca)
+        self._token, self._moved, self._pool = token, moved, Pool(ca, signed_time)
         self.connect_ahead, self.close = self._pool.connect_ahead, self._pool.close
 
     def showing(self, form: Callable[[str], str]) -> "Caller":

@@ -47,6 +47,7 @@ def utc(seconds: float) -> str:
 class Who(msgspec.Struct, frozen=True):
     targets: Batch[str]
     since: int = 0  # like all times here, in seconds since 1970
+    ago: int = 0  # the same as an age in seconds, if it was given as one
 
 
 class Fetch(msgspec.Struct, array_like=True, gc=False):

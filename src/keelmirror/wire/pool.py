@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, suppress
@@ -13,6 +14,7 @@ import aiohappyeyeballs
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.wire import calls
 from keelmirror.wire.early import CONNECTING
+from keelmirror.wire.names import resolve
 from keelmirror.wire.replies import Reply
 
 IDLE_SECONDS = 15
@@ -138,8 +140,8 @@ def _discard(making: asyncio.Task[PooledConnection]) -> None:
 
 
 class Pool:
-    def __init__(self, ca: str) -> None:
-        self._ca = ca
+    def __init__(self, ca: str, signed_time: calls.SignedTime | None = None) -> None:
+        self._ca, self._signed_time = ca, signed_time
         self._idle: dict[str, list[PooledConnection]] = defaultdict(list)
         self._ahead: dict[str, list[asyncio.Task[PooledConnection | None]]] = defaultdict(list)
         self._freed: dict[str, asyncio.Future[None]] = {}  # by a request that has ended
@@ -186,14 +188,18 @@ class Pool:
         made = await ahead.pop(0) if ahead else None
         return _take([made] if made else []) or await self._dial(url)
 
+    def _context(self) -> ssl.SSLContext:
+        if IS_LATE.get():
+            return calls.late_tls_context(self._ca, dated=not self._signed_time)
+        return (calls.undated_context if self._signed_time else calls.tls_context)(self._ca)
+
     async def _dial(self, url: str) -> PooledConnection:
         loop, address = asyncio.get_running_loop(), calls.address(url)
-        context = calls.late_tls_context if IS_LATE.get() else calls.tls_context
-        tls = context(self._ca) if address.scheme == "https" else None
+        tls = self._context() if address.scheme == "https" else None
         host, port = address.hostname or "", address.port or (443 if tls else 80)
         try:
             if not (sock := await _begun_early(url)):
-                found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+                found = await resolve(host, port, type=socket.SOCK_STREAM)
                 sock = await aiohappyeyeballs.start_connection(
                     found, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS
                 )
@@ -201,6 +207,12 @@ class Pool:
             made = await loop.create_connection(
                 PooledConnection, sock=sock, ssl=tls, server_hostname=name
             )
+            if tls and self._signed_time:
+                with ExitStack() as unless_valid:
+                    unless_valid.callback(made[0].abort)
+                    if secured := made[0].get_extra_info("ssl_object"):
+                        calls.check_expiry(secured, self._signed_time())
+                        unless_valid.pop_all()
         except (OSError, UnicodeError) as error:
             raise ConnectionError(calls.cannot_connect(host, port, error)) from None
         return made[1]

@@ -8,7 +8,6 @@ A segment that is gone or has become shorter, and was not trimmed, is a gap too.
 import logging
 import os
 import threading
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
@@ -46,7 +45,9 @@ class _History(msgspec.Struct):
 class GapRecorder:
     """The main process's. Its methods block. A disk that fails only widens the next gap."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, now: Callable[[], float]) -> None:
+        self._now = now
+        self._synced: dict[str, int] = {}
         self._path = segments.folder_of(config) / "gaps"
         whose = sha256(f"{os.geteuid()} {config.url} {config.root}".encode()).hexdigest()[:16]
         self._marker = Path(config.marker_dir, f"keel-{config.name}-{whose}")
@@ -63,8 +64,7 @@ class GapRecorder:
             history = msgspec.msgpack.decode(content, type=_History)
             why = "it was stopped, and its disk may be older" if history.stop else "it crashed"
         if self._take_marker() != history.stop:
-            end = max(int(time.time()), beat.says.dated // 1000)
-            history.gaps.append(Gap(history.whole_until, end, beat.says.version, why))
+            history.gaps.append(Gap(history.whole_until, int(self._now()), beat.says.version, why))
         if len(history.gaps) > MAX_GAPS:
             first, second, *later = history.gaps
             history.gaps = [Gap(first.start, second.end, second.version, "restarts"), *later]
@@ -88,12 +88,11 @@ class GapRecorder:
                     if not self._has_shrunk():  # it was being trimmed
                         return None
                     # Later records would refer to lists that the segment no longer has.
-                    segments.begin(folder, [*self._sizes, *segments.sizes(folder)])
+                    segments.begin(folder, [*self._sizes, *segments.sizes(folder)], self._now())
                     self._sizes = segments.sizes(folder)
             beat = newest_beat()
             assert beat  # the mirror has caught up
-            end = max(int(time.time()), beat.says.dated // 1000)
-            gap = Gap(0, end, beat.says.version, DELETED)
+            gap = Gap(0, int(self._now()), beat.says.version, DELETED)
             history.gaps = [*(it for it in history.gaps if it.why != DELETED), gap]
             self.checkpoint()
             return history.gaps
@@ -122,11 +121,11 @@ class GapRecorder:
         """Make what has been written durable. If `stopped`, that is all that was ever sent."""
         if not (history := self._history):
             return
-        now, stop = int(time.time()) - 1, os.urandom(16).hex() if stopped else ""
+        now, stop = int(self._now()) - 1, os.urandom(16).hex() if stopped else ""
         try:
             with self._busy:
                 self._has_shrunk()  # if so it keeps the earlier sizes, for the next check to find
-                segments.sync(self._path.parent, history.whole_until)
+                self._synced = segments.sync(self._path.parent, self._synced)
                 history.whole_until, history.stop = now, stop
                 replace_file(self._path, seal(FORMAT, msgspec.msgpack.encode(history)))
                 sizes = msgspec.msgpack.encode(self._sizes)

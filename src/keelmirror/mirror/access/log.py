@@ -7,7 +7,7 @@ nothing is indexed: `search` reads it all when someone asks.
 import asyncio
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from hashlib import sha256
 from pathlib import Path
 from urllib.parse import unquote
@@ -34,7 +34,8 @@ Noted = tuple[float, str, str, str, bytes]  # when, machine, address, token, dig
 
 
 class AccessLog:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, now: Callable[[], float] = time.time) -> None:
+        self._now = now
         self.folder, self._budget = segments.folder_of(config), config.trail_bytes
         self.gaps: list[Gap] | None = None  # known once the mirror has caught up
         self._flushing = asyncio.Lock()
@@ -52,7 +53,7 @@ class AccessLog:
         UNWRITTEN.inc()
         self._bytes += len(joined) + VISIT_BYTES
         address, token = request.remote or "", request[GRANT].name
-        self._waiting.append((time.time(), machine, address, token, joined))
+        self._waiting.append((self._now(), machine, address, token, joined))
 
     def note_get(self, request: web.Request, digest: bytes) -> None:
         machine = request.headers.get(MACHINE_HEADER)
@@ -93,7 +94,7 @@ class AccessLog:
         UNRECORDED.inc(downloads)
 
     def write(self, noted: list[Noted], lost: int) -> None:
-        with segments.newest(self.folder, self._budget) as segment:
+        with segments.newest(self.folder, self._budget, self._now) as segment:
             if segment != self._segment or len(self._listed) > REMEMBERED_LISTS:
                 self._segment, self._listed = segment, set()
             # A lockfile is installed again and again, so a segment spells each list out only once.

@@ -1,7 +1,6 @@
 """The files of an access log. All of a mirror's processes append to the newest, under one lock."""
 
-import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -41,13 +40,14 @@ def is_trimmed(folder: Path) -> bool:
     return (folder / "trimmed").exists()
 
 
-def sync(folder: Path, since: int) -> None:
-    """Make durable what has been written since some time."""
+def sync(folder: Path, synced: Mapping[str, int]) -> dict[str, int]:
+    """Make durable what has been written since an earlier call, which gave `synced`."""
     folder.mkdir(mode=0o700, exist_ok=True)
-    for path in listed(folder):
+    for name, size in (found := sizes(folder)).items():
         with suppress(FileNotFoundError):
-            if path.stat().st_mtime >= since:
-                sync_folder(path)
+            if size != synced.get(name):
+                sync_folder(folder / name)
+    return found
 
 
 def listed(folder: Path) -> list[Path]:
@@ -63,15 +63,15 @@ def sizes(folder: Path) -> dict[str, int]:
     return found
 
 
-def begin(folder: Path, earlier: Iterable[str]) -> Path:
+def begin(folder: Path, earlier: Iterable[str], now: float) -> Path:
     """Start a segment, with a later name than some others. Call it under the lock."""
-    start = max(int(time.time()), int(max(earlier, default=0)) + 1)
+    start = max(int(now), int(max(earlier, default=0)) + 1)
     (path := folder / f"{start:012}").touch(0o600)
     return path
 
 
 @contextmanager
-def newest(folder: Path, budget: int) -> Iterator[Path]:
+def newest(folder: Path, budget: int, now: Callable[[], float]) -> Iterator[Path]:
     """The segment to append to. Starting one deletes the oldest, to stay within the budget."""
     folder.mkdir(mode=0o700, exist_ok=True)
     with locked(folder / "lock"):
@@ -82,7 +82,7 @@ def newest(folder: Path, budget: int) -> Iterator[Path]:
                 if (room := room - path.stat().st_size) < 0:
                     (folder / "trimmed").touch()
                     path.unlink()
-            paths.append(begin(folder, (path.name for path in paths)))
+            paths.append(begin(folder, (path.name for path in paths), now()))
         yield paths[-1]
 
 

@@ -41,6 +41,9 @@ class WhoHandler:
 
     async def serve(self, request: web.Request) -> web.Response:
         ask = await read_message(request, Who)
+        if ask.ago:  # the asker's clock may be fast
+            now = int(self._signed_catalog.now())
+            ask = replace(ask, since=max(min(ask.since, now - ask.ago), 0))
         names: dict[bytes, str] = {}
         unlisted = []
         for target in read_targets(ask.targets):
@@ -76,7 +79,7 @@ class WhoHandler:
         for digest in digests:
             for entry in self._entries(Target(digest=digest)):
                 if entry.state is not State.SEEN:
-                    known = entry.published < time.time()
+                    known = entry.published < self._signed_catalog.now()
                     files[str(Target.of(entry))] = entry.published if known else 0
             await asyncio.sleep(0)
         if not files:

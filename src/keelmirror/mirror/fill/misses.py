@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable, Iterable
 from contextlib import aclosing, suppress
@@ -109,7 +111,9 @@ class SmallMisses:
 
             lanes = self._lanes_to(source, first=not step)
             work = self._tasks.start(lanes.order(digests, pending, lambda got: end(got, got)))
-            await self._neighbours.until_stalled(source.url, work, lambda: len(left()))
+            # Only once, since each source sends it all, and this mirror's own link may be slow.
+            received = None if step else lambda: self._neighbours.received[source.url]
+            await self._neighbours.until_stalled(source.url, work, lambda: len(left()), received)
             # After a stall the next owner goes straight to a replica, or it would stall there too.
             await climb(left(), step + 1, stalled=not work.done())
             if left():
@@ -155,6 +159,7 @@ class SmallMisses:
         try:
             async with aclosing(read_small(self._caller, source.url, request, PATIENCE)) as it:
                 async for arrived in it:
+                    self._neighbours.received[source.url] += sum(len(a[1]) for a in arrived)
                     yield await self._store(
                         [a for a in arrived if a[0] in direct or a[0] in indirect]
                     )
@@ -273,7 +278,7 @@ class LargeMisses:
     async def _fly(self, blob: Blob, direct: bool, report: Report) -> Growth:
         try:
             route = self._neighbours.route(blob.digest, direct)
-            # In a hurry at first. A source that was only slow then gets its full time.
+            # In a hurry at first. The slow sources then get their full time, fastest first.
             plan = [(source, True) for source in route]
             while plan and lacking(self._guarded, [blob.digest]):
                 with self._guarded.store.spool(blob.digest, blob.size) as spool:
@@ -290,18 +295,27 @@ class LargeMisses:
         self, spool: Spool, plan: list[tuple[Source, bool]], report: Report
     ) -> bool:
         """Take sources off the plan until the spool is full. Returns whether it was committed."""
-        senders = []
+        senders, paces = [], dict[Source, float]()
+
+        def left() -> int:
+            return spool.size - spool.written
+
+        def written() -> int:
+            return spool.written
+
         while spool.written < spool.size:
             if not plan or not self._wanted(spool):
                 plan.clear()
                 return False
-            (source, hurry), before = plan.pop(0), spool.written
+            (source, hurry), before, began = plan.pop(0), spool.written, time.monotonic()
             work = asyncio.create_task(self._fill(spool, source, report))
             try:
                 if hurry:
-                    await self._neighbours.until_stalled(source.url, work, lambda: spool.written)
+                    await self._neighbours.until_stalled(source.url, work, left, written)
                 if hurry and not work.done():
+                    paces[source] = (spool.written - before) / (time.monotonic() - began)
                     plan.append((source, False))
+                    plan.sort(key=lambda it: -math.inf if it[1] else -paces.get(it[0], 0))
                 else:
                     await work
             finally:

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -14,6 +16,8 @@ log = logging.getLogger(__name__)
 
 QUIET_SECONDS = 0.15  # without progress, before a node's health is asked for
 STALL_SECONDS = 2  # without progress, before even a healthy node is passed over
+SLOW_PACE = 256 << 10  # bytes a second for as long, below which it is too
+LONG_SECONDS = 15  # unless the rest takes less than this, as a few tiny files do
 NEAR_PROBE_SECONDS = 0.25
 FAR_PROBE_SECONDS = 1
 SUSPECT_SECONDS = 1  # between probes of a suspect
@@ -23,6 +27,7 @@ class PeerHealth:
     def __init__(self, ranks: Owners, caller: Caller, tasks: Tasks) -> None:
         self._ranks, self._caller, self._tasks = ranks, caller, tasks
         self.suspects: set[str] = set()
+        self.received: Counter[str] = Counter()  # bytes of small blobs, by source
         self._probes: dict[str, asyncio.Task[bool]] = {}
 
     def route(self, digest: bytes, direct: bool) -> Sequence[Source]:
@@ -58,19 +63,32 @@ class PeerHealth:
         return self._probes[url]
 
     async def until_stalled(
-        self, url: str, work: asyncio.Task[Any], progress: Callable[[], int]
+        self,
+        url: str,
+        work: asyncio.Task[Any],
+        left: Callable[[], int],
+        received: Callable[[], int] | None,
     ) -> None:
-        """Wait for work on a node to end, or until it is time to ask another as well."""
-        quiet = 0.0
+        """Wait for work on a node to end, or until it is time to ask another as well.
+
+        With a count of the bytes `received`, a trickle is reason enough while much is `left`.
+        """
+        quiet, began, whole = 0.0, time.monotonic(), left()
+        since, had = began, received() if received else 0
         while quiet < STALL_SECONDS:
-            before = progress()
+            if received and (passed := time.monotonic() - since) >= STALL_SECONDS:
+                ends_soon = left() * (since + passed - began) < LONG_SECONDS * (whole - left())
+                if received() - had < SLOW_PACE * passed and not ends_soon:
+                    return
+                since, had = time.monotonic(), received()
+            before = left()
             await asyncio.wait([work], timeout=QUIET_SECONDS)
             if work.done():
                 return
-            quiet = quiet + QUIET_SECONDS if progress() == before else 0
+            quiet = quiet + QUIET_SECONDS if left() == before else 0
             if quiet:
                 probe = self._probe(url)
                 await asyncio.wait([work, probe], return_when=asyncio.FIRST_COMPLETED)
-                if not work.done() and progress() == before and not probe.result():
+                if not work.done() and left() == before and not probe.result():
                     self.suspect(url)
                     return

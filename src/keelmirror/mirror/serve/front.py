@@ -1,6 +1,7 @@
 """The HTTP face of one of a mirror's processes."""
 
 import asyncio
+import ctypes
 import gc
 import logging
 from contextlib import suppress
@@ -46,16 +47,21 @@ TOUCH_SECONDS = 2
 TOUCH_BATCH = 5000
 COLLECT_SECONDS = 2
 FULL_COLLECTION = 150  # every so many, since one goes through all the cached views
+TRIM = 5
 
 
 async def collect_garbage() -> None:
     """A cycle could pin a view of the catalog, an evicted pack or a connection's buffers.
 
     Python looks at older objects only after a burst of new ones, which may never come.
+    glibc keeps freed pages that lie between used ones, unless it is asked for them.
     """
+    trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
     for turn in count(1):
         await asyncio.sleep(COLLECT_SECONDS)
         gc.collect(0 if turn % FULL_COLLECTION else 2)
+        if trim and not turn % TRIM:
+            trim(0)
 
 
 class Front:
@@ -69,7 +75,7 @@ class Front:
         guarded.used, guarded.on_doubt = set(), fills.audit
         heads, admission = Heads(signed_catalog), Admission()
         service = BlobService(guarded, MirrorSupply(fills, guarded.store, ranks, caller))
-        access_log = self.access_log = AccessLog(signed_catalog.config)
+        access_log = self.access_log = AccessLog(signed_catalog.config, signed_catalog.now)
         service.on_get = access_log.note_get
         census = self._census = CensusTaker(Path(signed_catalog.config.dir, "census"), Census)
         tokens = self._tokens = CensusTaker(

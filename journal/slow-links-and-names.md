@@ -1,0 +1,45 @@
+# Slow links and slow names
+
+Dead nodes were handled, and slow ones were not. The figures are in `bugs/`. Rejected options were weighed by reading.
+
+## What counts as progress
+
+Only a verified file or chunk put the timeout off, so a link that many connections shared looked dead.
+
+| | |
+|---|---|
+| Count every byte | Not built. A liar could hold a call for ever. |
+| Fewer connections on a slow link | Not built. One file can still take longer than the timeout. |
+| Count bytes up to four times what the next verified step can need | Kept. Four, since challengers and restarts send the same bytes again. |
+
+Answers that end within 1.5 s count for nothing, or a liar's quick wrong ones would add up. These bytes put off only the refusal.
+Hedging and the last resort still go by verified progress, so they start no later than before.
+Parts of one call share the deadline, since they share a link and a mirror's queue.
+
+A liar that sends just over 1 KiB a second, with no good mirror in reach, can now hold a small install for about an hour. It cannot be told from a slow link.
+
+## What each retry costs a fleet
+
+- **Busy mirrors.** Asking all of them before a refusal would be 120 handshakes from each of 40,000 machines, at the worst moment. An overloaded mirror that is alive
+  answers within 8 s, if only with 503, and one such answer keeps the old ration. Only total silence widens it, to 12 mirrors in the timeout, all marked as late.
+- **A slow owner.** The retry is a mirror's, once for each file. Small files go to one more source and no further, since each source sends everything, and the slow link may be the asker's own.
+  Large files go on from their last byte, and the fastest of the slow sources then gets the rest.
+  Going by the pace alone took tiny files on a busy machine for a trickle: in one run the replica sent 915 blobs for 200, though the load alone may explain that. So the rest must also look like taking over 15 s.
+- **A late answer for an early range** is dropped and asked again, on one connection.
+
+## Names
+
+A larger pool of threads would only move the limit. One look-up for each name bounds the threads by the names in the configuration.
+They are daemon threads, so a command does not wait for them as it ends. Addresses need none.
+
+Not changed: the aiohttp clients in an agent or a command, which reach third parties and sign-in providers, still use the loop's threads. They no longer delay the mirrors' names.
+
+## A suspended command
+
+The lock of the trusted state now has the command's timeout. Going on without saving the beat would break P1, so the command exits 1 and names the cause.
+The locks of the cache of files have no deadline yet, so load-stopped-command-blocks-the-home is only partly fixed.
+
+## Still open: a short surge
+
+load-short-surge-starves-installs was not attempted. Giving the oldest waiter every second turn is the likely fix, but it works against the order that
+[ends an overload](overload-that-feeds-itself.md), and only a measurement on six quiet cores can weigh the two.

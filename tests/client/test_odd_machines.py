@@ -1,0 +1,160 @@
+"""Valid files arrive on a machine whose streams, clock, disk or cache are out of the ordinary."""
+
+import asyncio
+import os
+import random
+import shutil
+import ssl
+import subprocess
+import time
+from contextlib import closing
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from keelmirror.client.client import Client
+from keelmirror.disk import locked
+from keelmirror.ecosystems.manifest import CHUNK
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.trust import certificates
+from keelmirror.wire import messages
+from keelmirror.wire.http import Caller
+from keelmirror.wire.messages import Ask, decode
+from tests.support.cluster import eventually
+from tests.support.faults import SmallDisk, WrongClock
+from tests.support.fetching import TARGETS, fetch, files_in, publish
+from tests.support.golang import module_zip
+from tests.support.operating import admin
+from tests.support.packages import npm_tarball
+
+YEAR = 365 * 86_400
+
+
+@pytest.mark.parametrize("redirection", ["<&-", ">&-", "2>&-", "<&- >&- 2>&-"])
+def test_a_command_works_with_a_standard_stream_closed(
+    shared_cluster, published, tmp_path, redirection
+):
+    shared_cluster.prefixes[tmp_path] = "sh", "-c", f'exec "$@" {redirection}', "sh"
+    for target, code in ((TARGETS[0], 0), ("pkg:npm/absent@1.0.0", 5)):
+        shared_cluster.keel("fetch", target, "--to", tmp_path / "out", home=tmp_path, code=code)
+    assert len(files_in(tmp_path)) == 1
+
+
+def test_files_of_one_name_are_told_apart_by_their_projects(shared_cluster, tmp_path):
+    names, paths = ("example.com/a/b", "example.com/a-b"), []
+    for number, name in enumerate(names):
+        (folder := tmp_path / str(number)).mkdir()
+        shared_cluster.publish(path := module_zip(folder, name, "v1.0.0"))
+        paths.append(path)
+    targets = [f"pkg:golang/{name}@v1.0.0" for name in names]
+    shared_cluster.keel("fetch", *targets, "--to", tmp_path / "out")
+    assert {path.read_bytes() for path in paths} <= set(files_in(tmp_path).values())
+
+
+def test_a_suspended_command_holds_others_only_for_their_timeout(cluster, tmp_path):
+    mirrors = [cluster.url("mirror-0")]
+    publish(cluster, tmp_path, "early")
+    fetch(cluster, mirrors, ["pkg:npm/early@1.0.0"], tmp_path)
+    publish(cluster, tmp_path, "late")
+    with locked(next(tmp_path.glob("home/*/trusted")).with_name("lock")):
+        late = cluster, mirrors, ["pkg:npm/late@1.0.0"], tmp_path
+        eventually(lambda: "holds its lock" in fetch(*late, timeout=2, code=None).output)
+        assert len(files_in(tmp_path)) == 1
+    fetch(*late)
+
+
+@pytest.mark.mounts
+def test_a_large_file_arrives_while_the_home_is_full(shared_cluster, published, tmp_path):
+    mirrors = [shared_cluster.url("mirror-0")]
+    with closing(SmallDisk(tmp_path / "home", 16)) as disk:
+        shared_cluster.prefixes[tmp_path / "home"] = disk.prefix
+        fetch(shared_cluster, mirrors, TARGETS[:1], tmp_path)
+        with disk.full():
+            fetch(shared_cluster, mirrors, TARGETS, tmp_path)
+    assert files_in(tmp_path) == published
+
+
+async def test_a_large_file_that_is_evicted_while_it_is_read_comes_once(
+    shared_cluster, liar, tmp_path
+):
+    noise = random.Random(3).randbytes(3 * CHUNK)
+    shared_cluster.publish(path := npm_tarball(tmp_path, "evicted", files={"noise": noise}))
+    config = shared_cluster.client_config
+    config = replace(config, mirrors=(replace(config.mirrors[0], url=liar.url),))
+    async with Client(config, tmp_path / "home", timeout=120) as client:
+        ((entry,),) = await client.allowed([parse_target("pkg:npm/evicted@1.0.0")])
+        stream, stored = client.stream(entry), Path(client._cache.store.own_file(entry.digest))
+        first = await anext(stream)
+        await asyncio.to_thread(eventually, stored.exists)
+        client._cache.erase([entry.digest])
+        liar.requests.clear()
+        assert b"".join([first, *[chunk async for chunk in stream]]) == path.read_bytes()
+    assert not liar.requests[messages.BLOB + entry.digest.hex()]
+
+
+def test_a_proof_that_is_too_large_is_asked_for_in_parts(shared_cluster, liar, tmp_path):
+    async def refuses_much(liar, request, body):
+        if request.path == messages.FETCH:
+            ask = decode(body, Ask)
+            return web.Response(status=413) if len(ask.files + ask.prove) > 1 else None
+        return None
+
+    targets = publish(shared_cluster, tmp_path, *(f"part-{number}" for number in range(7)))
+    liar.lie = refuses_much
+    fetch(shared_cluster, [liar.url], targets, tmp_path)
+    assert liar.lies and len(files_in(tmp_path)) == len(targets)
+
+
+def test_a_machine_without_an_agent_learns_of_an_added_mirror(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    early, late = publish(cluster, tmp_path, "early", "late")
+    options = {"home": tmp_path / "home", "config": shutil.copy(cluster.client_file, tmp_path)}
+    cluster.keel("fetch", early, "--to", "out", **options)
+    admin(cluster, "add-mirror", "added")
+    cluster.up()
+
+    def has_learned():
+        for asked in tmp_path.glob("home/*/mirrors.asked"):
+            os.utime(asked, (0, 0))
+        cluster.keel("fetch", early, "--to", "out", **options)
+        return list(tmp_path.glob("home/*/mirrors"))
+
+    eventually(has_learned)
+    cluster.kill("mirror-0")
+    cluster.keel("fetch", late, "--to", "out", **options)
+
+
+@pytest.mark.parametrize("years", [-50, 3])
+def test_tls_works_whatever_the_wall_clocks_show(make_cluster, tmp_path, years):
+    cluster, library = make_cluster(mirrors=1, tls=True), tmp_path / "time.so"
+    source = Path(__file__).with_name("shifted_time.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    for name in ("mirror-0", "machine"):
+        WrongClock(cluster, name, years * YEAR)
+        cluster.prefixes[name] += f"LD_PRELOAD={library}", f"SHIFT={years * YEAR}"
+    cluster.restart("mirror-0")
+    for name in ("first", "second"):
+        cluster.keel("fetch", *publish(cluster, tmp_path, name), "--to", "out", home="machine")
+
+
+@pytest.mark.parametrize("flaw", ["expired", "another name", "another CA"])
+async def test_certificates_are_still_checked(tmp_path, monkeypatch, flaw):
+    ca = certificates.new_ca()
+    if flaw == "expired":
+        monkeypatch.setattr(certificates, "NODE_LIFETIME", timedelta(days=-1))
+    issuer = certificates.new_ca() if flaw == "another CA" else ca
+    host = "127.0.0.2" if flaw == "another name" else "127.0.0.1"
+    (tmp_path / "tls.pem").write_bytes(certificates.issue(issuer, "mirror", host))
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(tmp_path / "tls.pem")
+    server = await asyncio.get_running_loop().create_server(
+        asyncio.Protocol, "127.0.0.1", 0, ssl=context
+    )
+    caller = Caller("t", certificates.public_part(ca), signed_time=lambda: int(time.time() * 1000))
+    with closing(server), pytest.raises(ConnectionError, match="certificate"):
+        await caller.read(
+            f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", "/", patience=60
+        )
+    await caller.close()

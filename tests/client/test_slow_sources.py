@@ -1,0 +1,150 @@
+"""No install is refused while its bytes are arriving, and one slow name or lock stops no other."""
+
+import asyncio
+import selectors
+import socket
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from keelmirror.client import race
+from keelmirror.client.endpoints import Endpoint
+from keelmirror.client.patience import Patience
+from keelmirror.client.race import Job, Race
+from keelmirror.client.survey import LoadSurvey
+from keelmirror.wire.hints import Hint
+from keelmirror.wire.http import Caller
+
+TIMEOUT, FILE = 30, 900_000
+
+
+class SkippingLoop(asyncio.SelectorEventLoop):
+    """Its time passes only where it would wait."""
+
+    now = 1000.0
+
+    def __init__(self):
+        selector = selectors.DefaultSelector()
+        selector.select = self._skip
+        super().__init__(selector)
+
+    def _skip(self, seconds):
+        self.now += seconds
+        return []
+
+    def time(self):
+        return self.now
+
+
+class Transfer(Job):
+    """Each place is given as the seconds before it begins, and its bytes a second."""
+
+    step_bytes = FILE
+
+    def __init__(self, *kinds, size=FILE, busy=False):
+        self.kinds = {Endpoint(f"mirror-{number}"): kind for number, kind in enumerate(kinds)}
+        self.size, self.busy, self.asked, self.winner = size, busy, set(), None
+
+    def done(self):
+        return self.winner is not None
+
+    async def attempt(self, attempt):
+        self.asked.add(attempt.place)
+        delay, pace = self.kinds[attempt.place]
+        async with asyncio.timeout(attempt.patience):
+            await asyncio.sleep(delay)
+        attempt.stream = SimpleNamespace(total_bytes=0)
+        while attempt.stream.total_bytes < self.size:
+            await asyncio.sleep(0.1)
+            attempt.stream.total_bytes += pace // 10
+        self.winner = list(self.kinds).index(attempt.place)
+
+    def ask(self, places):
+        for place in places:
+            place.hint = SimpleNamespace(
+                **dict.fromkeys(Hint.__annotations__) | {"busy": self.busy}
+            )
+            place.hinted, place.answers_udp = asyncio.get_running_loop().time(), True
+
+    async def run(self, **options):
+        places = list(self.kinds)
+        return await Race(self, places, TIMEOUT, None, LoadSurvey(self, places)).run(**options)
+
+
+@pytest.fixture
+def simulate(monkeypatch):
+    """Gives some work's results, and the seconds that it took."""
+    loop = SkippingLoop()
+    monkeypatch.setattr(race, "time", SimpleNamespace(monotonic=loop.time))
+    monkeypatch.setattr(Race, "_starved", float("-inf"))
+
+    async def together(works):
+        began = loop.time()
+        return await asyncio.gather(*works), loop.time() - began
+
+    yield lambda *works: loop.run_until_complete(together(works))
+    loop.close()
+
+
+SLOW, PROMPT, LATE, STALLED = (0, 8000), (0, 9 << 20), (1.5, 9 << 20), (600, 0)
+
+
+@pytest.mark.parametrize("kinds", [[SLOW], [SLOW] * 5 + [PROMPT]])
+def test_a_file_that_takes_longer_than_the_timeout_arrives(simulate, kinds):
+    assert simulate(Transfer(*kinds).run())[0] == [True]
+
+
+def test_a_mirror_that_begins_late_takes_over_from_a_slow_one(simulate):
+    job = Transfer(SLOW, LATE)
+    assert simulate(job.run())[1] < 5 and job.winner == 1
+
+
+def test_endless_bytes_hold_no_call_for_ever(simulate):
+    results, seconds = simulate(Transfer((0, 100_000), size=1 << 60).run())
+    assert results == [False] and seconds < 3 * TIMEOUT
+
+
+def test_a_part_that_gets_nothing_waits_while_another_part_moves(simulate):
+    call = Patience(TIMEOUT)
+    results, seconds = simulate(Transfer(SLOW).run(call=call), Transfer(STALLED).run(call=call))
+    assert results == [True, False]
+    assert TIMEOUT - 1 < seconds - FILE / SLOW[1] < TIMEOUT + 1
+
+
+def test_busy_mirrors_that_are_silent_hide_no_other(simulate):
+    assert simulate(Transfer(*[STALLED] * 6, PROMPT, busy=True).run())[0] == [True]
+
+
+def test_a_refusal_tries_few_mirrors_of_a_busy_fleet(simulate):
+    job = Transfer(*[STALLED] * 120, busy=True)
+    assert simulate(job.run())[0] == [False]
+    assert len(job.asked) <= 12
+
+
+async def test_names_that_do_not_resolve_delay_no_other(shared_cluster, monkeypatch):
+    true_lookup, released, asked = socket.getaddrinfo, threading.Event(), []
+
+    def lookup(host, *rest, **options):
+        if host.endswith(".invalid"):
+            asked.append(host)
+            released.wait()
+            raise socket.gaierror(socket.EAI_AGAIN, "no name server answers")
+        return true_lookup("127.0.0.1", *rest, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", lookup)
+    caller, live = Caller("token"), shared_cluster.url("mirror-0").replace("127.0.0.1", "localhost")
+    dead = [f"https://mirror-{number}.invalid" for number in range(40)]
+    calls = [asyncio.create_task(caller.read(url, "/healthz", patience=600)) for url in dead * 3]
+    try:
+        await caller.read(live, "/healthz", patience=60)
+        calls[0].cancel()
+        async with asyncio.timeout(60):
+            while len(asked) < len(dead):
+                await asyncio.sleep(0.01)
+        assert len(asked) == len(dead)
+    finally:
+        released.set()
+        outcomes = await asyncio.gather(*calls, return_exceptions=True)
+        await caller.close()
+    assert {type(it) for it in outcomes[1:]} == {ConnectionError}
