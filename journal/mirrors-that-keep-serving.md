@@ -55,3 +55,8 @@ comes late would then date records early, and hide machines from `--since`. Sync
 A limit on the shared queues would let one slow reader stall all, so each answer paces itself. A first window of 4 MB that grew while the store took the files
 left 529 MB of the 793: each install has many connections, and each had its window. The window is now the answer's share of the free disk, from 128 KiB to 32 MiB,
 and the least while writes fail.
+
+## A large write into a region
+
+Sparing one feed was enough for one mirror. Twelve opened some 70 feeds for the same update. Allowing each mirror only one more would still leave 30 copies, so the followers have to know
+why their relay is silent. They ask it twice a second anyway, and its answer now says so. A relay of 0.3.0 never does, and its followers behave as before.

@@ -46,3 +46,11 @@ asks for a beat anyway. An installer that is pointed straight at the agent stays
 
 Adding a step to the bound was rejected above, since a fast wall clock that is put right after a suspension hides a part of it. But then the wall clock itself is right.
 So the later of the two is an upper bound in both cases, and signers use it. They do so only up to a third of `max-age`: a time far ahead would get fresh beats refused by clients that took it.
+
+## Two holes that a tester found
+
+A step back was a credit against a later suspension. A bound now lowers its wall time whenever it is read and finds the clock half a second behind.
+A smaller threshold would rewrite the saved state for mere jitter. A step back and a suspension with no reading between them still cancel out, and are left to the nonce.
+
+Signers that were paused together tell a time that has long passed. A client's bound knows a time that has surely been reached, so their word no longer takes it below that.
+The replicas' word does, or the bound from a lone replica's fast clock would last after that was put right.

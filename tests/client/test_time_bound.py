@@ -6,7 +6,7 @@ import pytest
 
 from keelmirror.client.trusted import Trusted
 from keelmirror.signer.timekeeper import Timekeeper
-from keelmirror.verify.bounds import Moment
+from keelmirror.verify.bounds import Bound, Moment
 from keelmirror.verify.stamps import Reading
 from tests.support.signing import (
     CONFIG,
@@ -74,3 +74,30 @@ async def test_a_later_time_replaces_the_bound_unless_one_fast_clock_explains_it
     idle.reload()
     for each in (busy, idle, Trusted(CONFIG, tmp_path, clock), keeper):
         assert (each.now() >= START + HOUR) == replaced
+
+
+async def test_a_wall_clock_that_was_put_back_hides_no_later_suspension(tmp_path):
+    clock = HandClock(START + HOUR)
+    trusted, keeper = Trusted(CONFIG, tmp_path, clock), Timekeeper(clock, 90)
+    show(trusted, head(statement(1)))
+    tell(trusted, Moment.on(clock), START, START)
+    keeper.take(keeper.moment(), Reading(START, 1, START))
+    await trusted.sync()
+
+    clock.offset -= HOUR
+    assert trusted.now() < START + 100 > keeper.now()
+    await trusted.sync()
+    clock.offset += 100_000
+    for each in (trusted, keeper, Trusted(CONFIG, tmp_path, clock)):
+        assert each.now() is None
+
+
+@pytest.mark.parametrize(("index", "lowered"), [(None, False), (1, True)])
+def test_only_replicas_put_the_time_before_one_that_has_been_reached(index, lowered):
+    clock = HandClock()
+    first = Bound.of(Reading(START, None, START), Moment.on(clock), Moment.on(clock))
+    clock.uptime += 100_000
+    now = Moment.on(clock)
+    paused = Bound.of(Reading(START + 1000, index, START + 1000), now, now)
+    for joined in (first.joined(paused, 2000), paused.joined(first, 2000)):
+        assert (joined.at(now, 2000) < START + 100_000) == lowered

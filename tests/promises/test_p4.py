@@ -146,19 +146,20 @@ async def test_a_mirror_on_an_old_disk_never_serves_what_it_had_seen_revoked(
 
 
 async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(start, tmp_path):
-    cluster, probe = await start(workers=2)
+    cluster, probe = await start(workers=2, max_age=360)
     bad = File("restored")
     await probe.publish([bad], [M0, M1])
     await probe.fetch(M0, [bad])
     cluster.stop(M0)
     shutil.copytree(cluster.data(M0), tmp_path / "backup", symlinks=True)
     cluster.start(M0)
-    cluster.pause(M1)  # so it has an old, unexpired beat to offer
+    cluster.kill(M1)  # so it has an old, unexpired beat to offer
     await probe.stop("revoke", [bad], [M0])
     cluster.wipe(M0)
     (tmp_path / "backup").rename(cluster.data(M0))
     cluster.kill(A)
-    cluster.resume(M1)
+    cluster.start(M1, wait=False)
+    eventually(lambda: (answers(cluster, M1) or [0])[0] == 200)
     cluster.start(M0, wait=False)
     eventually(lambda: cluster.log(M0).count("cannot follow") and answers(cluster, M0))
     for _ in range(50):

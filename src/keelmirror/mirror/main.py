@@ -181,9 +181,9 @@ class Mirror:
         self._tell_workers()
         self._ranks.follow(self._catalog_writer.view())
 
-    def _on_reach(self, relaying: bool) -> None:
-        if relaying != self._front.relaying:
-            self._front.relaying = relaying
+    def _on_reach(self, relaying: bool, receiving: bool) -> None:
+        if (relaying, receiving) != (self._front.relaying, self._front.receiving):
+            self._front.relaying, self._front.receiving = relaying, receiving
             self._pass_on_news()
 
     def _tell_workers(self, trouble: str = "") -> None:
@@ -194,8 +194,8 @@ class Mirror:
     def _pass_on_news(self) -> None:
         front = self._front
         beat, gaps = self._catalog_writer.beat, front.access_log.gaps
-        hint = self._hints.hint()
-        self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, front.relaying))
+        hint, reach = self._hints.hint(), (front.relaying, front.receiving)
+        self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, *reach))
 
     def _refetch(self, digests: list[bytes]) -> None:
         async def refetch(digest: bytes, size: int) -> None:

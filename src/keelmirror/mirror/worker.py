@@ -182,6 +182,7 @@ async def _work() -> None:
             ranks.follow(signed_catalog.view())
         front.serving, front.warnings = news.serving, news.warnings
         front.access_log.gaps, front.relaying = news.gaps, news.relaying
+        front.receiving = news.receiving
         if news.serving:
             ready.set()
 

@@ -37,6 +37,7 @@ class News(WorkerMessage):
     gaps: list[Gap] | None = None
     hint: Hint | None = None
     relaying: bool = True
+    receiving: bool = False
 
 
 class Call(WorkerMessage):

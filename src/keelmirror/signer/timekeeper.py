@@ -32,7 +32,8 @@ class Timekeeper:
 
     def now(self) -> int | None:
         """No earlier than the true time, or None if it cannot tell."""
-        bound, now = self._bound, self.moment()
+        now = self.moment()
+        bound = self._bound = self._bound and self._bound.seen_at(now, self._allowance)
         if bound is None or now.since_boot - bound.sent > USABLE_AGES * self._max_age * 1000:
             return None
         step = int(STEP_SHARE * self._max_age * 1000)

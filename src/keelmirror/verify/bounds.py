@@ -38,11 +38,20 @@ class Bound(Packed, frozen=True):
     time: int
     wall: int | None = None  # what the wall clock showed then; since format 4
     earliest: int = 0
+    nearby: bool = False  # told by signers, who carry the time on by their own timers
 
     @classmethod
     def of(cls, reading: Reading, sent: Moment, received: Moment) -> "Bound":
         earliest = reading.earliest - (received.since_boot - sent.since_boot)
-        return cls(sent.boot, sent.since_boot, reading.time, sent.wall, earliest)
+        nearby = reading.index is None
+        return cls(sent.boot, sent.since_boot, reading.time, sent.wall, earliest, nearby)
+
+    def seen_at(self, now: Moment, allowance: int) -> "Bound":
+        """Takes note of a wall clock that was put back, which would hide as long a suspension."""
+        wall = now.wall - (now.since_boot - self.sent)
+        if self.wall is None or now.boot != self.boot or wall > self.wall - allowance // 4:
+            return self
+        return replace(self, wall=wall)
 
     def at(self, now: Moment, allowance: int) -> int | None:
         """No earlier than the true time, or None if the timer may have missed some.
@@ -60,9 +69,16 @@ class Bound(Packed, frozen=True):
         return self.time + int((since_boot - self.sent) * (1 + DRIFT)) + 1
 
     def joined(self, other: "Bound", allowance: int) -> "Bound":
-        """The lower of two, as of the later one, unless that shows the other to be too low."""
+        """The lower of two, as of the later one, unless one shows the other to be too low."""
         old, new = sorted((self, other), key=lambda each: each.sent)
         carried = old._carried(new.sent)
         if new.earliest > carried + allowance:  # both of the machine's clocks have stood still
             return new
+        if new.nearby:
+            passed = old.earliest + int((new.sent - old.sent) * (1 - DRIFT))
+            if new.time < passed - allowance:  # both of the signers' have
+                return old
+            new = replace(new, earliest=max(new.earliest, passed))
+        if new.sent == old.sent and old.wall is not None and new.wall is not None:
+            new = replace(new, wall=min(old.wall, new.wall))
         return replace(new, time=min(new.time, carried))

@@ -217,6 +217,7 @@ class TrustedState:
     def now(self) -> int | None:
         """No earlier than the true time, or None if this machine cannot tell."""
         now = Moment.on(self._clocks)
+        self._bound = self._bound and self._bound.seen_at(now, self._allowance)
         if self._bound and (time := self._bound.at(now, self._allowance)) is not None:
             return time
         return now.wall if self._trust_wall and not self._wall_is_behind else None

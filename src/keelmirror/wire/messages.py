@@ -21,6 +21,7 @@ CATALOG = "/v1/catalog"  # nothing; frames: DUMP, DELTA... with the leaves, END
 BLOB_BATCH = "/v1/blobs"  # Pull, between nodes; frames: BLOB..., END
 HOLDINGS = "/v1/holdings"  # Holdings, between mirrors; Holdings
 WITNESS = "/v1/witness"  # Head, to a replica: the newest beat that a mirror holds; Count
+RECEIVING = b"receiving"  # the answer to RELAYING while a large update is on its way there
 RELAYING = "/v1/relaying"  # GET, between mirrors; 502 from a relay that reaches no replica
 STATUS = "/v1/status"  # GET; Status, as JSON
 BLOB = "/blobs/sha256/"  # GET, with the digest in hex; takes ?recheck, ?direct and ?version=N

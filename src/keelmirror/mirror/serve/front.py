@@ -68,7 +68,7 @@ class Front:
     def __init__(
         self, guarded: GuardedBlobStore, fills: FillRequests, ranks: Owners, caller: Caller
     ) -> None:
-        self.serving, self.relaying = False, True
+        self.serving, self.relaying, self.receiving = False, True, False
         self.warnings: list[str] = []
         self._guarded, self._fills, signed_catalog = guarded, fills, guarded.signed_catalog
         self._signed_catalog = signed_catalog
@@ -144,6 +144,8 @@ class Front:
                     await asyncio.to_thread(self._guarded.store.touch, batch)
 
     async def _relaying(self, request: web.Request) -> web.Response:
+        if self.receiving:
+            return web.Response(body=messages.RECEIVING)
         return web.Response(status=200 if self.relaying else 502)
 
     async def _time(self, request: web.Request) -> web.Response:

@@ -40,6 +40,7 @@ PROBE_SECONDS = 0.5  # between questions to sources that are not being followed
 PROBED_PEERS = 3
 DETOUR_PERIODS = 6  # the longest on another source, while the first choice says that it is well
 GRACE_SECONDS = 0.25  # for the feeds to bring what a probed source already has
+UPDATE_SHARE = 0.5  # of `max_age`: the longest that an arriving update keeps other feeds off
 
 Until = Callable[[], Coroutine[None, None, None]]  # returns when a source is to be left
 
@@ -71,6 +72,9 @@ class Follower:
     A frozen feed looks like an idle one until a beat is overdue. So in case both are, the other
     sources are asked for their versions in turn, and one that is ahead is followed for a while.
     Behind relays that includes the replicas only while no relay says that it reaches one.
+
+    While a large update is arriving, here or at a relay, no feed is added and no silent source is
+    left: each would bring the same update over the same link.
     """
 
     def __init__(
@@ -81,9 +85,11 @@ class Follower:
         on_beat: Callable[[Beat], None],
         on_doubt: Callable[[], None],
         on_trouble: Callable[[str], None],
-        on_reach: Callable[[bool], None] = lambda reached: None,
+        on_reach: Callable[[bool, bool], None] = lambda reached, receiving: None,
     ) -> None:
-        """`on_reach` is told now and then whether a relay reaches a replica."""
+        """`on_reach` is told now and then whether a relay reaches a replica, and whether a large
+        update is arriving.
+        """
         self._on_reach = on_reach
         self._catalog_writer, self._ranks, self._caller = catalog_writer, ranks, caller
         self._on_beat, self._on_doubt, self._on_trouble = on_beat, on_doubt, on_trouble
@@ -93,6 +99,8 @@ class Follower:
         self._heard = [float("-inf")] * OWNERS  # when each source last showed itself fit
         self._complaints: dict[str, str] = {}
         self._in_use: list[str] = []
+        self._feeds: list[Unfinished] = []
+        self._relay_received = float("-inf")  # when a relay last said that an update is arriving
         self._awaited: Unfinished | None = None  # the feed that gets time for a large update
         self._refusal, self._refused_until = "", 0.0
 
@@ -105,7 +113,9 @@ class Follower:
                 group.create_task(self._watch(number))
             for turn in count():
                 await asyncio.sleep(PROBE_SECONDS)
-                self._on_reach(bool(ranks.relays) or self._has_source())
+                self._on_reach(bool(ranks.relays) or self._has_source(), self._is_receiving())
+                if self._awaits_update():
+                    continue
                 replicas = [] if self._relays_will_do() else ranks.replicas
                 sources = [*replicas, *ranks.peers[:PROBED_PEERS]]
                 if spare := [url for url in sources if url not in self._in_use]:
@@ -119,11 +129,32 @@ class Follower:
             path = messages.RELAYING if ranks.relays else "/healthz"
             for url in (ranks.relays or followed)[number : number + 1]:
                 try:
-                    await self._caller.read(url, path, patience=self._patience, limit=100)
+                    said = await self._caller.read(url, path, patience=self._patience, limit=100)
                     self._heard[number] = loop.time()
+                    if said == messages.RECEIVING:
+                        self._relay_received = loop.time()
                 except NODE_FAILURES:
                     self._heard[number] = float("-inf")
             await asyncio.sleep(PROBE_SECONDS)
+
+    def _is_in_time(self) -> bool:
+        return self._quiet_for() < UPDATE_SHARE * self._catalog_writer.config.max_age
+
+    def _is_receiving(self) -> bool:
+        return self._is_in_time() and any(it.size >= PROGRESS_BYTES for it in self._feeds)
+
+    def _relay_is_receiving(self) -> bool:
+        lately = asyncio.get_running_loop().time() - self._relay_received < 4 * PROBE_SECONDS
+        return lately and self._is_in_time()
+
+    def _awaits_update(self) -> bool:
+        return self._is_receiving() or self._relay_is_receiving()
+
+    async def _await_probes_end(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(3 * self._patience):
+                while not self._relay_is_receiving():
+                    await asyncio.sleep(PROBE_SECONDS)
 
     def _has_source(self) -> bool:
         return asyncio.get_running_loop().time() - max(self._heard) < 2 * PROBE_SECONDS
@@ -148,9 +179,10 @@ class Follower:
                 if (
                     catalog_writer.beat.says.version == before
                     and not catalog_writer.writing.locked()
+                    and not self._awaits_update()
                 ):
                     log.info("following %s too, which is ahead of both feeds", url)
-                    await self._follow(url, partial(asyncio.sleep, 3 * self._patience))
+                    await self._follow(url, self._await_probes_end)
         finally:
             self._in_use.remove(url)
 
@@ -168,6 +200,8 @@ class Follower:
                 await self._use(url, partial(self._await_return, url, sources, stay))
                 turn, stay = 0, min(2 * stay, longest)  # it may seem well, and have no good feed
             except (*NODE_FAILURES, *CATALOG_FAILURES, OSError) as error:
+                if isinstance(error, TimeoutError) and self._awaits_update():
+                    turn -= 1
                 if self._complaints.get(url) != describe(error):
                     self._complaints[url] = describe(error)
                     log.info("cannot follow %s: %s", url, describe(error))
@@ -247,6 +281,7 @@ class Follower:
         )
         tasks, limit = [feed, asyncio.create_task(until())], max(FRUITLESS_SECONDS, self._patience)
         deadline = loop.time() + LOAD_SECONDS
+        self._feeds.append(unfinished)
         try:
             while not (await asyncio.wait(tasks, timeout=limit, return_when=FIRST_COMPLETED))[0]:
                 if self._quiet_for() > limit and not self._catalog_writer.writing.locked():
@@ -262,6 +297,7 @@ class Follower:
                     return
             feed.result()
         finally:
+            self._feeds.remove(unfinished)
             self._release(unfinished)
             for task in tasks:
                 task.cancel()
