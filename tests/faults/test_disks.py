@@ -135,7 +135,7 @@ async def test_a_client_with_a_full_disk_installs_and_remembers_revocations(
         informed = {"KEEL_MIRRORS": f"{cluster.url(M0)},{cluster.url(M1)}"}
         fetch(cluster, lockfile, "2", home="cramped", env=informed, code=3)
         fetch(cluster, lockfile[1:] + new, "3", home="cramped")
-        assert "No space" in fetch(cluster, [large], "4", home="cramped", code=1).stderr
+        fetch(cluster, [large], "4", home="cramped")
         lagging = {"KEEL_MIRRORS": cluster.url(M1)}
         fetch(cluster, lockfile[:1], "5", home="uninformed", env=lagging)
         fetch(cluster, lockfile[:1], "6", "--timeout=3", home="cramped", env=lagging, code=6)

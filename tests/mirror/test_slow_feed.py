@@ -30,5 +30,4 @@ async def test_a_region_behind_a_slow_link_takes_a_large_write_only_a_few_times(
             for name in names:
                 while (await probe.fetch(name)).head.beat.says.version < outcome.version:
                     await asyncio.sleep(1)
-        print("CARRIED", link.delivered - before)
         assert link.delivered - before < 4 * 1_500_000

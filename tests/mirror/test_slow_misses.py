@@ -11,14 +11,14 @@ from tests.support.mirrors import contents, files
 from tests.support.slow_link import slow_link
 
 
-@pytest.mark.parametrize(("count", "size"), [(1, 20 << 20), (1000, 10_000)])
+@pytest.mark.parametrize(("count", "size"), [(1, 20 << 20), (1500, 14_000)])
 async def test_a_source_that_trickles_is_left_for_another(start, count, size):
     cluster, probe = await start(mirrors=1, authorities=3)
     with slow_link(cluster.url("authority-0")) as link:
         cluster.detour("mirror-0", {"authority-0": link.url})
         some = files("trickled", count, size)
         await probe.publish(some, ["mirror-0"])
-        link.rate = 50_000  # 200 s and more
+        link.rate_of_each = 150_000  # 130 s and more
         async with asyncio.timeout(120):
             if count == 1:
                 assert await probe.get("mirror-0", some[0].path) == some[0].data

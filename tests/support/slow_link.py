@@ -14,6 +14,7 @@ class SlowLink:
     def __init__(self, url, round_trip, rate):
         self._target = urlsplit(url)
         self.round_trip, self.rate = round_trip, rate
+        self.rate_of_each = math.inf  # connection, as where packets are lost
         self.delivered = 0
         self._free_at = 0
 
@@ -37,12 +38,14 @@ class SlowLink:
 
         async def receive():
             with suppress(OSError):
-                while data := await reader.read(1 << 16):
+                while data := await reader.read(1 << (16 if self.rate_of_each == math.inf else 13)):
                     if throttled and self.rate < math.inf:
                         self._free_at = (
                             max(self._free_at, loop.time() - 0.05) + len(data) / self.rate
                         )
                         await asyncio.sleep(self._free_at - loop.time())
+                    if throttled and self.rate_of_each < math.inf:
+                        await asyncio.sleep(len(data) / self.rate_of_each)
                     self.delivered += len(data) * throttled
                     await underway.put((loop.time() + self.round_trip / 2, data))
             await underway.put((0, b""))
