@@ -88,3 +88,16 @@ connections with their TLS state. The mirror's timer collected only young object
 It now makes a full one every five minutes. In 14 minutes at three times the installs, the cramped mirror then peaked at 192, 206 and 215 MB, and the other
 at 173, 177 and 178. In the cramped mirror's main process, what `malloc` had in use now stayed between 22 and 30 MB. Its resident memory still rose from 58 to 91 MB,
 perhaps by fragmentation, so the creep has not ended.
+
+## What grew
+
+Two soaks ran side by side on a busy machine, with two processes to a mirror. Every two minutes, each mirror's main process noted its resident memory, its Python blocks and what `malloc` had in use.
+Nothing leaked: the blocks stayed between 237,000 and 259,000, and `malloc` between 22 and 33 MB. What grew was freed memory that glibc kept.
+A mirror's processes now call `malloc_trim` every 10 s. Its cost in time was not measured.
+
+| Resident MB of the two main processes | After 2 minutes | Highest in minutes 2 to 16 | From 18 to 32 |
+|---|---|---|---|
+| As it was | 63, 61 | 79, 71 | 79 to 84, 74 to 77 |
+| With the trim | 63, 62 | 74, 71 | 59 to 73, 54 to 65 |
+
+Without the trim it had also levelled off by minute 42, at 81 and 74. The run with it also had the other fixes of that day.
