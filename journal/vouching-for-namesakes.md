@@ -42,6 +42,7 @@ None of the wrong installs above came from a 404 at the machine's own default. S
 system's files, named by no project or scope, and asked without a login. What is not recognised gets the 404, and a failing default is still refused.
 
 The price: if such an index has the team's packages and answers 404 for one, the public namesake installs, unless the name is reserved or published here.
+That was looked at again, and left: the agent gets the same 404 from a proxy that lacks a name, and refusing both would undo what 0.3.0 documents.
 npm hides its arguments, so an option that repeats the machine's default counts as that default.
 
 ## Not done
