@@ -100,4 +100,5 @@ A mirror's processes now call `malloc_trim` every 10 s. Its cost in time was not
 | As it was | 63, 61 | 79, 71 | 79 to 84, 74 to 77 |
 | With the trim | 63, 62 | 74, 71 | 59 to 73, 54 to 65 |
 
-Without the trim it had also levelled off by minute 42, at 81 and 74. The run with it also had the other fixes of that day.
+Without the trim it had also levelled off by minute 42, at 81 and 74. Whole mirrors peaked in the last third at 147 and 135 MB after 48 minutes without it,
+and at 133 and 127 MB after 37 with it. Nothing failed in either run. The run with it also had the other fixes of that day.
