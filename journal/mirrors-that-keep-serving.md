@@ -44,6 +44,8 @@ withdrawal `resend` repeats alone, which is a false all-clear. So only those tha
 A mirror cannot tell its own disk from a backup, so it waited for a majority. It now writes each beat to a marker outside the data folder before passing it on.
 If no majority answers for a second, and the catalog has that beat's record, it serves as it did. Asking first keeps every ordinary start as strict as it was.
 The marker is not synced, so it counts only in the same boot, and only for a beat's lifetime. A mirror that is not serving never writes it, or an old disk would lower it.
+At first such a mirror fed its peers too. Mirrors that were started for a restore then caught up with each other while it copied them, and it failed with "its catalog has changed".
+So it serves clients, and feeds no peer until it has caught up.
 
 ## Dates in the access log
 

@@ -5,6 +5,7 @@ import select
 import shutil
 import socket
 import sys
+from contextlib import ExitStack
 from hashlib import sha256
 from urllib.parse import urlsplit
 from zipfile import ZipFile
@@ -20,6 +21,7 @@ from keelmirror.wire.calls import tls_context
 from tests.support.authority import healthy
 from tests.support.blobs import blob, on_disk
 from tests.support.cluster import eventually
+from tests.support.faults import valve_to
 from tests.support.load import client_of, install, loaded, states
 from tests.support.mirrors import LARGE, PATIENCE, File, contents, files
 from tests.support.packages import npm_tarball, wheel, zip_bytes
@@ -145,7 +147,9 @@ async def test_a_mirror_on_an_old_disk_never_serves_what_it_had_seen_revoked(
             await install(client, lockfile)
 
 
-async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(start, tmp_path):
+async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(
+    start, tmp_path, request
+):
     cluster, probe = await start(workers=2, max_age=360)
     bad = File("restored")
     await probe.publish([bad], [M0, M1])
@@ -153,13 +157,15 @@ async def test_a_mirror_from_a_backup_serves_nothing_until_it_has_caught_up(star
     cluster.stop(M0)
     shutil.copytree(cluster.data(M0), tmp_path / "backup", symlinks=True)
     cluster.start(M0)
-    cluster.kill(M1)  # so it has an old, unexpired beat to offer
+    request.addfinalizer((stack := ExitStack()).close)
+    valves = {name: stack.enter_context(valve_to(cluster.url(name))) for name in (A, M0)}
+    cluster.detour(M1, {name: each.url for name, each in valves.items()})
+    for each in valves.values():
+        each.holds = "all"  # so M1 has an old, unexpired beat to offer
     await probe.stop("revoke", [bad], [M0])
     cluster.wipe(M0)
     (tmp_path / "backup").rename(cluster.data(M0))
     cluster.kill(A)
-    cluster.start(M1, wait=False)
-    eventually(lambda: (answers(cluster, M1) or [0])[0] == 200)
     cluster.start(M0, wait=False)
     eventually(lambda: cluster.log(M0).count("cannot follow") and answers(cluster, M0))
     for _ in range(50):

@@ -128,6 +128,7 @@ class Mirror:
                 self._tell_workers()
                 log.info("serving version %d", self._catalog_writer.view().version)
                 for later in (
+                    self._finish_catching_up,
                     self._hints.run,
                     partial(self._hints.watch_load, self._pass_on_news),
                     self._guarded.enforce,
@@ -156,7 +157,11 @@ class Mirror:
                 assert said is not None
                 index = min(index, said)  # one may be too high
                 await catalog.briefly(CATCH_UP_SECONDS, index=int(index))
-            elif time.monotonic() - began > OUTAGE_SECONDS and self._resume():
+            elif (
+                time.monotonic() - began > OUTAGE_SECONDS
+                and not self._front.resumed
+                and self._resume()
+            ):
                 log.warning("no majority of the replicas is in reach: going on from its last beat")
                 return
             else:
@@ -170,7 +175,14 @@ class Mirror:
             return False
         if not catalog.beat or catalog.beat.says.index < beat.says.index:
             self._on_beat(beat)
+        self._front.resumed = True
         return True
+
+    async def _finish_catching_up(self) -> None:
+        if self._front.resumed:
+            await self._catch_up()
+            self._front.resumed = False
+            self._pass_on_news()
 
     def _on_beat(self, beat: Beat) -> None:
         known = self._catalog_writer.beat
@@ -194,7 +206,7 @@ class Mirror:
     def _pass_on_news(self) -> None:
         front = self._front
         beat, gaps = self._catalog_writer.beat, front.access_log.gaps
-        hint, reach = self._hints.hint(), (front.relaying, front.receiving)
+        hint, reach = self._hints.hint(), (front.relaying, front.receiving, front.resumed)
         self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, *reach))
 
     def _refetch(self, digests: list[bytes]) -> None:

@@ -38,6 +38,7 @@ class News(WorkerMessage):
     hint: Hint | None = None
     relaying: bool = True
     receiving: bool = False
+    resumed: bool = False
 
 
 class Call(WorkerMessage):

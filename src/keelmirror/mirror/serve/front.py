@@ -69,6 +69,7 @@ class Front:
         self, guarded: GuardedBlobStore, fills: FillRequests, ranks: Owners, caller: Caller
     ) -> None:
         self.serving, self.relaying, self.receiving = False, True, False
+        self.resumed = False  # from its marker, and no majority has been in reach since
         self.warnings: list[str] = []
         self._guarded, self._fills, signed_catalog = guarded, fills, guarded.signed_catalog
         self._signed_catalog = signed_catalog
@@ -90,9 +91,7 @@ class Front:
         server.route("POST", messages.FETCH, "read", self._answerer.fetch)
         server.route("POST", messages.WATCH, "read", server.while_allowed(self._pusher.watch))
         server.route("POST", messages.TIME, "read", self._time)
-        server.route(
-            "POST", messages.FEED, "node", server.while_allowed(partial(serve_feed, signed_catalog))
-        )
+        server.route("POST", messages.FEED, "node", server.while_allowed(self._feed))
         server.route("GET", messages.RELAYING, "node", self._relaying)
         server.route("GET", REPLICAS, "read", partial(serve_replicas, signed_catalog, lambda: None))
         relay = Relay(signed_catalog.config.intakes, caller)
@@ -142,6 +141,11 @@ class Front:
                 for first in range(0, len(used), TOUCH_BATCH):
                     batch = used[first : first + TOUCH_BATCH]
                     await asyncio.to_thread(self._guarded.store.touch, batch)
+
+    async def _feed(self, request: web.Request) -> web.StreamResponse:
+        if self.resumed:  # mirrors that are started for a restore must not change under it
+            raise web.HTTPServiceUnavailable(text="catching up")
+        return await serve_feed(self._signed_catalog, request)
 
     async def _relaying(self, request: web.Request) -> web.Response:
         if self.receiving:
