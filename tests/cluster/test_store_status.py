@@ -23,3 +23,12 @@ def test_the_stores_are_up_to_date_only_on_a_leaders_word(leader, second, up_to_
     health = assess(peers, answers, 90, time.time())
     assert ("up to date" in "\n".join(_lines(health, True))) == up_to_date
     assert (not health.warnings) == up_to_date
+
+
+def test_a_slow_clock_hides_no_mirror_that_lags():
+    def status(name, role, dated):
+        return Status(name, role, "", True, 1, 1, dated * 1000, 1 << 50, "leader", "a")
+
+    answers = [status("a", "authority", 9000), status("m", "mirror", 8800)]
+    peers = [(it.role, Peer("http://127.0.0.1:1", it.name)) for it in answers]
+    assert assess(peers, answers, 90, 8000).warnings == ["m lags: its beat is 200 s old"]

@@ -144,6 +144,22 @@ def test_an_outdated_file_still_writes_while_another_replica_is_down(make_cluste
     cluster.revoke(DIGEST, "--timeout", "120", config=holder)
 
 
+def test_a_node_writes_to_a_leader_at_another_replicas_former_address(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    (peer,), former, elsewhere = (
+        cluster.admin_config.authorities,
+        *(cluster.spare_url() for _ in "12"),
+    )
+    config = replace(cluster.admin_config, authorities=(replace(peer, url=former),))
+
+    async def write():
+        async with Writer(config, 120, {former: peer.url, peer.url: elsewhere}) as writer:
+            await writer.write([], preview=True)
+            assert writer.config.authorities == (peer,)
+
+    asyncio.run(write())
+
+
 def test_an_old_list_of_the_replicas_only_says_whom_to_ask_first(make_cluster):
     """A mirror can replay one to an agent, which then writes as this does."""
     cluster = make_cluster(authorities=3, mirrors=1)

@@ -41,3 +41,9 @@ def test_a_replica_of_that_release_confirms_no_replaced_address(
             said = site.new.keel(*words, config=holder, code=None)
             assert tomllib.loads(holder.read_text())["token"] not in shown
             assert said.returncode == 0
+
+
+def test_tokens_are_not_sent_again_to_a_leader_of_that_release(tmp_path_factory, releases):
+    with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_3_0), mirrors=1) as site:
+        token(site.new, "withdraw", "client")
+        assert "upgrade the replicas" in admin(site.new, "resend", code=1).stderr

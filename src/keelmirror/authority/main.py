@@ -42,6 +42,7 @@ from keelmirror.node.signed_catalog import AUDIT_FIRST_BYTES, CatalogWriter, is_
 from keelmirror.signin.routes import SignInRoutes
 from keelmirror.trust import signing
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.trust.tokens import TOKEN_SETTINGS
 from keelmirror.webhooks.notifier import Notifier
 from keelmirror.wire import incidents, messages, writes
 from keelmirror.wire.http import Caller
@@ -120,7 +121,8 @@ class Authority:
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True, catch_up=self._apply_stored)
-        route("GET", writes.SETTINGS, "admin", self._settings, always=True)
+        for path, group in ((writes.SETTINGS, CLUSTER_SETTINGS), (writes.TOKENS, TOKEN_SETTINGS)):
+            route("GET", path, "admin", partial(self._settings, group), always=True)
         route("POST", writes.WRITE, None, self._write, always=True)
         route("POST", writes.UPLOAD, None, self._upload, always=True)
         route("PUT", writes.UPLOAD + "/{digest:[0-9a-f]{64}}", None, self._upload, always=True)
@@ -280,8 +282,8 @@ class Authority:
                 raise web.HTTPServiceUnavailable(text="it may not know this token yet")
             await asyncio.sleep(APPLY_SECONDS / 50)
 
-    async def _settings(self, request: web.Request) -> web.Response:
-        settings = self._sequencer().plan().view.settings(CLUSTER_SETTINGS)
+    async def _settings(self, group: str, request: web.Request) -> web.Response:
+        settings = self._sequencer().plan().view.settings(group)
         return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:

@@ -2,8 +2,10 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from keelmirror.client.roster import Poll
 from keelmirror.config import ClientConfig
@@ -48,9 +50,10 @@ class LeaderFinder:
         config: ClientConfig,
         patience: float,
         failed: Callable[[str, BaseException, bool], None],
+        moved: Mapping[str, str] = {},
     ) -> None:
         self._caller, self._config = caller.showing(reading_token), config
-        self._patience, self._failed = patience, failed
+        self._patience, self._failed, self._moved = patience, failed, moved
         self._searches: dict[int, asyncio.Task[Leader]] = {}
         self._waiting: Counter[int] = Counter()
         self.config = config  # as the last search has amended it
@@ -69,9 +72,14 @@ class LeaderFinder:
                 await cancel([self._searches.pop(above)])
 
     async def _search(self, above: int) -> Leader:
-        loop, poll = asyncio.get_running_loop(), Poll(self._config, self._caller, self._patience)
+        # Only here: an address that the poll gives may be another replica's former one.
+        peers = (
+            replace(it, url=self._moved.get(it.url, it.url)) for it in self._config.authorities
+        )
+        config = replace(self._config, authorities=tuple(peers))
+        loop, poll = asyncio.get_running_loop(), Poll(config, self._caller, self._patience)
         found: asyncio.Future[Leader] = loop.create_future()
-        denials = dict.fromkeys((peer.url for peer in self._config.authorities), 0)
+        denials = dict.fromkeys((peer.url for peer in config.authorities), 0)
 
         def failed(url: str, error: BaseException) -> None:
             # A replica that is behind may not know a new token yet, and an address may be a

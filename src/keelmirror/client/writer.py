@@ -111,8 +111,8 @@ class Writer:
                 "this configuration names no authority: writing needs admin.toml or `keel login`"
             )
         self._config, self.timeout = config, timeout
-        self._caller = Caller(config.token, config.ca, moved)
-        self._finder = LeaderFinder(self._caller, config, timeout, self._note)
+        self._caller = Caller(config.token, config.ca)
+        self._finder = LeaderFinder(self._caller, config, timeout, self._note, moved)
         self._bursts = BurstSender(
             lambda burst: self._on_leader(lambda url, dog: self._send_all(url, burst, dog)),
             lambda: self._on_leader(_is_near),

@@ -25,7 +25,7 @@ from keelmirror.cluster.deployment import (
 )
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
-from keelmirror.cluster.resending import dated, due
+from keelmirror.cluster.resending import dated, due, overtaken
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import retire_nodes, start_nodes
 from keelmirror.config import (
@@ -47,9 +47,11 @@ from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, seal
 from keelmirror.wire.messages import Status
-from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, Outcome, Set, SignOut
+from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, SignOut
 
 STOCK_POLLS = 10
+_RULES = SIGN_IN_SETTING, SECOND_PERSON_SETTING
+_TOO_OLD: dict[str, bytes] = {}
 
 
 class Operator:
@@ -214,6 +216,18 @@ class Operator:
             self._commit([self._issue(name, "intake" if name in intakes else name)])
         elif ops := self._withdraw(name):
             self._commit(ops)
+        if ops := self._withdraw_unknown(name):
+            self._commit(ops)
+
+    def _withdraw_unknown(self, name: str) -> list[Set]:
+        """Tokens of that name which a later copy of the folder has issued."""
+        saved = asyncio.run(self._settings(if_unknown={}, path=TOKENS))
+        grants = {it: msgspec.json.decode(saved[it], type=Grant) for it in saved}
+        return [
+            self._grant(identity, Grant(name, ()))
+            for identity, grant in grants.items()
+            if grant.name == name and grant.scopes and identity not in self.record.grants
+        ]
 
     def set_sign_in(self, policy: SignInPolicy) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SIGN_IN_SETTING, msgspec.json.encode(policy))])
@@ -247,6 +261,10 @@ class Operator:
 
     def _end_change(self, first_try: bool) -> None:
         try:
+            if not first_try and any(op.name in _RULES for op in self.record.unsent):
+                theirs = asyncio.run(self._settings(if_unknown={}))
+                if names := overtaken(self.record.unsent, theirs):
+                    raise Rejected(f"the authority has a later {', '.join(names)} than this folder")
             if any(map(is_list, self.record.unsent)):
                 merge_lists(self.deployment, asyncio.run(self._settings(if_unknown={})))
             self._send(self.record.unsent)
@@ -279,6 +297,11 @@ class Operator:
         roots = [op for op in self.record.sent if op.group == TUF_SETTINGS]
         if roots:  # together, since the replicas' keys of all but the last may be gone
             self._send(roots)
+        if asyncio.run(self._settings(if_unknown=_TOO_OLD)) is _TOO_OLD:
+            raise Rejected(
+                "the leader runs 0.3.0 or earlier, which would revive a withdrawn token, so"
+                " only the roots were sent\nnext: upgrade the replicas, and run this again"
+            )
         tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
         for start in range(0, len(tokens), ENTRY_FILES):  # the leader keeps any withdrawal
             self._send(tokens[start : start + ENTRY_FILES])
@@ -289,9 +312,11 @@ class Operator:
         self._send([*ops, *[SignOut()] * (SIGN_IN_SETTING in kept)])
         return kept
 
-    async def _settings(self, if_unknown: dict[str, bytes] | None = None) -> dict[str, bytes]:
+    async def _settings(
+        self, if_unknown: dict[str, bytes] | None = None, path: str = SETTINGS
+    ) -> dict[str, bytes]:
         async with Writer(self.deployment.client_config(admin=True), self._timeout) as writer:
-            return await writer.ask_leader(SETTINGS, dict[str, bytes], if_unknown)
+            return await writer.ask_leader(path, dict[str, bytes], if_unknown)
 
     def _commit(self, ops: Sequence[Set]) -> None:
         self.record.before = Deployment(self.deployment.folder).record

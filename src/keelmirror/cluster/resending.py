@@ -33,6 +33,12 @@ def later(sent: Sequence[Set], theirs: Mapping[str, bytes]) -> dict[str, bytes]:
     return {**theirs, **{op.name: op.value for op in due(sent, theirs)[0]}}
 
 
+def overtaken(unsent: Sequence[Set], theirs: Mapping[str, bytes]) -> list[str]:
+    """The settings of an interrupted change that the catalog has from a later one."""
+    ours = {op.name: op.value for op in unsent}
+    return [name for name in ours if _date(theirs, name) > _date(ours, name)]
+
+
 def due(sent: Sequence[Set], theirs: Mapping[str, bytes]) -> tuple[list[Set], list[str]]:
     """The ops that undo nothing in the catalog, and the names of the settings that would."""
     ours = {op.name: op.value for op in sent}

@@ -31,16 +31,16 @@ class ReplicaCaller(Caller):
         headers: Mapping[str, str] | None = None,
         **options: Any,
     ) -> AsyncIterator[Reply]:
-        url, token = self._moved.get(url, url), self._signed_catalog.config.token
+        present, token = self._moved.get(url, url), self._signed_catalog.config.token
         async with AsyncExitStack() as stack:
             try:
                 weak = super().open(url, path, body, headers=headers, **options)
                 reply = await stack.enter_async_context(weak)
             except HttpError as error:
-                if error.status == 403 and url not in self._confirmed:
+                if error.status == 403 and present not in self._confirmed:
                     known = await current(client_config(self._signed_catalog, token))
                     self._confirmed = {it.url for it in known.replicas}
-                if error.status != 403 or url not in self._confirmed:
+                if error.status != 403 or present not in self._confirmed:
                     raise
                 headers = {**(headers or {}), "Authorization": f"Bearer {token}"}
                 whole = super().open(url, path, body, headers=headers, **options)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from statistics import median_high
 
 import msgspec
 
@@ -128,6 +129,14 @@ def assess(
 ) -> Health:
     known = [answer for answer in answers if isinstance(answer, Status)]
     newest = max((it.version for it in known if it.role != "signer"), default=None)
+    # This machine's clock may be slow. A mirror may lie, so the mirrors' middle date counts.
+    dates = [
+        it.dated
+        for (role, _), it in zip(peers, answers, strict=True)
+        if role == "authority" and isinstance(it, Status)
+    ]
+    middle = median_high([it.dated for it in known if it.role == "mirror"] or [0])
+    now = max(now, max(dates, default=middle) / 1000)
     nodes, warnings = [], []
     for (role, peer), answer in zip(peers, answers, strict=True):
         nodes.append(node := NodeHealth(peer.name or peer.url, role, peer.region, peer.url))

@@ -15,6 +15,7 @@ WRITE = "/v1/write"  # Write; frames: WORKING... while it makes progress, an OUT
 NO_ROOM = 507  # the status of an upload that a replica's disk does not take
 VOUCH = "/v1/vouch"  # POST, to one replica: an operator's word that its disk has lost nothing
 SETTINGS = "/v1/settings"  # GET, of the leader; the values of the group `cluster`, by name
+TOKENS = "/v1/tokens"  # the same, of the group `tokens`
 MISSING = "/v1/missing"  # GET, of one replica; Missing
 
 WORKING, OUTCOME = b"WO"
