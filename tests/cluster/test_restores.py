@@ -281,6 +281,19 @@ def test_an_unconfirmed_write_that_is_lost_with_its_leaders_disk_raises_no_alarm
     assert not any("ALARM" in warnings(cluster, name) for name in names)
 
 
+def test_versions_rise_through_restores_in_quick_succession(backed_up, backup):
+    cluster, versions = backed_up(), []
+    for lost in ((), (), (M,)):
+        cluster.cut_power(A)
+        cluster.wipe(A, *lost)
+        on_replica(cluster, "restore", backup, *(f"--without={name}" for name in lost))
+        cluster.up()
+        versions.append(publish(cluster, [upload("next", f"1.{len(versions)}")]).version)
+        healthy(cluster, M, versions[-1])
+        assert versions == sorted(versions)
+        fetch(cluster, "good")
+
+
 def test_a_renewed_root_hides_no_mirrors_revocation(backed_up):
     cluster = backed_up()
     put_back = copy_disk(cluster, A)

@@ -1,5 +1,6 @@
 """Starting a new history on one stopped replica, from every catalog that is left."""
 
+import asyncio
 import shutil
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, closing
@@ -27,7 +28,7 @@ from keelmirror.node.server import sole_use
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.tokens import auditing_token
-from keelmirror.verify.forks import REPAIR_MARGIN
+from keelmirror.verify.forks import REPAIR_MARGIN, VERSIONS_PER_MS
 from keelmirror.verify.leaves import AuditEvent, setting_key
 from keelmirror.verify.records import Record
 from keelmirror.wire.http import Caller
@@ -102,9 +103,8 @@ async def rebuild(
         alarm, seen = Alarm(config), [gathering.highest_index()]
         for copy in copies:
             seen += copy.view().version, position_of(copy.view()).index
-        # Clients may have seen more than any node still has, but not a thousand beats a second.
-        start = max(
-            SYSTEM.wall(), max(seen) + REPAIR_MARGIN, (alarm.cause.index if alarm.cause else 0) + 1
+        start = await _first_version(
+            max(max(seen) + REPAIR_MARGIN, alarm.cause.index + 1 if alarm.cause else 0)
         )
         result = Repaired(version=start, unused=gathering.unused())
         merged = _merge_all(config, copies, result)
@@ -115,6 +115,17 @@ async def rebuild(
         _install(config, merged, Position(start, start))
         alarm.clear()
         return result
+
+
+async def _first_version(least: int) -> int:
+    """That of the present time, so that a later restore, which may see no catalog, starts higher.
+
+    Just after another restore the margin is ahead of that, and is waited out. More than twice the
+    margin means a wrong clock, here or earlier.
+    """
+    if 0 < (ahead := least - VERSIONS_PER_MS * SYSTEM.wall()) <= 2 * REPAIR_MARGIN:
+        await asyncio.sleep(ahead / VERSIONS_PER_MS / 1000)
+    return max(VERSIONS_PER_MS * SYSTEM.wall(), least)
 
 
 def _merge_all(config: NodeConfig, copies: list[CatalogWriter], result: Repaired) -> View:

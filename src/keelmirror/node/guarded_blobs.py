@@ -233,7 +233,7 @@ class GuardedBlobStore:
         view = self.signed_catalog.view()
         if not begun:
             return bool(next(islice(view.tombstones(since), FLOOD, None), None))
-        # Newest first and only while they are kept: a restore skips 10**12 versions.
+        # Newest first and only while they are kept: a restore skips 10**13 versions.
         records = takewhile(bool, map(view.record_of, range(view.version, since, -1)))
         return sum(len(record.doubts) for record in records if record) > FLOOD * DOUBT_BYTES
 

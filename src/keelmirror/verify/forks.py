@@ -7,8 +7,9 @@ from keelmirror.verify.leaves import Packed
 from keelmirror.verify.records import Record
 
 # A repair or a restore starts this far above every version that a node has, and at no less than
-# its date in milliseconds. Writes alone never take a version to its date.
-REPAIR_MARGIN = 1_000_000
+# the version of its date. Writes alone never take a version that far.
+REPAIR_MARGIN = 160_000
+VERSIONS_PER_MS = 16  # so the margin is 10 s, and a Count lasts until the year 2109
 
 
 class Fork(Packed, frozen=True):
@@ -17,9 +18,11 @@ class Fork(Packed, frozen=True):
 
     @classmethod
     def of(cls, head: Statement, other: Statement, signers: tuple[bytes, ...]) -> "Fork":
+        version, dated = max(head.version, other.version), min(head.dated, other.dated)
+        # The date in milliseconds is out of reach until a restore, and any release's repair has it.
+        of_date = dated if version < dated else VERSIONS_PER_MS * dated
         # Half, since a client may have seen versions that no node still has.
-        jumped = max(head.version, other.version) + REPAIR_MARGIN // 2
-        return cls(max(jumped, min(head.dated, other.dated)), signers)
+        return cls(max(version + REPAIR_MARGIN // 2, of_date), signers)
 
 
 class Suspicion(Packed, frozen=True):
