@@ -7,6 +7,7 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.client.roster import current
 from keelmirror.client.writer import Writer
 from keelmirror.config import Peer
 from keelmirror.trust.tokens import auditing_token
@@ -158,6 +159,12 @@ def test_a_node_writes_to_a_leader_at_another_replicas_former_address(make_clust
             assert writer.config.authorities == (peer,)
 
     asyncio.run(write())
+
+
+def test_a_mirror_at_a_replicas_address_has_no_vote(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    config = replace(cluster.admin_config, authorities=cluster.admin_config.mirrors)
+    assert not asyncio.run(current(config, 60)).replicas
 
 
 def test_an_old_list_of_the_replicas_only_says_whom_to_ask_first(make_cluster):

@@ -180,8 +180,8 @@ class Poll:
             )
         except HttpError as error:
             if error.status == 404:  # a replica of 0.3.0 or earlier
-                self._old_release = True
-                return SignedRoster(await self._ask_old(url), [])
+                roster, self._old_release = await self._ask_old(url), True
+                return SignedRoster(roster, [])
             raise
         with suppress(BadAnswer):  # as after a restore that lacks a root
             self._root = self._root.follow(said.roots)
@@ -198,6 +198,8 @@ class Poll:
             if error.status == 404:
                 return Roster()
             raise
+        if not said.key:
+            raise BadAnswer("it is no replica")  # such as a mirror at one's former address
         listed = {name: at for at, name in said.peers}
         if url not in listed.values():  # the configuration names proxies
             return Roster()
