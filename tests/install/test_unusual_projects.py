@@ -19,6 +19,7 @@ from tests.support.odd_tarballs import END, member
 from tests.support.packages import npm_tarball, wheel
 from tests.support.python_projects import LINUX, PythonProject, publish_wheels
 from tests.support.stores import tree
+from tests.support.tools import VENV
 
 NO_SCRIPTS = "--ignore-scripts"
 
@@ -294,3 +295,73 @@ def test_a_tar_among_the_fixtures_is_no_part_of_the_package(site, app):
     depend_on(app, **{app.name: "1"})
     app.keel("install", NO_SCRIPTS)
     assert (app.project / "node_modules" / app.name / "last.js").exists()
+
+
+@pytest.mark.parametrize("has_pip", [False, True])
+def test_no_module_of_the_project_stands_in_for_pythons(it, has_pip):
+    if has_pip:
+        it.plain(sys.executable, "-m", "venv", it.venv)
+    for name in ("venv", "pip", "json"):
+        it.write(f"{name}.py", "open('ran', 'w')")
+    it.require("leaf")
+    it.plain(VENV / "bin/keel", "install", NO_SCRIPTS)
+    assert "leaf-1.0" in it.installed() and not (it.project / "ran").exists()
+
+
+def test_without_scripts_no_dependency_goes_unjudged(it):
+    it.lock_editable()
+    it.require("-e .", "a-over==1.0")
+    said = it.keel("install", NO_SCRIPTS, "-r", "requirements.txt", code=1).stderr
+    assert "z-under, which is not pinned" in said
+
+
+def test_an_environment_that_uv_does_not_manage_is_left_alone(it):
+    it.lock("leaf")
+    it.write(
+        "pyproject.toml",
+        (it.project / "pyproject.toml").read_text() + "[tool.uv]\nmanaged = false\n",
+    )
+    assert it.keel("install", code=None).returncode and not it.installed()
+
+
+def test_a_members_leftover_lockfile_does_not_count(app):
+    (app.project / "packages/lib/package-lock.json").write_text("{}")
+    said = app.keel("install", NO_SCRIPTS, "packages/lib", code=None).stderr
+    assert f"the lockfile is that of {app.project}" in said
+
+
+@pytest.mark.parametrize("installer", ["pnpm"])
+def test_a_members_link_to_the_workspace_goes_without_a_receipt(app):
+    app.keel("install", NO_SCRIPTS)
+    (link := app.project / "packages/lib/node_modules/app").symlink_to("../../..")
+    app.keel("install", NO_SCRIPTS)
+    assert not link.is_symlink()
+
+
+def test_without_scripts_no_wheel_from_an_address_stays_unjudged(it):
+    it.publish(path := wheel(it.dist, it.name, "1.0.0"))
+    it.require(f"{it.serve(it.dist)}/{path.name}")
+    it.keel("install")
+    it.revoke()
+    assert "may not be from the locked file" in it.keel("install", NO_SCRIPTS, code=1).stderr
+
+
+@pytest.mark.parametrize("installer", ["pnpm10"])
+def test_an_edited_patch_changes_nothing(app):
+    patch = "diff --git a/new.js b/new.js\nnew file mode 100644\n--- /dev/null\n+++ b/new.js\n"
+    (app.project / "plain.patch").write_text(f"{patch}@@ -0,0 +1 @@\n+one\n")
+    with open(app.project / "pnpm-workspace.yaml", "a") as file:
+        file.write("patchedDependencies: {plain@1.0.0: plain.patch}\n")
+    lock(app)
+    assert "no plain registry package" in app.keel("install", NO_SCRIPTS).stderr
+    (app.project / "plain.patch").write_text(f"{patch}@@ -0,0 +1 @@\n+two\n")
+    assert app.keel("install", NO_SCRIPTS, code=None).returncode
+    assert [*app.project.glob("node_modules/.pnpm/plain@*/node_modules/plain/new.js")]
+
+
+def test_a_former_members_package_is_not_called_removed(app):
+    app.keel("install", NO_SCRIPTS)
+    with edited(app.project / "package.json") as manifest:
+        del manifest["workspaces"]
+    assert app.keel("install", NO_SCRIPTS, "--json").json["removed"] == []
+    assert (app.project / "packages/lib/node_modules/shared").exists()

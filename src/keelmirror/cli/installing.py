@@ -197,7 +197,7 @@ def _run(argv: list[str], reason: str, env: dict[str, str], folder: str) -> None
     from keelmirror.cli.report import Failure, note
 
     note(f"keel: {reason}, so running `{shlex.join(argv)}`")
-    command = [sys.executable, "-m", "keelmirror", "run", "--", *argv]
+    command = [sys.executable, "-P", "-m", "keelmirror", "run", "--", *argv]
     variables = env | _absolute_settings()
     if code := subprocess.call(command, cwd=folder, env=variables, stdout=sys.stderr):
         raise Failure(f"`{shlex.join(argv)}` failed", code if code > 0 else 128 - code)

@@ -15,13 +15,11 @@ PNPM_LOCK = "pnpm-lock.yaml"
 
 
 def plan_install(request: InstallRequest) -> Layout | None:
-    for root in (request.folder, *request.folder.parents):
+    for root in (NpmProject(request.folder).root, request.folder):  # a workspace's outranks its own
         if found := [name for name in (*NPM_LOCKS, PNPM_LOCK) if (root / name).exists()]:
             break
     else:
         return None
-    if root != request.folder and NpmProject(request.folder).root != root:
-        return None  # that lockfile is another project's
     request.lock(root / "node_modules")
     project = JsProject(request, root)
     kind: type[NpmLayout | PnpmLayout]

@@ -82,7 +82,8 @@ class ExistingTree:
         self._new.digests[_key(archive)] = digest
 
     def dropped(self) -> list[str]:
-        gone = (unit for unit in self._old.units if unit not in self._units)
+        updated = tuple(f"{it}/" for it in self._modules)
+        gone = (it for it in self._old.units if it not in self._units and it.startswith(updated))
         return [unit for unit in gone if os.path.lexists(f"{self._base}/{unit}")]
 
     def update(
@@ -141,7 +142,10 @@ class ExistingTree:
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
         if entry.is_symlink():
-            return path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry)
+            if path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry):
+                return True
+            member = os.path.relpath(os.path.realpath(entry), self._base)
+            return os.path.normpath(f"{member}/node_modules") in self._modules
         if entry.is_file():
             return "/.bin/" in path and _is_shim(entry)
         if path in self._old.units:

@@ -100,6 +100,15 @@ class PnpmProject:
             "*" if settings.get("shamefully-hoist") else settings.get("public-hoist-pattern")
         )
 
+    def patches(self) -> dict[str, str]:
+        """Each one's hash, as the lockfile has it. Empty if its file is missing."""
+        found = {}
+        for key, name in table(self.settings.get("patched-dependencies")).items():
+            text = read_text(it) if os.path.isfile(it := self._project.root / str(name)) else None
+            content = (text or "").replace("\r\n", "\n").encode(errors="replace")
+            found[key] = "" if text is None else hashlib.sha256(content).hexdigest()
+        return found
+
     def is_version(self, wanted: object) -> bool:
         return not wanted or satisfies(self.version, str(wanted), True)
 
@@ -173,8 +182,11 @@ class PnpmProject:
             ),
         }
         pairs["patchedDependencies"] = (
-            set(table(document.get("patchedDependencies"))),
-            set(table(self.settings.get("patched-dependencies"))),
+            {
+                key: table(it).get("hash", it)
+                for key, it in table(document.get("patchedDependencies")).items()
+            },
+            self.patches(),
         )
         for name, (was, now) in pairs.items():
             if was != now:

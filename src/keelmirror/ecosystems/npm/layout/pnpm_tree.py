@@ -71,7 +71,7 @@ class PnpmLayout(Layout):
             project,
             PnpmPlan,
             self._lock,
-            (pnpm.settings, pnpm.version, pnpm.kinds, pnpm.patterns),
+            (pnpm.settings, pnpm.version, pnpm.kinds, pnpm.patterns, pnpm.patches()),
             lambda: PnpmPlanner(project, pnpm, as_node_decodes(self._lock)).plan(),
         )
         self._slots = plan.slots

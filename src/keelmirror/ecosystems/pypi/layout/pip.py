@@ -37,10 +37,12 @@ if TYPE_CHECKING:
 
 def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     root, interpreter, is_new = _choose_environment(request)
-    commands = [(interpreter.executable, "-m", "venv", "--without-pip", str(root))] * is_new
+    # A plain `-m` would take a module of the project's for venv or pip.
+    commands = [(interpreter.executable, "-Im", "venv", "--without-pip", str(root))] * is_new
     python = f"{root}/bin/python"
     has_pip = not is_new and any(root.glob("lib/*/site-packages/pip"))
-    pip = (python, "-m", "pip") if has_pip else ("pip", "--python", python)
+    has_pip &= (root / "bin/pip").is_file()
+    pip = (python, f"{root}/bin/pip") if has_pip else ("pip", "--python", python)
     arguments = ["install", *_requirement_arguments(request, files)]
     arguments += {True: ["--compile"], False: ["--no-compile"], None: []}[request.bytecode]
     arguments += ["--only-binary=:all:"] * request.ignore_scripts
@@ -123,6 +125,10 @@ class PipLayout(PythonLayout):
         compiles = inputs.compiles if request.bytecode is None else request.bytecode
         super().__init__(request, files[0], environment, style, fallback, compiles)
         self.left_to_installer.update(inputs.others)
+        urls = [it.partition("#")[0] for it in inputs.others if "://" in it]
+        for old in environment.installed.values() if urls and request.ignore_scripts else ():
+            if any(url in old.read("direct_url.json") for url in urls):  # a bare URL has no name
+                self.left_to_installer.add(old.name)
         self.places, self._doubts = inputs.places, list[NeedsInstaller]()
         self._lacking: set[str] = set()  # pins of which the catalog has no file that will do
         self._versions = {name: pin.version for name, pin in inputs.pins.items()}
@@ -211,9 +217,14 @@ class PipLayout(PythonLayout):
                 if not holds(text.partition(";")[2], values):
                     continue
                 if not (needed := parse_dependency(text)):
-                    raise NeedsInstaller(f"{name} needs {text[:80]}, which is no version")
+                    doubt = f"{name} needs {text[:80]}, which is no version"
+                    if self.request.ignore_scripts:
+                        raise KeelError(
+                            f"{doubt}, and --ignore-scripts cannot keep pip from building it"
+                        )
+                    raise NeedsInstaller(doubt)
                 found = self._versions.get(needed.name)
-                if not found and self.left_to_installer:
+                if not found and self.left_to_installer and not self.request.ignore_scripts:
                     continue  # pip runs anyway, and a source tree may be that very package
                 if not found or not allows(needed.specifiers, found):
                     wanted = needed.name + needed.specifiers.strip()

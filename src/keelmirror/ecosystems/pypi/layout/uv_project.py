@@ -58,6 +58,8 @@ class UvProject:
     def check_settings(self) -> None:
         if "project" in self._own and not self._own["project"].get("name"):
             raise NeedsInstaller("the project has no name")
+        if self._settings.get("managed") is False:
+            raise NeedsInstaller("uv's setting managed is off")
         for key, value in self._settings.items():
             if value not in (False, "false", "0", []) and not _HARMLESS.fullmatch(key):
                 raise NeedsInstaller(f"uv's setting {key} is set")

@@ -1,0 +1,8 @@
+# install-member-uses-leftover-lockfile
+
+- **Found by:** an independent tester of `keel install`
+- **How it showed:** In a workspace's member, its own old lockfile was installed.
+- **Cause:** The nearest lockfile counted.
+- **Fix:** The workspace's comes first.
+- **Test:** `tests/install/test_unusual_projects.py::test_a_members_leftover_lockfile_does_not_count`. Not seen to fail without the fix. The tester's own case now passes.
+- **Cost:** Each install looks for a workspace above it. Not measured.

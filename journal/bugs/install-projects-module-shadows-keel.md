@@ -1,0 +1,8 @@
+# install-projects-module-shadows-keel
+
+- **Found by:** an independent tester of `keel install`
+- **How it showed:** A project's `json.py` made keel crash before its scripts.
+- **Cause:** `python -m keelmirror run` was started in the project's folder.
+- **Fix:** It starts with `-P`.
+- **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Not seen to fail without the fix. The tester's own case now passes.
+- **Cost:** None known.
