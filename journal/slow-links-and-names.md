@@ -37,7 +37,7 @@ Not changed: the aiohttp clients in an agent or a command, which reach third par
 ## A suspended command
 
 The lock of the trusted state now has the command's timeout. Going on without saving the beat would break P1, so the command exits 1 and names the cause.
-The locks of the cache of files have no deadline yet, so load-stopped-command-blocks-the-home is only partly fixed.
+The locks of the cache of files are awaited for 2 s, once. A command then does without caching, as on a full disk.
 
 ## Still open: a short surge
 

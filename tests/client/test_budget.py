@@ -11,6 +11,7 @@ from keelmirror.agent.caches import _VETTED as VETTED
 from keelmirror.client.budget import Budget, Unit
 from keelmirror.client.cache import Cache
 from keelmirror.client.client import Client
+from keelmirror.disk import locked
 from keelmirror.ecosystems.targets import parse_target
 from tests.support.faults import SmallDisk
 from tests.support.packages import wheel
@@ -104,3 +105,15 @@ def test_files_read_in_a_burst_outlast_those_that_were_not(tmp_path, reopened):
     assert cache.store.missing(dict(used)) == []
     assert len(cache.store.missing(dict(unused))) == len(unused)
     cache.close()
+
+
+@pytest.mark.parametrize("lock", ["lock", "spool.lock"])
+def test_a_command_that_keeps_the_caches_lock_costs_others_only_the_caching(
+    shared_cluster, tmp_path, lock
+):
+    first, *files = publish(shared_cluster, tmp_path, f"a-{lock}-x", [3 * MB, 100, 3 * MB]).items()
+    home, out = tmp_path / "home", tmp_path / "out"
+    shared_cluster.keel("fetch", first[0], "--to", out, home=home)
+    with locked(home / "blobs" / lock):  # as a suspended command does
+        shared_cluster.keel("fetch", first[0], *dict(files), "--to", out, home=home, timeout=120)
+    assert all((out / path.name).read_bytes() == path.read_bytes() for _, path in files)

@@ -5,8 +5,9 @@ The file names the current index, and carries the epoch.
 
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from keelmirror.blobs.index import Index
@@ -18,16 +19,26 @@ FORMAT = 1
 
 
 class SharedState:
-    """`fill` is given the empty index that replaces a damaged one."""
+    """`fill` is given the empty index that replaces a damaged one.
+
+    With `patience`, a wait for a lock ends after so many seconds in an OSError.
+    """
 
     def __init__(
-        self, folder: Path, packs: PackFiles, fill: Callable[[Index], None], *, durable: bool
+        self,
+        folder: Path,
+        packs: PackFiles,
+        fill: Callable[[Index], None],
+        *,
+        durable: bool,
+        patience: float | None = None,
     ) -> None:
         self.folder, self._packs, self._fill, self._durable = folder, packs, fill, durable
         self._path = f"{folder}/state"
         self.seen = b""  # the epoch that this process has caught up with
         self.index: Index | None = None
         self._holder: int | None = None  # the thread that has the lock
+        self._patience, self._stuck = patience, set[str]()  # the locks that were last not to be had
 
     def close(self) -> None:
         if self.index:
@@ -45,11 +56,25 @@ class SharedState:
             os.close(fd)
 
     @contextmanager
+    def named_lock(self, name: str) -> Iterator[None]:
+        """Its holder may be a suspended process, so a lock is not awaited in vain twice."""
+        deadline = None if self._patience is None else time.monotonic() + self._patience
+        with ExitStack() as stack:
+            try:
+                wait = name not in self._stuck
+                stack.enter_context(locked(self.folder / name, wait=wait, deadline=deadline))
+            except BlockingIOError as error:
+                self._stuck.add(name)
+                raise OSError(error.errno, "another process keeps it locked") from None
+            self._stuck.discard(name)
+            yield
+
+    @contextmanager
     def lock(self) -> Iterator[None]:
         if self._holder == threading.get_ident():
             yield
             return
-        with locked(self.folder / "lock"):
+        with self.named_lock("lock"):
             self._holder = threading.get_ident()
             try:
                 yield

@@ -23,7 +23,7 @@ from keelmirror.blobs.packs import HEADER, INLINE_LIMIT, Bytes, PackFiles
 from keelmirror.blobs.rebuild import HEX_DIGEST, index_pack, own_files
 from keelmirror.blobs.spool import DiskTrouble, Spool, naming_disk_trouble, remove_abandoned
 from keelmirror.blobs.state import SharedState
-from keelmirror.disk import locked, sync_folder
+from keelmirror.disk import sync_folder
 from keelmirror.errors import Damaged
 
 __all__ = ["INLINE_LIMIT", "BlobStore", "DiskTrouble", "Scrubbed", "Spool", "Usage"]
@@ -72,11 +72,17 @@ class BlobStore:
 
     With `durable`, a write is on disk when it returns. With a `budget` in bytes, the store is a
     cache, which also shrinks to leave `reserve` bytes of the disk free. Any method raises
-    DiskTrouble if the disk is full or failing.
+    DiskTrouble if the disk is full or failing, or if a lock is not had within `patience` seconds.
     """
 
     def __init__(
-        self, folder: Path, *, durable: bool, budget: int | None = None, reserve: int = 0
+        self,
+        folder: Path,
+        *,
+        durable: bool,
+        budget: int | None = None,
+        reserve: int = 0,
+        patience: float | None = None,
     ) -> None:
         self.folder = folder
         self._durable = durable
@@ -84,7 +90,9 @@ class BlobStore:
         self._room, self._room_until = 0, 0.0
         self._pack_limit = min(PACK_LIMIT, budget // PACKS_PER_BUDGET) if budget else PACK_LIMIT
         self._packs = PackFiles(folder, durable=durable)
-        self._state = SharedState(folder, self._packs, self._fill, durable=durable)
+        self._state = SharedState(
+            folder, self._packs, self._fill, durable=durable, patience=patience
+        )
         self._compared: Index | None = None  # the one that has been compared with every pack
 
     def close(self) -> None:
@@ -245,7 +253,7 @@ class BlobStore:
         with naming_disk_trouble(self.folder):
             self._state.make_folder()
             folder.mkdir(0o700, exist_ok=True)
-            with locked(folder.with_suffix(".lock")):
+            with self._state.named_lock("spool.lock"):
                 remove_abandoned(folder)
                 return Spool(folder, digest, size, self._keep)
 
@@ -306,7 +314,7 @@ class BlobStore:
         if not self._state.index:
             return
         with self._state.writing() as index:
-            with suppress(FileNotFoundError), locked(self.folder / "spool.lock"):
+            with suppress(FileNotFoundError), self._state.named_lock("spool.lock"):
                 remove_abandoned(self.folder / "spool")
             if self._durable:  # first what takes no room, since the disk may be full
                 self._drop(index, [row for row in self._find(digests) if row])

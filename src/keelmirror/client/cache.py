@@ -23,6 +23,7 @@ Progress = Callable[[int, int], None]  # more files, and more bytes
 
 _READ_BYTES = 1 << 18
 _TOUCH_SECONDS = 1.0
+_LOCK_SECONDS = 2.0  # after which a command does without caching
 
 
 def _is_intact(path: Path, digest: bytes) -> bool:
@@ -57,7 +58,11 @@ class Cache:
     def __init__(self, home: Path, cache_bytes: int) -> None:
         self._budget = budget = Budget(home, cache_bytes)
         self.store = BlobStore(
-            home / "blobs", durable=False, budget=max(budget.for_files(), 1), reserve=budget.reserve
+            home / "blobs",
+            durable=False,
+            budget=max(budget.for_files(), 1),
+            reserve=budget.reserve,
+            patience=_LOCK_SECONDS,
         )
         self._used: set[bytes] = set()  # of which the store has not heard yet
         self._touch_due = 0.0
