@@ -82,5 +82,4 @@ A receipt could be saved after the lock was released. The last steps now run und
 
 ## Still open
 
-`--ignore-scripts` is refused if a wheel that keel has read names a dependency by its address. If the install goes to pip before keel has read the wheels, pip still builds that dependency.
 An installed wheel from a local path now refuses that option, where it was uninstalled. It should stay, which needs a receipt for it.

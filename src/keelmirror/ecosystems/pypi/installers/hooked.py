@@ -19,6 +19,7 @@ _CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
 _PIP_BUILDS = r"/pip-ephem-wheel-cache-[a-z0-9_]{8}/|/run/caches/.*/pip/wheels/"
 _BUILT = "keel_build"  # as `holdings` reads it
+_NO_BUILDS = "KEEL_PIP_NO_BUILDS"  # which `keel install --ignore-scripts` sets
 
 
 def _converse(
@@ -57,6 +58,8 @@ def hook(name: str) -> None:
     if answer["watch"]:
         _watch_archives(answer["env"])
         _mark_builds()
+        if os.environ.get(_NO_BUILDS):
+            sys.addaudithook(_refuse_builds)
     return None
 
 
@@ -104,6 +107,12 @@ def allow_pip_library() -> None:
     """Let pip's parser serve a program that uses pip as a library."""
     if os.environ.get(PIP_TRIPWIRE, "").startswith("refused"):
         os.environ[PIP_TRIPWIRE] = os.environ.get(PIP_TRIPWIRE + launcher.KEPT, "")
+
+
+def _refuse_builds(event: str, arguments: tuple[Any, ...]) -> None:
+    """pip starts its own Python for each step of a build, and for nothing else."""
+    if event == "subprocess.Popen" and arguments[0] == sys.executable:
+        raise OSError("a dependency has to be built, which --ignore-scripts forbids")
 
 
 def _mark_builds() -> None:

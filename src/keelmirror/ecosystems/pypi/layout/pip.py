@@ -46,8 +46,10 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     arguments = ["install", *_requirement_arguments(request, files)]
     arguments += {True: ["--compile"], False: ["--no-compile"], None: []}[request.bytecode]
     arguments += ["--only-binary=:all:"] * request.ignore_scripts
-    builds = partial(unavoidable_build, request, files, root, interpreter)
-    fallback = Fallback([*commands, (*pip, *arguments)], builds if request.ignore_scripts else None)
+    fallback = Fallback([*commands, (*pip, *arguments)])
+    if request.ignore_scripts:  # --only-binary does not hold for what a wheel needs by its address
+        builds = partial(unavoidable_build, request, files, root, interpreter)
+        fallback = Fallback(fallback.commands, builds, {"KEEL_PIP_NO_BUILDS": "1"})
     request.lock(root)
     finish_removal(root)
     with fallback.on_doubt():
@@ -217,12 +219,7 @@ class PipLayout(PythonLayout):
                 if not holds(text.partition(";")[2], values):
                     continue
                 if not (needed := parse_dependency(text)):
-                    doubt = f"{name} needs {text[:80]}, which is no version"
-                    if self.request.ignore_scripts:
-                        raise KeelError(
-                            f"{doubt}, and --ignore-scripts cannot keep pip from building it"
-                        )
-                    raise NeedsInstaller(doubt)
+                    raise NeedsInstaller(f"{name} needs {text[:80]}, which is no version")
                 found = self._versions.get(needed.name)
                 if not found and self.left_to_installer and not self.request.ignore_scripts:
                     continue  # pip runs anyway, and a source tree may be that very package

@@ -2,7 +2,7 @@
 
 import os
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -41,6 +41,7 @@ class Fallback(NamedTuple):
     commands: Sequence[tuple[str, ...]]
     # With --ignore-scripts: what the commands could still build, if anything.
     unavoidable_build: Callable[[], str | None] | None = None
+    env: Mapping[str, str] = {}
 
     def because(self, reason: str) -> list[InstallerCommand]:
         if self.unavoidable_build and (cause := self.unavoidable_build()):
@@ -49,7 +50,7 @@ class Fallback(NamedTuple):
                 f" keep it from running a build: {cause}"
                 "\nnext: change either of those, or leave out --ignore-scripts"
             )
-        return [InstallerCommand(argv, reason) for argv in self.commands]
+        return [InstallerCommand(argv, reason, self.env) for argv in self.commands]
 
     @contextmanager
     def on_doubt(self) -> Iterator[None]:

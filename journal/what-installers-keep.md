@@ -1,0 +1,14 @@
+# What installers keep, and what they would build
+
+A tester of the fixes to `keel install` found more places where keel's imitation of an installer was wrong.
+
+## pip without builds
+
+`--only-binary=:all:` does not hold for a dependency that a wheel names by its address.
+
+| Option | |
+|---|---|
+| Refuse when keel reads such a wheel | The first fix. It missed every install that goes to pip before keel has read the wheels, and refused addresses of wheels |
+| Refuse every hand-over to pip | It would refuse all unpinned requirements. Not built |
+| `pip install --dry-run` first | That builds too, for the metadata. Not built |
+| **Refuse inside pip** | keel's hook is there already. Each step of a build is a child of pip's own Python, so an audit hook raises at the first |
