@@ -1,11 +1,15 @@
 """After a replica is replaced, nodes whose node.toml still names the old machine."""
 
 import time
+from unittest.mock import Mock
+
+import pytest
 
 from keelmirror.authority.links import LEARN_SECONDS
+from keelmirror.cluster.operations import operating
 from tests.support.authority import healthy, status, warnings
 from tests.support.cluster import eventually
-from tests.support.operating import admin, write_and_install
+from tests.support.operating import admin, token, write_and_install
 from tests.support.packages import wheel
 
 
@@ -130,3 +134,42 @@ def test_a_restore_that_was_set_aside_hides_no_later_replacement(make_cluster, t
     cluster.wipe(first)
     admin(cluster, "replace-replica", first, "--url", cluster.spare_url())
     healthy(cluster, first)
+
+
+def test_an_issued_file_and_a_signer_follow_replicas_that_have_all_moved(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1, signers=1, max_age=10)
+    token(cluster, "issue", "on-call", "--scope", "revoke", "--out", file := tmp_path / "file.toml")
+    for number, name in enumerate(cluster.names("authority")):
+        eventually(lambda: not cluster.status()["warnings"], 120)
+        if number == 2:  # the file's last address is of no use either
+            cluster.stop(name)
+            cluster.revoke(f"sha256:{'1' * 64}", "--timeout", "120", config=file)
+        replaced_unannounced(cluster, name)
+    cluster.revoke(f"sha256:{'2' * 64}", "--timeout", "120", config=file)
+    old = cluster.token
+    token(cluster, "withdraw", "client", "-y")
+    eventually(lambda: cluster.get("signer-0", "/v1/status")[0] == 200, 120)
+    eventually(lambda: cluster.get("signer-0", "/v1/status", old)[0] == 401, 120)
+
+
+def test_an_interrupted_replacement_is_dropped_if_it_would_end_the_majority(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    eventually(lambda: not cluster.status()["warnings"], 120)
+    with pytest.raises(KeyboardInterrupt), operating(cluster.folder, None, 60) as operator:
+        operator.finish = Mock(side_effect=KeyboardInterrupt)  # once the change is stored
+        operator.replace_replica("authority-0")
+    cluster.kill("authority-1")
+    assert "is dropped" in admin(cluster, "renew-root", "--timeout", "60", code=1).stderr
+    write_and_install(cluster)
+    admin(cluster, "renew-root", "--timeout", "60")
+
+
+def test_the_only_replicas_token_can_be_replaced(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    cluster.publish(wheel(tmp_path, "kept"))
+    old = cluster.node_config("authority-0").token
+    token(cluster, "withdraw", "node:authority-0", "-y")
+    cluster.restart("authority-0")
+    eventually(lambda: cluster.get("mirror-0", "/v1/status", old)[0] == 401)
+    write_and_install(cluster)
+    cluster.keel("fetch", "pkg:pypi/kept@1.0", "--to", "out")

@@ -2,6 +2,7 @@
 
 import tomllib
 
+from tests.incident.test_webhook import receiving
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
 
@@ -28,3 +29,15 @@ def test_its_interrupted_change_undoes_no_later_one(make_cluster):
     record.write_bytes(older)
     assert "later second-person" in admin(cluster, "resend", code=1).stderr
     assert cluster.keel("log", "--json").json["events"][0]["detail"].endswith("above: 1")
+
+
+def test_its_new_key_opens_a_later_webhook(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    with receiving() as receiver:
+        cluster.keel("webhook", "add", "chat", receiver.url, "--dir", cluster.folder)
+        record.write_bytes(older)
+        admin(cluster, "rotate-key", "authority-0")
+        cluster.restart("authority-0")
+        cluster.revoke(f"sha256:{'3' * 64}")
+        eventually(lambda: "3" * 64 in str(receiver.messages()), 120)

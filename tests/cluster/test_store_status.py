@@ -32,3 +32,14 @@ def test_a_slow_clock_hides_no_mirror_that_lags():
     answers = [status("a", "authority", 9000), status("m", "mirror", 8800)]
     peers = [(it.role, Peer("http://127.0.0.1:1", it.name)) for it in answers]
     assert assess(peers, answers, 90, 8000).warnings == ["m lags: its beat is 200 s old"]
+
+
+def test_one_name_for_two_buckets_is_not_up_to_date():
+    def status(name, state, place):
+        said = {"stores": {"eu": True}, "places": [place]}
+        return Status(name, "authority", "", True, 1, 1, 0, 1 << 50, state, "a", **said)
+
+    answers = [status("a", "leader", "old"), status("b", "follower", "new")]
+    peers = [("authority", Peer("http://127.0.0.1:1", it.name)) for it in answers]
+    health = assess(peers, answers, 90, time.time())
+    assert "up to date" not in "\n".join(_lines(health, True)) and health.warnings

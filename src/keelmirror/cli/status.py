@@ -10,7 +10,7 @@ from keelmirror.cli.members import current_config
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, count, finish, say, table
 from keelmirror.errors import Cause, inert
-from keelmirror.node.health import Health, survey
+from keelmirror.node.health import STORES_DIFFER, Health, survey
 
 
 @click.command()
@@ -63,9 +63,8 @@ def _stores(health: Health) -> list[str]:
     names = sorted({name for node in health.nodes for name in node.stores})
     backlog = max(node.store_backlog for node in health.nodes)
     work = f"At least {count(backlog, 'blob')} to go." if backlog else "They are up to date."
-    replicas = [node for node in health.nodes if node.role == "authority" and not node.error]
     # Only the leader compares the stores with the catalog, and only those that it names.
-    if not (backlog or (health.leader and all(sorted(it.stores) == names for it in replicas))):
+    if not (backlog or (health.leader and STORES_DIFFER not in health.warnings)):
         work = "It is not known whether they have every file."
     whole = all(all(node.stores.values()) for node in health.nodes)
     return [f"Object stores: {inert(', '.join(names))}.{f' {work}' * whole}"] if names else []

@@ -33,6 +33,7 @@ RETRY_SECONDS = 0.1
 REFRESH_SECONDS = 1
 BRIEF_SECONDS = 2
 MIRROR_SECONDS = 2
+MIRRORS_AWAITED = 3
 ANSWER_BYTES = 16 << 20
 NO_MAJORITY = "no majority of the replicas answers"
 
@@ -47,6 +48,8 @@ class Poll:
         self._changed = asyncio.Event()
         self._old_release = False  # whether a replica of 0.3.0 or earlier has answered
         self._proved: Roster | None = None  # by a mirror, in its stead
+        self._hinted: Roster | None = None  # likewise, but it only says whom to ask
+        self._mirrors_left = min(MIRRORS_AWAITED, len(config.mirrors))
         self._behind = 0  # seconds, of this machine's clock against such a replica's
 
     @cached_property
@@ -110,8 +113,11 @@ class Poll:
 
     def is_over(self) -> bool:
         """Whether waiting would only be for replicas that have failed."""
-        heard = self._urls() <= self._answers.keys() | self._failed
-        return all(self.present()) or (heard and not self._old_release)
+        waits = self._old_release or self._mirrors_left or not self._has_heard_all()
+        return all(self.present()) or not waits
+
+    def _has_heard_all(self) -> bool:
+        return self._urls() <= self._answers.keys() | self._failed
 
     @asynccontextmanager
     async def running(
@@ -141,15 +147,20 @@ class Poll:
                 await asyncio.sleep(pause)
 
         async def ask_mirrors() -> None:
-            """A replica of 0.3.0 that has moved has no vote."""
-            await self.until(lambda: self._old_release)
+            """For replicas that have moved, if those that are left cannot confirm that."""
+            await self.until(lambda: self._old_release or bool(self._failed))
             for mirror in cycle(self._config.mirrors):
-                await asyncio.sleep(RETRY_SECONDS)
                 await self.until(lambda: not all(self.present()))
+                pause = (
+                    RETRY_SECONDS if self._mirrors_left or self._old_release else REFRESH_SECONDS
+                )
                 with suppress(*NODE_FAILURES, KeelError, msgspec.DecodeError):
-                    self._proved = await self._ask_mirror(mirror.url)
+                    await self._ask_mirror(mirror.url)
                     ask_new()
-                    self._wake()
+                    self._mirrors_left = 0
+                self._mirrors_left = max(self._mirrors_left - 1, 0)
+                self._wake()
+                await asyncio.sleep(pause)
 
         try:
             ask_new()
@@ -165,7 +176,7 @@ class Poll:
         self._changed = asyncio.Event()
 
     def _addresses(self, replica: Peer) -> list[str]:
-        rosters = *(it.roster for it in self._answers.values()), self._proved
+        rosters = *(it.roster for it in self._answers.values()), self._proved, self._hinted
         said = (it.address_of(replica) for it in rosters if it)
         return list(dict.fromkeys([*said, replica.url]))
 
@@ -206,7 +217,7 @@ class Poll:
         replicas = (it for it in self._config.authorities if it.name in listed)
         return Roster(moves={it.name: (it.url, listed[it.name]) for it in replicas})
 
-    async def _ask_mirror(self, url: str) -> Roster:
+    async def _ask_mirror(self, url: str) -> None:
         from keelmirror.node.proved_settings import proved_settings  # seldom needed
 
         key = setting_key(CLUSTER_SETTINGS, MOVES_SETTING)
@@ -214,10 +225,12 @@ class Poll:
             says, found = await proved_settings(
                 self._root, self._caller, url, [key], MIRROR_SECONDS
             )
-        if says.dated + says.lifetime < (time.time() + self._behind) * 1000:
-            raise BadAnswer("its beat is out of date")
         moves = msgspec.json.decode(found[0].value if found else b"{}", type=Moves)
-        return Roster(says.version, moves)
+        if not self._hinted or says.version > self._hinted.version:
+            self._hinted = Roster(says.version, moves)
+        is_fresh = says.dated + says.lifetime >= (time.time() + self._behind) * 1000
+        if self._old_release and is_fresh:  # one of that release that has moved has no vote
+            self._proved = Roster(says.version, moves)
 
 
 class Current(NamedTuple):

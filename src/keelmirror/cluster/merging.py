@@ -10,6 +10,7 @@ from keelmirror.cluster.keyfiles import read_keys
 from keelmirror.cluster.resending import dated, later
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX, INTAKES_SETTING, MIRRORS_SETTING, Peer
 from keelmirror.errors import Rejected
+from keelmirror.verify.roots import Root
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks, seal, unseal
 from keelmirror.wire.writes import Set
 
@@ -38,7 +39,10 @@ def merge_lists(deployment: Deployment, theirs: Mapping[str, bytes]) -> None:
                 value = _webhooks(deployment, base)
         others = [it for it in record.unsent if it.name not in (op.name, op.name + DATE_SUFFIX)]
         earlier = [Set(CLUSTER_SETTINGS, name, it) for name, it in latest.items()]
-        record.unsent = [*others, *dated([Set(op.group, op.name, value)], earlier)]
+        merged = dated([Set(op.group, op.name, value)], earlier)
+        # Every new root brings the webhooks along. A leader of 0.3.0 does not say if it has any.
+        unchanged = not (record.webhooks or deployment.confirmed.webhooks or base != op.value)
+        record.unsent = others if op.name == WEBHOOKS_SETTING and unchanged else [*others, *merged]
 
 
 def _nodes(deployment: Deployment, role: str, base: bytes) -> bytes:
@@ -60,8 +64,17 @@ def _nodes(deployment: Deployment, role: str, base: bytes) -> bytes:
 def _webhooks(deployment: Deployment, base: bytes) -> bytes:
     record, before = deployment.record, deployment.confirmed
     ours = [set(it.replica_keys.values()) for it in (before, record)]
-    if any(set(it) not in ours for it in msgspec.json.decode(base, type=SealedWebhooks).values()):
-        raise Rejected(f"the webhooks are sealed for keys that this folder does not know{_NEXT}")
+    sealed_for = [set(it) for it in msgspec.json.decode(base, type=SealedWebhooks).values()]
+    if any(it not in ours for it in sealed_for):
+        roots = (op.value for op in record.sent if op.name.endswith(".root.json"))
+        had = {key.hex() for raw in (record.root.encode(), *roots) for key in Root(raw).key_ids}
+        if not had.issuperset(set().union(*sealed_for)):
+            raise Rejected(
+                f"the webhooks are sealed for keys that this folder does not know{_NEXT}"
+            )
+        if any(op.name == WEBHOOKS_SETTING for op in record.sent):
+            # From before a key that this folder has replaced, as after a restore.
+            return seal(record.webhooks, record.replica_keys.values())
     folders = (deployment.node_folder(name) / "keys" for name in record.replica_keys)
     opened = unseal(base, (key for it in folders for key in read_keys(it).values()))
     listed = {name: hook for name, hook in opened.items() if hook}

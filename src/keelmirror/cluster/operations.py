@@ -27,7 +27,7 @@ from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
 from keelmirror.cluster.resending import dated, due, overtaken
 from keelmirror.cluster.topology import Node
-from keelmirror.cluster.turnover import retire_nodes, start_nodes
+from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_nodes
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     INTAKES_SETTING,
@@ -182,7 +182,7 @@ class Operator:
                 break
             time.sleep(0.2)
         if whole <= len(replicas) // 2:
-            raise KeelError(
+            raise Rejected(
                 f"replacing {node.name} gives up its disk, so {len(replicas) // 2 + 1} other "
                 f"replicas must be serving with all their data, and {whole} are: see `keel status`"
             )
@@ -203,8 +203,10 @@ class Operator:
 
     def withdraw_token(self, name: str) -> None:
         """Those of client.toml, admin.toml and intake are replaced, as the folder needs them."""
-        intakes = {f"node:{node.name}" for node in self.record.topology.of("intake")}
-        if name.startswith("node:") and name not in intakes:
+        replicas, intakes = map(self.record.topology.of, ("authority", "intake"))
+        # The only replica cannot be replaced, and has no peer that needs its token.
+        roles = {f"node:{it.name}": it.role for it in (*intakes, *replicas * (len(replicas) == 1))}
+        if name.startswith("node:") and name not in roles:
             raise KeelError("a node's token goes with it: remove or replace the node")
         if name.startswith(LOGIN_KINDS):
             self._send([SignOut(name=name)])
@@ -213,7 +215,7 @@ class Operator:
             raise KeelError(f"no token is named {name!r}: see `keel token list`")
         if name in self.record.tokens:
             # `finish` withdraws the old one afterwards, so that a token can always write.
-            self._commit([self._issue(name, "intake" if name in intakes else name)])
+            self._commit([self._issue(name, roles.get(name, name))])
         elif ops := self._withdraw(name):
             self._commit(ops)
         if ops := self._withdraw_unknown(name):
@@ -265,6 +267,8 @@ class Operator:
                 theirs = asyncio.run(self._settings(if_unknown={}))
                 if names := overtaken(self.record.unsent, theirs):
                     raise Rejected(f"the authority has a later {', '.join(names)} than this folder")
+            if not first_try:
+                self._check_replacements()
             if any(map(is_list, self.record.unsent)):
                 merge_lists(self.deployment, asyncio.run(self._settings(if_unknown={})))
             self._send(self.record.unsent)
@@ -288,6 +292,13 @@ class Operator:
         settings = {(op.group, op.name): op for op in (*self.record.sent, *self.record.unsent)}
         self.record.sent, self.record.unsent = list(settings.values()), []
         self.deployment.store()
+
+    def _check_replacements(self) -> None:
+        """Another replica may have failed since the change was interrupted."""
+        for node in replaced_replicas(self.deployment, self.deployment.confirmed):
+            new = token_id(self.record.tokens[f"node:{node.name}"])
+            if new not in asyncio.run(self._settings(if_unknown={new: b""}, path=TOKENS)):
+                self._check_expendable(node)
 
     def resend(self) -> list[str]:
         """Give the authority the settings again, as one that was restored may lack the newest.
@@ -359,7 +370,7 @@ class Operator:
         return [
             Set(TUF_SETTINGS, f"{version}.root.json", root),
             Set(TUF_SETTINGS, f"{version}.targets.json", targets),
-            *([self._sealed_webhooks()] if self.record.webhooks else []),  # a key may be new
+            self._sealed_webhooks(),  # a key may be new, and the catalog may have later ones
         ]
 
     def _sealed_webhooks(self) -> Set:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from keelmirror.cluster.deployment import Deployment, DeploymentRecord
 from keelmirror.cluster.local import LocalCluster
+from keelmirror.cluster.topology import Node
 from keelmirror.cluster.units import unit
 from keelmirror.disk import replace_file
 from keelmirror.verify.roots import Root
@@ -16,16 +17,22 @@ def old_data(deployment: Deployment, name: str) -> Path:
     return Path(f"{deployment.node_config(name).dir}.before-root-{version}")
 
 
+def replaced_replicas(deployment: Deployment, before: DeploymentRecord) -> list[Node]:
+    """Those with a new key and a new token. Either alone is only a rotation."""
+    return [
+        node
+        for node in deployment.record.topology.of("authority")
+        if before.tokens[f"node:{node.name}"] != deployment.record.tokens[f"node:{node.name}"]
+        and before.replica_keys[node.name] != deployment.record.replica_keys[node.name]
+    ]
+
+
 def retire_nodes(deployment: Deployment, before: DeploymentRecord) -> list[str]:
     """Stop what was removed or replaced. Returns the nodes that are new."""
     was = {node.name for node in before.topology.nodes}
     now = [node.name for node in deployment.topology.nodes]
     removed = was.difference(now)
-    replaced = [
-        node.name
-        for node in deployment.topology.of("authority")
-        if before.tokens[f"node:{node.name}"] != deployment.node_token(node.name)
-    ]
+    replaced = [node.name for node in replaced_replicas(deployment, before)]
     for name in replaced:  # its new port may need a privilege. A unit that was edited stays
         path = deployment.node_folder(name) / f"keel-{name}.service"
         old, new = (

@@ -18,7 +18,7 @@ from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.incidents import STOPS, Bundlers, Finding, StopsAsk, StopsPage, Summary
 from keelmirror.wire.messages import MAX_BATCH, Status
-from keelmirror.wire.wants import PERMIT, REVIEW, Permit, Review
+from keelmirror.wire.wants import NO_PERMIT, PERMIT, REVIEW, Permit, Review
 
 ANSWER_BYTES = 256 << 20
 ALERT_SECONDS = 5  # a review does not wait longer for an intake node
@@ -131,7 +131,7 @@ async def read_alerts(config: ClientConfig, dismiss: bool, timeout: float) -> Al
     if dismiss and config.intakes:
         try:
             async with Writer(config, timeout) as writer:
-                body = await writer.ask_leader(PERMIT, Permit)
+                body = await writer.ask_leader(PERMIT, Permit, NO_PERMIT)
         except KeelError as error:
             return Alerts([], [f"no replica permits their dismissal: {error}"])
     caller = Caller(auditing_token(config.token), config.ca)

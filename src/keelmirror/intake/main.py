@@ -4,7 +4,7 @@ import asyncio
 import logging
 import shutil
 from collections.abc import Collection
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -60,6 +60,8 @@ from keelmirror.wire.messages import CATALOG, Status, encode
 from keelmirror.wire.queries import QUERY
 from keelmirror.wire.wants import (
     DIGESTS,
+    NO_PERMIT,
+    PERMIT,
     REVIEW,
     WANT,
     Brought,
@@ -248,14 +250,19 @@ class Intake:
         if request.method == "POST" and "revoke" not in request[GRANT].scopes:
             permit, root = await read_message(request, Permit), self._catalog_writer.root()
             subject = Permit.subject(token_id(bearer_token(request)))
-            if not (
-                permit.key in root.key_ids and is_signed(permit.key, subject, permit.signature)
-            ):
+            signed = permit.key in root.key_ids and is_signed(permit.key, subject, permit.signature)
+            if not (signed or (permit == NO_PERMIT and await self._leader_gives_none())):
                 raise web.HTTPForbidden(text="no replica has permitted this")
         review = Review(self._memory.alerts)
         if request.method == "POST":
             self._memory.dismiss()
         return reply(review)
+
+    async def _leader_gives_none(self) -> bool:
+        """During an upgrade. One that has permits refuses this node's token."""
+        with suppress(KeelError):
+            return await self._writer.ask_leader(PERMIT, Permit, NO_PERMIT) == NO_PERMIT
+        return False
 
     async def _digests(self, request: web.Request) -> web.Response:
         _require_reviewer(request)

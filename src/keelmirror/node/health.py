@@ -24,6 +24,8 @@ MAX_WARNINGS, MAX_WARNING = 100, 2000  # of one node, and characters of one
 DAY = 86400
 WARNING_DAYS = 90  # before the root or a certificate expires
 
+STORES_DIFFER = "the replicas name different object stores: give each its new node.toml"
+
 
 class NodeHealth(msgspec.Struct):
     name: str
@@ -163,8 +165,10 @@ def assess(
         warnings.append("the authority has no leader, so nothing can be published or revoked")
         replicas = [node for node in nodes if node.role == "authority"]
         warnings += _way_to_a_majority(replicas, any(it.awaits_restore for it in known))
-    if len({frozenset(it.stores) for it in nodes if it.role == "authority" and not it.error}) > 1:
-        warnings.append("the replicas name different object stores: give each its new node.toml")
+    names = {frozenset(it.stores) for it in nodes if it.role == "authority" and not it.error}
+    places = {frozenset(it.places) for it in known if it.role == "authority" and it.places}
+    if len(names) > 1 or len(places) > 1:
+        warnings.append(STORES_DIFFER)
     ages = {node.name: node.beat_age for node in nodes if node.beat_age is not None}
     age = min(ages.values(), default=None)
     warnings += _age_warnings(ages, max_age)

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from contextlib import suppress
 from functools import partial
-from itertools import cycle
+from itertools import count
 from pathlib import Path
 
 import msgspec
@@ -25,6 +25,7 @@ from keelmirror.node.server import (
     unauthorized,
 )
 from keelmirror.node.stamps import PATIENCE, StampCollector
+from keelmirror.signer.members import Members
 from keelmirror.signer.timekeeper import Timekeeper
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.signing import SigningKey, sign_stamp, stored_keys
@@ -55,9 +56,8 @@ class TimeSigner:
         self._key: SigningKey | None = None
         self._tokens = {identity for identity, grant in config.grants.items() if grant.scopes}
         self._used: set[str] = set()  # the reading forms of those shown since the last check
-        near = [peer for peer in config.mirrors if peer.region == config.region]
-        self._mirrors = cycle(peer.url for peer in near or config.mirrors)
-        self._replicas = cycle(peer.url for peer in config.authorities)
+        self._members = Members(config, self._caller)
+        self._turns = count()
         self._certificate_expires = 0
 
     def _signed_time(self) -> int:
@@ -75,26 +75,34 @@ class TimeSigner:
         try:
             async with listening(self._config, app, ConnectionTable()):
                 self._certificate_expires = certificate_expiry(self._config)
-                await asyncio.gather(self._keep_time(), self._drop_withdrawn())
+                await asyncio.gather(self._keep_time(), self._follow(), self._drop_withdrawn())
         finally:
             await self._stamps.close()
             await self._caller.close()
 
     async def _keep_time(self) -> None:
         config, loop, due = self._config, asyncio.get_running_loop(), 0.0
-        replicas = [peer.url for peer in config.authorities]
         while True:
             if loop.time() >= due or self._timekeeper.now() is None:
                 sent, nonce = self._timekeeper.moment(), secrets.token_bytes(NONCE_BYTES)
-                if not self._take(sent, nonce, await self._stamps.collect(replicas, nonce)):
+                if not self._take(
+                    sent, nonce, await self._stamps.collect(self._members.replicas, nonce)
+                ):
                     # A mirror knows where replicas have moved to.
                     sent, nonce = self._timekeeper.moment(), secrets.token_bytes(NONCE_BYTES)
-                    found = await self._stamps.call(next(self._mirrors), messages.TIME, nonce)
+                    found = await self._stamps.call(
+                        self._members.next_mirror(), messages.TIME, nonce
+                    )
                     self._take(sent, nonce, found)
                 listed = set().union(*self._root.signers)
                 self._key = next((key for key in self._keys() if key.public in listed), None)
                 due = loop.time() + period(config.max_age)
             await asyncio.sleep(ASK_AGAIN_SECONDS)
+
+    async def _follow(self) -> None:
+        while True:
+            await self._members.learn(self._root)
+            await asyncio.sleep(period(self._config.max_age))
 
     def _take(self, sent: Moment, nonce: bytes, found: Time | None) -> bool:
         with suppress(BadAnswer):
@@ -122,16 +130,20 @@ class TimeSigner:
 
     async def _is_new(self, token: str) -> bool:
         """Whether a replica knows a token that was issued after this node's configuration."""
-        if known := await self._is_known(next(self._replicas), token):
-            self._tokens.add(token_id(token))
-        return bool(known)
+        replicas = self._members.replicas
+        first = next(self._turns) % len(replicas)
+        for url in (*replicas[first:], *replicas[:first]):
+            if (known := await self._is_known(url, token)) is not None:
+                if known:
+                    self._tokens.add(token_id(token))
+                return known
+        return False
 
     async def _drop_withdrawn(self) -> None:
         """Only on a majority's word, since the time must still be told in an outage."""
-        replicas = [peer.url for peer in self._config.authorities]
         while True:
             await asyncio.sleep(self._config.max_age)
-            used, self._used = self._used, set()
+            used, self._used, replicas = self._used, set(), self._members.replicas
             for token in used:
                 said = await asyncio.gather(*(self._is_known(url, token) for url in replicas))
                 if said.count(False) > len(replicas) // 2:

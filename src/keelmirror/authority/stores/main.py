@@ -76,6 +76,7 @@ class Stores:
             status.stores = {store.config.name: store.usable for store in self._stores}
             status.store_backlog = self._offloader.backlog() + self._aliases.backlog()
             status.store_backlog += sum(upkeep.backlog() for upkeep in self._upkeep)
+            status.places = [store.config.place_id for store in self._stores]
             both = zip(self._stores, self._upkeep, strict=True)
             status.filled = [store.config.place_id for store, it in both if it.is_filled()]
             status.warnings += filter(None, (store.warning() for store in self._stores))
