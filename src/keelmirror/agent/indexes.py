@@ -223,6 +223,12 @@ class Indexes:
                         return every
                     raise NotAtIndex(f"{index} does not have {project}")
                 known = await known_of(self._client, leaf, leaves)
+                if not (leaf.document or await self._client.upstream.proved_addresses()):
+                    # An intake before 0.3.0 tells neither where its upstream is nor all that it
+                    # has. So this may be that upstream, and only the files of both can be compared.
+                    known.releases.update(
+                        ecosystem(leaf.ecosystem).release_id(it.version) for it in page.files
+                    )
                 why = await difference(leaf, known, page, probe)
         except Deferred:
             self._vouched.put(subject, every)
