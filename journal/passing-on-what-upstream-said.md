@@ -45,8 +45,8 @@ rank. The first form of that rank was never reached when a route had answered 40
 with a packument's `Accept` header, so `/npm/_blobs/0123` looked like the package `0123`. The
 differential test found that on its first run.
 
-A registry under a path is still ambiguous in one case: `/npm/latest` is taken for the tag `latest` of
-the package `npm`.
+For a registry under a path, `/npm/latest` was taken for the tag `latest` of the package `npm`. It is the
+package `latest` where the installer or the cluster names a registry at `/npm/`.
 
 ## Audits, keys and attestations
 

@@ -45,11 +45,25 @@ The price: if such an index has the team's packages and answers 404 for one, the
 That was looked at again, and left: the agent gets the same 404 from a proxy that lacks a name, and refusing both would undo what 0.3.0 documents.
 npm hides its arguments, so an option that repeats the machine's default counts as that default.
 
+## An intake that announces nothing
+
+Before 0.3.0, intake stored neither its upstreams' addresses nor their pages. A new agent therefore cannot tell the cluster's own
+upstream from another index, nor a release that is too young from one that only that index has. Refusing stopped installs of admitted
+files during the upgrade. Skipping the comparison would have given a stranger's file in a private index's name. So in that state alone, a
+further version proves nothing, but the two must still have a file in common, and none that differs.
+
+## A lockfile moves a name too
+
+Asking when the installer requests the file is too late: the agent has fetched ahead by then, and that admits the stranger's file.
+So the move is asked for before that. The upstream is the one at the lockfile's address, or, where the lockfile has none, the one
+that the installer's settings name. Nothing is asked if the default upstream lists the locked hash, or that release is admitted. So a
+lockfile of public packages does not move their names, and a usual install asks intake for nothing more.
+
 ## Not done
 
 - Cargo's two crates of one name cannot both be in the catalog, so the public one is refused.
 - A proxy that has kept a release which upstream deleted is still refused, unless the files are locked by hash. Offering the files whose hashes agree was considered.
   But a group repository that merges the team's `lib` 3.5 with a stranger's 3.0 and 9.0 shows the same page, and `^3` would then silently get the stranger's.
   The two cannot be told apart unless the catalog saw the release before it was deleted.
-- A lockfile's address at a named upstream does not move the name. The agent fetches a lockfile's files ahead, before any request is compared.
+- `keel install` does not ask for a name's move.
 - An index whose certificate only the installer's own settings trust is asked without a login and without verification.

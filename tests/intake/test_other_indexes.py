@@ -276,3 +276,34 @@ def test_only_the_machines_default_index_may_lack_a_name(site, upstream, team, w
     command = "run", "--", "npm", "install", *[f"--registry={url}"] * (way == "option")
     site.keel(*command, cwd=project, env=env, code=int(way != "default"))
     assert (project / "node_modules" / name).exists() == (way == "default")
+
+
+def test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream(make_site, team):
+    site = make_site(refresh=3600)
+    registry = f"{team.url}/npm/"
+    upstreams = f"npm={site.upstream.url}/npm", f"npm:team={registry}"
+    team.add_npm("first")
+    site.keel("up", "--dir", site.cluster.folder, *(f"--upstream={it}" for it in upstreams))
+    site.becomes("pkg:npm/first@1.0.0", "allowed")
+    for name, public, has_address in (("a", "0.1.0", 1), ("b", "1.0.0", 1), ("c", "1.0.0", 0)):
+        site.upstream.add_npm(name, public, files={"theirs": ""})
+        assert site.agent.get(f"/npm/{name}").status == 200
+        dist, folder = team.add_npm(name, files={"ours": ""})["dist"], site.folder()
+        locked = {"version": "1.0.0", "integrity": dist["integrity"]}
+        locked |= {"resolved": dist["tarball"]} if has_address else {}
+        project = {"dependencies": {name: "1.0.0"}}
+        lock = {"lockfileVersion": 3, "packages": {"": project, f"node_modules/{name}": locked}}
+        (folder / "package.json").write_text(json.dumps(project))
+        (folder / "package-lock.json").write_text(json.dumps(lock))
+        (folder / ".npmrc").write_text(f"registry={registry}\n")
+        site.npm(folder, "ci")
+        assert (folder / "node_modules" / name / "ours").exists()
+
+
+def test_the_package_latest_is_no_tag_of_its_registrys_path(site, upstream):
+    upstream.add_npm("npm", "9.0.0")
+    upstream.add_npm("latest", "1.2.3")
+    registry = f"--registry={upstream.url}/npm/"
+    assert site.npm(site.folder(), "view", registry, "latest", "version").stdout == "1.2.3\n"
+    tag = site.agent.get(f"{upstream.url}/npm/npm/latest", Accept="application/json")
+    assert tag.json["version"] == "9.0.0"

@@ -71,11 +71,11 @@ class Admitter:
             raise Absent("its name is published here, so it is never taken from upstream")
         if target.version:
             return await self.wants.run(target, lambda: self._admit(target))
+        preferred = self._registries.named(target.ecosystem, source) if source else None
+        if preferred and project and project.listed and not project.source:
+            return await self.wants.run((target, source), lambda: self._move(target, preferred))
         if not (project and project.listed) or target in self.wants:
             return await self.wants.run(target, lambda: self._list(target))
-        preferred = self._registries.named(target.ecosystem, source) if source else None
-        if preferred and not project.source:
-            return await self.wants.run((target, source), lambda: self._move(target, preferred))
         registry = self._registries.candidates(target)[0].registry
         return await self._refreshers[registry.name].revalidate(target)
 

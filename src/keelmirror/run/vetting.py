@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from keelmirror.agent.callers import is_exempt
 from keelmirror.agent.judging import Found
+from keelmirror.agent.moves import move_locked_names
 from keelmirror.agent.service import Service
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
@@ -144,6 +145,8 @@ class CommandVetter:
             service.addresses.learn(holding.pins)
         end = partial(self._guard.commands.end, command) if installer.skips_indexes else None
         service.indexes.learn(command.process, plan, end)
+        with suppress(KeelError):  # what follows will say why
+            await move_locked_names(client, plan.check, call)
         toolchain = TOOLCHAINS[installer.ecosystem]
         # Its proofs travel ahead of the files, and as a rule leave nothing to ask for below.
         proving = self.start(service.judge.stopped(plan.check, every_digest=False))

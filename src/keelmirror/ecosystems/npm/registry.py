@@ -58,7 +58,9 @@ async def _listing(exchange: Exchange) -> web.StreamResponse:
 
 async def _one_version(exchange: Exchange) -> web.StreamResponse:
     """The document of a version or a tag, which Corepack asks for."""
-    asked = exchange.parts["version"]
+    asked, before = exchange.parts["version"], exchange.base + exchange.parts["name"]
+    if not exchange.sure and before in (it.rstrip("/") for it in await exchange.sources()):
+        raise NoRoute  # that is the registry's own path, and a package's name follows it
     for _ in range(2):  # the first listing may be from before its publish
         page = await _packument(exchange)
         if document := page["versions"].get(page["dist-tags"].get(asked, asked)):
