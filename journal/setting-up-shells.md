@@ -26,3 +26,16 @@ environment was used without a word. The test with a local wheel showed it.
 The wait is 15 s for everything, by one alarm. A few seconds would close shells on a busy machine, where an agent starts slowly.
 
 If keel's own Python cannot run, only `|| echo false` is left, and an interactive shell starts unprotected after the error.
+
+## Stopping the agent from such a shell
+
+The manual says to stop the agent before saving `KEEL_HOME`, and the upload that follows went to a closed port.
+
+- **Change the advice.** Any other stop would still cut the shell off.
+- **Leave a relay that passes everything on.** An installer that keel does not know would get revoked files through it.
+- **Start another agent at once.** It would make spares and write to the home while that is being saved.
+- **Leave a dormant agent (chosen).** It has its sockets and its lock, and loads at the first connection. Until then it writes nothing, and
+  its new CA is only in a pipe. It ends with its home.
+
+Only a stop whose own variables lead to that port leaves one, and not below `keel run`. So a stop from cron or a service manager leaves nothing.
+As when no agent runs, nothing pauses an installer that is started by its path until the agent has loaded.

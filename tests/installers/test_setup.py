@@ -3,15 +3,17 @@
 import os
 import shlex
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
 import keelmirror.agent
-from keelmirror.agent import control
+from keelmirror.agent import ca, control
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
+from tests.support.tools import CURL
 
 
 def test_new_shells_are_protected_until_it_is_undone(trial):
@@ -150,3 +152,35 @@ def test_installers_of_a_shell_that_had_no_agent_work_once_it_can_start(trial):
     (obstacle := trial.home / "agent/log").mkdir(parents=True)
     trial.plain("sh", "-c", f". ~/.profile; rmdir {obstacle}; uv pip install {py.name}")
     assert py.has()
+
+
+def test_a_shell_keeps_its_network_and_its_protection_after_the_agent_is_stopped(trial):
+    py = Python(trial, "pip")
+    py.bad_wheel()
+    trial.revoke()
+    (trial.dist / "page").write_text("hello")
+    stop = 'eval "$(keel setup --env)"; keel agent --stop'
+    assert trial.plain(
+        "sh", "-c", f"{stop}; {CURL} -sS {trial.serve(trial.dist)}/page"
+    ).stdout.endswith("hello")
+    assert (
+        REASON
+        in trial.plain(
+            "sh", "-c", f"{stop}; {CURL} -sS $0", py.url, env={"PIP_INDEX_URL": py.index()}
+        ).stdout
+    )
+    assert REASON in trial.plain("sh", "-c", f"{stop}; uv pip install {py.name}", code=1).stderr
+    trial.plain("sh", "-c", stop)
+    assert control.find(trial.home).dormant and not ca.kept(trial.home)
+    trial.keel("agent", "--stop")
+    assert control.find(trial.home) is None
+
+
+def test_an_agent_in_the_foreground_takes_over_from_a_dormant_one(trial):
+    trial.plain("sh", "-c", 'eval "$(keel setup --env)"; keel agent --stop')
+    command = [*trial.cluster.program, "agent"]
+    with subprocess.Popen(command, env=trial.env, stdout=subprocess.PIPE, text=True) as agent:
+        try:
+            assert trial.agent in agent.stdout.readline()
+        finally:
+            agent.terminate()

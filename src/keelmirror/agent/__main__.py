@@ -2,6 +2,7 @@
 
 import gc
 import os
+import select
 import socket
 import sys
 from pathlib import Path
@@ -11,11 +12,18 @@ from keelmirror.agent.control import Agent, Folder
 from keelmirror.errors import KeelError
 
 
-def detached(home: str, asked_port: str, descriptor: str, settings: str, connections: str) -> None:
+def detached(
+    home: str, asked_port: str, descriptor: str, settings: str, connections: str, dormant: str = "0"
+) -> None:
     folder = Folder(Path(home))
     with folder.claimed() as lock, socket.socket(fileno=int(descriptor)) as listener:
         agent = Agent(os.getpid(), listener.getsockname()[1], int(asked_port), settings)
         private = folder.listen()
+        if int(dormant):
+            folder.announce(agent._replace(dormant=True))
+            while not select.select([listener, private], [], [], 0.5)[0]:
+                if not os.fstat(lock).st_nlink:  # its home is erased
+                    return
         # Announced before the slow imports, so that an installer can start up meanwhile.
         folder.announce(agent)
         gc.disable()  # imports make no garbage

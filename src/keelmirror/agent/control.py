@@ -44,6 +44,7 @@ class Agent(NamedTuple):
     asked_port: int  # differs from `port` if that was taken
     settings: str  # the fingerprint of its configuration
     format: int = FORMAT
+    dormant: bool = False  # it only holds its sockets, until the first connection
 
     @property
     def url(self) -> str:
@@ -215,17 +216,24 @@ def start_soon(config: "ClientConfig", home: Path, port: int | None) -> None:
                 os._exit(0)
 
 
-def stop(home: Path) -> bool:
-    """Stop this home's agent and wait until it is gone. False if there was none."""
+def stop(home: Path, then_dormant: "ClientConfig | None" = None) -> bool:
+    """Stop this home's agent and wait until it is gone. False if there was none.
+
+    With `then_dormant`, a dormant agent with that configuration takes over its port.
+    """
     folder = Folder(home)
     if not folder.path.is_dir():
         return False
     with locked(folder.changing):
         if folder.holder() is not None:  # the commands that are running are not to start another
             (folder.run / launcher.SOCKET).unlink(missing_ok=True)
-        stopped = _stop(folder)
+        agent, stopped = find(home), _stop(folder)
         ca.forget(home)
-        folder.state.unlink(missing_ok=True)
+        if agent and then_dormant:
+            replace_file(folder.settings, settings := encode_settings(then_dormant), sync=False)
+            _start(folder, agent.asked_port, settings, dormant=True)
+        else:
+            folder.state.unlink(missing_ok=True)
         return stopped
 
 
@@ -258,12 +266,21 @@ def read_refusal(fields: dict[str, Any]) -> Refusal:
     return Refusal(**fields)._replace(cause=Cause(fields["cause"]))
 
 
-def _start(folder: Folder, port: int, settings: bytes, connections: int = 0) -> Agent:
+def _start(
+    folder: Folder, port: int, settings: bytes, connections: int = 0, dormant: bool = False
+) -> Agent:
     import subprocess
 
     home = folder.path.parent
     with listen(folder.last_port(port), or_any=True) as listener, folder.log.open("wb") as log:
-        arguments = [home, port, listener.fileno(), fingerprint(settings), connections]
+        arguments = [
+            home,
+            port,
+            listener.fileno(),
+            fingerprint(settings),
+            connections,
+            int(dormant),
+        ]
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "keelmirror.agent", *map(str, arguments)],
             stdin=subprocess.PIPE,
