@@ -64,6 +64,12 @@ stopped file that it was excused, the agent's refusal of that request makes it e
   `--isolate`. The last row of the table catches what lands in the project, but not an environment elsewhere.
 - In a shell from `keel setup` no `keel run` is above a paused installer. The refusal is printed, and the exit code stays 0.
 
+## A proxy in uv's settings
+
+uv has no option or variable that outranks `http-proxy`. Pointing `XDG_CONFIG_HOME` at a copy would miss a project's file, and would reach
+the programs that `uv run` starts. `--config-file` does neither, but replaces all the files. So keel merges them by uv's documented rules,
+only for a uv that it would otherwise refuse. The first version made paths absolute, and uv then wrote them so into `uv.lock`. They are now relative to the new file.
+
 ## Refusals of valid work that remain
 
 | Bug | What is left, and why |
@@ -71,4 +77,5 @@ stopped file that it was excused, the agent's refusal of that request makes it e
 | run-unneeded-stop-refuses | Yarn 1, as above. And uv is still refused for any stopped file in a folder of links: it would build with one before anything could be judged |
 | run-pythonpath-fails-valid-installs | `pip --python`, and a Poetry that is started by its path, with `PYTHONPATH` replaced. No hook runs in them, so they meet the tripwire |
 | run-pnpm-needs-upstream-for-admitted | `trustLockfile` would mend it, but would turn off pnpm's check of locked entries for everyone |
-| run-uv-proxy-setting-refuses, run-old-pip-is-refused, run-documented-refusals | Not attempted |
+| run-old-pip-is-refused | Under `-I`, a pip before 22.3 runs no code of keel's, so a revoked wheel that is named by its path could not be refused. Python 3.7 has no audit hooks, and a port of the hook was not attempted |
+| run-documented-refusals | The package `latest` is fixed. A paused uv cannot be given another cache, and its own may hold a revoked file (P3). An archive that no catalog lists is forbidden by P1 |

@@ -472,9 +472,8 @@ def piped_requirements(py):
 def own_proxy(py):
     """A proxy in the installer's own configuration."""
     py.bad_wheel()
-    py.write("uv.toml", 'no-proxy = ["127.0.0.1"]')
-    attempt = py.attempt(*py.install, "--default-index", py.index(), py.name)
-    return attempt._replace(refused_anyway=True)
+    py.write("uv.toml", 'http-proxy = "http://127.0.0.1:1"\nno-proxy = ["127.0.0.1"]')
+    return py.attempt(*py.install, "--default-index", py.index(), py.name)
 
 
 @matrix(["pip", "uv", "poetry"], PATHS)

@@ -76,13 +76,16 @@ def is_true(value: str | None) -> bool:
     return (value or "").lower() in ("1", "true", "t", "yes", "y", "on")
 
 
+def project_files(start: Path) -> list[Path]:
+    return [it / name for it in (start, *start.parents) for name in ("uv.toml", "pyproject.toml")]
+
+
 def settings_files(
     env: Mapping[str, str], cwd: Path, project: Path | None, named: str | None, ignored: bool
 ) -> list[Path]:
     """In the order of their precedence. They need not exist."""
     if named or ignored:
         return [cwd / named] if named else []
-    folders = (project, *project.parents) if project else ()
-    files = [folder / name for folder in folders for name in ("uv.toml", "pyproject.toml")]
+    files = project_files(project) if project else []
     files.append(user_folder(env, "XDG_CONFIG_HOME", ".config") / "uv/uv.toml")
     return files if is_true(env.get("UV_NO_SYSTEM_CONFIG")) else [*files, system_file(env)]

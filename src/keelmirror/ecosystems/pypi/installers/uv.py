@@ -132,6 +132,10 @@ class Uv(Installer):
         cwd = call.cwd / (words.value("--directory") or call.env.get("UV_WORKING_DIR", ""))
         starts = _starts(call, command, words, cwd)
         job, *others = (UvJob(call, command, words, cwd, start) for start in starts)
+        instead = [it.settings.without_proxy(access, paused=call.paused) for it in (job, *others)]
+        if file := next(filter(None, instead), None):
+            arguments = [f"--config-file={file}", *words.rewritten(["--config-file"])]
+            return self.plan(call._replace(arguments=arguments), access, cache)
         env, dropped = self.aside(call), [*self.own_options]
         if command in ("pip install", "pip sync"):
             env["XDG_CONFIG_DIRS"] = uv_settings.with_index(call.env, access)

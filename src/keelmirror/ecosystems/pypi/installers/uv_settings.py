@@ -1,8 +1,10 @@
 """uv's configuration files: the one that makes the agent its index, and what the others say."""
 
 import os
+import re
 from collections.abc import Iterator, Mapping
 from hashlib import sha256
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,7 @@ from keelmirror.ecosystems.pypi.uv_files import (
     OURS,
     is_true,
     members,
+    project_files,
     settings_files,
     strings,
     system_file,
@@ -28,6 +31,11 @@ from keelmirror.ecosystems.pypi.uv_files import (
 )
 
 _PROXY_KEYS = ("http-proxy", "https-proxy", "no-proxy")
+# uv takes these from a pyproject.toml in any case, and allows them in no other file.
+_PROJECT_KEYS = (
+    *("workspace", "sources", "conflicts", "dev-dependencies", "default-groups", "managed"),
+    *("dependency-groups", "package", "build-backend", "environments", "required-environments"),
+)
 _PLACE_KEYS = ("find-links", "index", "index-url", "extra-index-url")
 
 
@@ -80,13 +88,35 @@ class UvSettings:
         ignored = words.has("--no-config") or is_true(env.get("UV_NO_CONFIG"))
         files = settings_files(env, cwd, project, named, ignored)
         self._tables = [(file, uv_table(file)) for file in files]
-        for file, settings in self._tables:
-            for key in set(_PROXY_KEYS).intersection(settings):
-                raise unsafe(
-                    f"uv's setting {key}",
-                    f"{file} would let uv download past the agent",
-                    "remove it: the agent makes all the connections that an install needs",
-                )
+        self._project = None if named or ignored else project
+
+    def without_proxy(self, access: AgentAccess, *, paused: bool) -> Path | None:
+        """If these files name a proxy, one file with all their other settings, to read instead.
+
+        That proxy would lead past the agent, and no option or variable outranks it.
+        """
+        named = ((file, key) for file, it in self._tables for key in _PROXY_KEYS if key in it)
+        if not (found := next(named, None)):
+            return None
+        if paused:
+            why = f"{found[0]} would let uv download past the agent"
+            raise unsafe(f"uv's setting {found[1]}", why, "put `keel run --` in front of uv")
+        merged: dict[str, Any] = {}
+        for file, settings in self._in_effect():
+            back = os.path.relpath(file.parent, access.folder / OURS / "any")
+            merged = _merged(merged, _moved(settings, back))
+        dropped = (*_PROXY_KEYS, *_PROJECT_KEYS)
+        text = tomli_w.dumps({key: it for key, it in merged.items() if key not in dropped})
+        folder = access.folder / OURS / sha256(text.encode()).hexdigest()[:16]
+        return generate(folder / "uv.toml", text)
+
+    def _in_effect(self) -> list[tuple[Path, dict[str, Any]]]:
+        """Of a project's files uv reads only the first from its workspace's root upwards."""
+        if not self._project:
+            return self._tables
+        root, count = workspace_root(self._project), len(project_files(self._project))
+        own = (it for it in project_files(root) if _has_settings(it))
+        return [*((it, uv_table(it)) for it in islice(own, 1)), *self._tables[count:]]
 
     def is_set(self, flag: str) -> bool:
         """By an option, a variable or any of these files."""
@@ -118,3 +148,35 @@ def _places(settings: dict[str, Any]) -> Iterator[str]:
     for part in (settings, settings.get("pip", {})):
         for key in _PLACE_KEYS:
             yield from strings(part.get(key), only="url" if key == "index" else None)
+
+
+def _has_settings(file: Path) -> bool:
+    return "uv" in table(file, "tool") if file.name == "pyproject.toml" else os.path.isfile(file)
+
+
+def _merged(first: dict[str, Any], second: dict[str, Any]) -> dict[str, Any]:
+    """By uv's rules: tables are merged, arrays are joined, and otherwise the first counts."""
+    merged = second | first
+    for key in first.keys() & second.keys():
+        if isinstance(first[key], dict) and isinstance(second[key], dict):
+            merged[key] = _merged(first[key], second[key])
+        elif isinstance(first[key], list) and isinstance(second[key], list):
+            merged[key] = first[key] + second[key]
+    return merged
+
+
+def _moved(settings: dict[str, Any], back: str) -> dict[str, Any]:
+    """For a file in another folder. Paths stay relative, or a lockfile's would not."""
+
+    def placed(value: Any) -> Any:
+        if isinstance(value, list):
+            return list(map(placed, value))
+        if isinstance(value, dict) and "url" in value:
+            return value | {"url": placed(value["url"])}
+        is_path = isinstance(value, str) and not re.match(r"[\w+.-]+:|\$", value)
+        return os.path.join(back, value) if is_path else value
+
+    result = settings | {key: placed(settings[key]) for key in _PLACE_KEYS if key in settings}
+    if isinstance(pip := settings.get("pip"), dict):
+        result["pip"] = _moved(pip, back)
+    return result
