@@ -225,3 +225,26 @@ def test_a_cargo_with_its_own_home_is_vetted(site, trial, name, how):
     site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
     result = trial.run(*command, code=None)
     assert result.returncode and REASON in result.output
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "store/{crate}/{version}/{sha256-checksum}",
+        "{sha256-checksum}/{version}/{lowerprefix}/{crate}",
+        "store/{crate}_{version}.crate",
+    ],
+)
+def test_a_git_index_may_have_its_downloads_at_any_address(site, trial, name, form):
+    index = Index(trial.folder / "team", form)
+    site.cluster.publish(index.add(name, "1.0.0"))
+    trial.stack.enter_context(index.served())
+    commit = "git init -q && git add . && git -c user.name=a -c user.email=a@b commit -qm a"
+    trial.plain("sh", "-c", commit, cwd=(repository := index.folder / "index"))
+    write(trial.project / ".cargo/config.toml", f'registries.team.index = "{repository.as_uri()}"')
+    cargo.project(trial.project, {name: {"version": "1", "registry": "team"}}, [name])
+    assert trial.run("cargo", "run").stdout == f"got {name} 1.0.0\n"
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    (trial.project / "Cargo.lock").unlink()
+    refused = trial.run("cargo", "run", code=None)
+    assert refused.returncode and REASON in refused.stderr and not refused.stdout

@@ -7,7 +7,8 @@ from keelmirror.ecosystems.targets import Target
 
 _NAME, _VERSION = re.compile(NAME), re.compile(VERSION)
 _STEM = re.compile(rf"({NAME})-({VERSION})")  # a name has no dot, so it splits in one way
-_MAX_VERSION = 128
+_DIGEST = re.compile(r"[-_.]?([0-9a-f]{64})")
+_MAX_VERSION, _MAX_PARTS = 128, 8
 
 
 def release_of(name: object, version: object) -> Target | None:
@@ -42,3 +43,16 @@ def prefix_of(name: str) -> str:
     if len(name) > 3:
         return f"{name[:2]}/{name[2:4]}"
     return f"3/{name[0]}" if len(name) == 3 else str(len(name))
+
+
+def releases_in(path: str) -> tuple[list[Target], bytes]:
+    """What a download's path may name, the likeliest first, and the checksum in it, if any."""
+    digest = bytes.fromhex(found[1]) if (found := _DIGEST.search(path)) else b""
+    parts = re.sub(r"\.(crate|tgz|tar\.gz)$", "", _DIGEST.sub("", path)).split("/")[-_MAX_PARTS:]
+    releases: list[Target | None] = []
+    for at, part in enumerate(parts):
+        if version := _VERSION.search(part):
+            names = [re.sub("[-_@]v?$", "", part[: version.start()])]
+            names += [*reversed(parts[:at]), *parts[at + 1 :]]
+            releases += (release_of(name, version[0]) for name in names)
+    return list(dict.fromkeys(filter(None, releases))), digest

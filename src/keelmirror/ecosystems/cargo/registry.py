@@ -6,7 +6,13 @@ from contextlib import suppress
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.ecosystems.cargo.names import file_of, filename_of, release_of, whole_filename
+from keelmirror.ecosystems.cargo.names import (
+    file_of,
+    filename_of,
+    release_of,
+    releases_in,
+    whole_filename,
+)
 from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.registry import (
     Exchange,
@@ -15,7 +21,7 @@ from keelmirror.ecosystems.registry import (
     json_answer,
 )
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Refused
+from keelmirror.errors import Cause, Refused
 from keelmirror.wire.writes import MAX_FILE_BYTES, Notice
 
 MAX_DETAILS = 16 << 20  # the JSON before a published file, which has its whole README
@@ -56,7 +62,26 @@ def _release(exchange: Exchange) -> Target:
 
 async def download(exchange: Exchange) -> web.StreamResponse:
     digest = bytes.fromhex(exchange.parts.get("digest", ""))
-    files, known = [file_of(release := _release(exchange))], []
+    return await _serve(exchange, _release(exchange), digest)
+
+
+async def other_download(exchange: Exchange) -> web.StreamResponse:
+    """A git index is passed on, so its own `dl` puts name, version and checksum in any order."""
+    if exchange.sure or not exchange.request.headers.get("User-Agent", "").startswith("cargo"):
+        raise NoRoute
+    guesses, digest = releases_in(exchange.parts["path"])
+    refusals = await exchange.verdicts([file_of(it).with_digest(digest) for it in guesses])
+    unknown = {it.position for it in refusals if it.cause is Cause.UNLISTED}
+    known = [it for at, it in enumerate(guesses) if at not in unknown]
+    # Only a checksum makes it safe to take a guess from upstream.
+    if not (likely := known or (guesses if digest else [])):
+        raise NoRoute
+    exchange.guessed = True
+    return await _serve(exchange, likely[0], digest)
+
+
+async def _serve(exchange: Exchange, release: Target, digest: bytes) -> web.StreamResponse:
+    files, known = [file_of(release)], []
     with suppress(Refused):  # asking for the file will say why
         known = await exchange.builds(release.whole)  # of a project, all its releases
     if sum(filename_of(it) == files[0].filename for it in known) > 1:

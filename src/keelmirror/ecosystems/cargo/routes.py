@@ -1,7 +1,7 @@
 """The paths of a sparse index, its downloads, and the part of the web API that writes."""
 
 from keelmirror.ecosystems.cargo import NAME, VERSION
-from keelmirror.ecosystems.registry import MARKED, READ, Route, lazily
+from keelmirror.ecosystems.registry import BY_SHAPE, MARKED, READ, Route, lazily
 
 # The folders repeat the start of the name, which tells them from the index's own path.
 _INDEX_FILE = (
@@ -28,3 +28,11 @@ ROUTES = [
         (("PUT",), f"api/v1/crates/{_RELEASE}/unyank", "yank"),
     )
 ]
+ROUTES.append(
+    Route(
+        READ,
+        r"(?P<path>.*[0-9]\.[0-9]+\.[0-9].*)",
+        lazily("keelmirror.ecosystems.cargo.registry", "other_download"),
+        BY_SHAPE,
+    )
+)
