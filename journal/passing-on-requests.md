@@ -49,5 +49,5 @@ Another user's variables never count, since anybody could set them. An agent tha
 
 ## Not done
 
-- A SOCKS proxy needs a client that keel lacks. The connection is reset, and a failing command is told why.
+- SOCKS 4 is not spoken: the connection is reset, and a failing command is told why. SOCKS 5 is, in about fifty lines, which spared every client two more dependencies. The proxy resolves names even for `socks5://`, since a name behind `ssh -D` often resolves only there.
 - The `api` of a Cargo registry's `config.json` is still the agent's guess.

@@ -7,6 +7,7 @@ from base64 import b64encode
 from contextlib import closing, suppress
 from urllib.parse import SplitResult, unquote, urlsplit
 
+from keelmirror.agent import socks
 from keelmirror.agent.callers import ProxyCaller
 from keelmirror.agent.namespaces import NAMESPACE
 from keelmirror.agent.passing import reset_on_close, unreachable
@@ -83,6 +84,8 @@ async def forward(
                 writer.write(f"HTTP/1.1 502 {said}\r\nConnection: close\r\n\r\n{said}\n".encode())
                 return
             with closing(far[1]):
+                if through and through.scheme in socks.SCHEMES:
+                    through = None  # the far end is the host itself
                 if tunnel and not through:
                     writer.write(ESTABLISHED)
                 else:
@@ -136,8 +139,10 @@ async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:
         return await asyncio.open_connection(sock=inside)
     if proxy is None:
         return await asyncio.open_connection(host, port)
+    if proxy.scheme in socks.SCHEMES:
+        return await asyncio.open_connection(sock=await socks.connect(proxy, host, port))
     if proxy.scheme not in ("http", "https"):
-        raise ValueError(f"it takes only an http or https proxy, and this one is {proxy.scheme}")
+        raise ValueError(f"a proxy must be http, https or socks5, and this one is {proxy.scheme}")
     secure = proxy.scheme == "https"
     port = proxy.port or (443 if secure else 80)
     return await asyncio.open_connection(proxy.hostname, port, ssl=secure or None)

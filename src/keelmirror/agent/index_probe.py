@@ -12,6 +12,7 @@ from yarl import URL
 
 from keelmirror.agent.callers import ProxyCaller
 from keelmirror.agent.certificates import trusted_by
+from keelmirror.agent.socks import Connector
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.registry import Problem
 from keelmirror.ecosystems.targets import Target
@@ -62,7 +63,10 @@ class IndexProbe:
         }
         self.logs_in = any(re.search("authorization|token", it, re.I) for it in self._login)
         timeout = aiohttp.ClientTimeout(connect=CONNECT_SECONDS, sock_read=SILENT_SECONDS)
-        self._session = aiohttp.ClientSession(timeout=timeout, headers={"User-Agent": "keelmirror"})
+        self._connector = Connector(caller)
+        self._session = aiohttp.ClientSession(
+            connector=self._connector, timeout=timeout, headers={"User-Agent": "keelmirror"}
+        )
 
     async def __aenter__(self) -> Self:
         return self
@@ -148,10 +152,10 @@ class IndexProbe:
         headers = {"Accept": accept}
         if self._trusted and url.origin() == URL(self._index).origin():
             headers |= self._login
-        proxy = self._caller and self._caller.proxy_for(url.scheme, f"{url.host}:{url.port}")
+        proxy = self._connector.http_proxy(url)
         trust = self._trusted and await trusted_by(self._caller)
         return await self._session.get(
-            url, headers=headers, proxy=proxy or None, ssl=trust, allow_redirects=False
+            url, headers=headers, proxy=proxy, ssl=trust, allow_redirects=False
         )
 
 

@@ -21,6 +21,7 @@ from keelmirror.agent.callers import ProxyCaller
 from keelmirror.agent.certificates import trusted_by
 from keelmirror.agent.exchange import origin_of
 from keelmirror.agent.requests import SERVICE
+from keelmirror.agent.socks import Connector
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import Target
@@ -54,7 +55,10 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
     dropped += _RANGE * is_archive
     if "Content-Encoding" in request.headers:  # aiohttp has decoded the body
         dropped += ["content-encoding", "content-length"]
-    client = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), auto_decompress=False)
+    connector = Connector(caller)
+    client = aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(), auto_decompress=False
+    )
 
     async def send(*without: str, body: bool = False) -> aiohttp.ClientResponse:
         return await client.request(
@@ -64,7 +68,7 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
             skip_auto_headers=_ADDED_BY_AIOHTTP,
             data=request.content.iter_any() if body else None,
             allow_redirects=False,
-            proxy=caller.proxy_for(url.scheme, f"{url.host}:{url.port}") or None,
+            proxy=connector.http_proxy(url),
             ssl=await trusted_by(caller),
         )
 
