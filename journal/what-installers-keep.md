@@ -12,3 +12,9 @@ A tester of the fixes to `keel install` found more places where keel's imitation
 | Refuse every hand-over to pip | It would refuse all unpinned requirements. Not built |
 | `pip install --dry-run` first | That builds too, for the metadata. Not built |
 | **Refuse inside pip** | keel's hook is there already. Each step of a build is a child of pip's own Python, so an audit hook raises at the first |
+
+## A file of both a wheel and a built package
+
+Stamping the wheel again after the installer mends the second run, but not the run after an edit or a restart, which lays the wheel again. So a built package that would lose
+a file is built again. Leaving its file in place was rejected: nothing vouches for the files of a local package. A new stamp could hide a build's edits to the wheel's
+other files, so it is taken only if none of those has a newer ctime.

@@ -1,6 +1,7 @@
 """Which of an environment's packages are just as keel left them."""
 
 import os
+import time
 import zlib
 from collections.abc import Collection, Mapping
 from contextlib import suppress
@@ -42,6 +43,7 @@ class Receipt:
     def __init__(self, request: InstallRequest, environment: VirtualEnvironment) -> None:
         self._request, self._environment = request, environment
         self._packages: _Packages = {}
+        self._saved_ns = 0
         self._path = lasting_path(request, environment.root)
         self._lasting = load_record(self._path, _Lasting) or _Lasting()
         known, installed = load_receipt(request, environment.root, _Packages), environment.installed
@@ -78,9 +80,26 @@ class Receipt:
             for name in origins.keys() & found.keys():
                 self._packages[name] = origins[name], self._stamp(found[name])
             save_receipt(self._request, self._environment.root, self._packages)
+        self._saved_ns = time.time_ns()
+
+    def _overwritten_by(self, built: Collection[str]) -> list[str]:
+        """Those of which no file has changed since, but for what the installer's packages have."""
+        site, root = self._environment.site, self._environment.root
+        files = {it.name: it.files(site) for it in self._environment.distributions()}
+        ours = files.keys() & self._packages.keys() - {*built}
+        theirs = {path for name in files.keys() - ours for path in files[name]}
+        found = []
+        for name in ours:
+            if not theirs.isdisjoint(files[name]):
+                own = (root / it for it in files[name] - theirs)
+                there = (it for it in own if it.suffix != ".pyc" or it.exists())
+                with suppress(OSError):
+                    if all(it.lstat().st_ctime_ns <= self._saved_ns for it in there):
+                        found.append(name)
+        return found
 
     def save_built(self, added: Mapping[str, Origin]) -> None:
-        self.save(added)
+        self.save(added, self._overwritten_by(added))
         if built := [it for it in self._environment.distributions() if it.name in added]:
             for package in built:
                 for path in package.files(self._environment.site):

@@ -201,7 +201,9 @@ class PythonLayout(Layout):
             environment.stage(skeleton := self._skeleton.result(), tree)
             old = [it for _, it in sorted(environment.installed.items()) if self._goes(it)]
             old_files = {path for it in old for path in self._files_to_remove(it)}
-            self._check_kept_files(old_files, wheels)
+            while losers := self._losers(old, old_files, wheels):
+                old += losers
+                old_files.update(path for it in losers for path in self._files_to_remove(it))
             remove = paths_to_remove(self.root, self._site, old_files, self._style.installer)
             overridden = self._settle_shared_files(wheels, tree)
             for wheel in wheels:
@@ -254,16 +256,30 @@ class PythonLayout(Layout):
         old, wheel = self.environment.installed.get(name), self.wheels.get(name)
         return bool(old and wheel and wheel.info == os.path.basename(old.folder))
 
-    def _check_kept_files(self, old_files: set[str], wheels: Sequence[Wheel]) -> None:
-        """A wheel that stays may lose a file only to a new release, as under the installer."""
-        lost = set(old_files)
+    def _losers(
+        self, old: Sequence[Distribution], old_files: set[str], wheels: Sequence[Wheel]
+    ) -> list[Distribution]:
+        """A package that stays may lose a file only to a new release, as under the installer.
+
+        Gives those that would lose one otherwise, and that the installer can put back.
+        """
+        lost = {it for it in old_files if not it.endswith(".pyc")}
         for wheel in wheels if lost else ():
             if not self._is_laid_again(wheel.name):
                 lost.difference_update(wheel.written, (to for _, to in wheel.destinations()))
-        for name in self._kept - self._sdists.keys() if lost else ():
-            files = self.environment.installed[name].files(self._site)
-            if any(not it.endswith(".pyc") for it in lost & files):
-                raise CannotStay
+        names = (self._kept | self.left_to_installer) - {it.name for it in old} if lost else set()
+        staying = (it for name, it in self.environment.installed.items() if name in names)
+        losers = [it for it in staying if not lost.isdisjoint(it.files(self._site))]
+        for it in losers:
+            if self.request.ignore_scripts and it.name in self.left_to_installer:
+                raise KeelError(
+                    f"{it.name} shares {min(lost & it.files(self._site))} with a package that has"
+                    " to be replaced, and --ignore-scripts does not let the installer put it back"
+                    "\nnext: install once without --ignore-scripts"
+                )
+        if any(it.name in self._kept for it in losers):
+            raise CannotStay
+        return losers
 
     def _files_to_remove(self, old: Distribution) -> set[str]:
         """Without a RECORD, a wheel of the same release still replaces its files."""
