@@ -79,7 +79,3 @@ With the fixes taken out, the first seed fails for uv and pip, and passes for np
 ## Leads
 
 A receipt could be saved after the lock was released. The last steps now run under it. vite's seven paths under pnpm 10 are [known](npm-and-pnpm-trees.md), and change nothing that runs. They were not tried again.
-
-## Still open
-
-An installed wheel from a local path now refuses that option, where it was uninstalled. It should stay, which needs a receipt for it.

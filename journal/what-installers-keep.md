@@ -18,3 +18,10 @@ A tester of the fixes to `keel install` found more places where keel's imitation
 Stamping the wheel again after the installer mends the second run, but not the run after an edit or a restart, which lays the wheel again. So a built package that would lose
 a file is built again. Leaving its file in place was rejected: nothing vouches for the files of a local package. A new stamp could hide a build's edits to the wheel's
 other files, so it is taken only if none of those has a newer ctime.
+
+## Wheels on this machine
+
+A receipt for a local wheel was the first idea. But an installer keeps a namesake that it finds, so its success proves nothing. The files are compared instead.
+
+Sending every hashed pin that a folder of links has to pip would have taken wheelhouses of public packages off keel's own path, and refused them under `--ignore-scripts`.
+They go to pip only once the catalog has shown that it lacks the file.

@@ -93,6 +93,8 @@ class LockedArchive(NamedTuple):
     # intake may have yet to download. None leaves the release to the layout's commands.
     choose: Callable[[Sequence["Offer"]], "LockedArchive | None"] | None = None
     optional: bool = False  # the layout can do without it, if the request names it as absent
+    if_unlisted: "LockedArchive | None" = None  # another release to choose from
+    may_be_local: bool = False  # if the catalog has none to choose from, the installer may find one
 
 
 class StoredFile(NamedTuple):

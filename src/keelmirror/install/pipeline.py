@@ -18,6 +18,7 @@ from keelmirror.ecosystems.layout import (
     InstallRequest,
     Layout,
     LockedArchive,
+    Unsupported,
 )
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
@@ -124,7 +125,11 @@ async def _attempt(
                 if holdings := await in_thread(layout.local_archives):
                     await require_clear(holdings)
                 staging = await in_thread(slow.enter_context, Staging(layout.base, layout.root))
-                trees.append(Tree(layout, staging, await _chosen(client, layout.archives)))
+                try:
+                    trees.append(Tree(layout, staging, await _chosen(client, layout)))
+                except Unsupported as unsupported:
+                    others = tuple(it.ecosystem for it in layouts if it is not layout)
+                    return Installed([], [*instead, *unsupported.commands], postponed=others)
             home = Path(trees[0].staging.scratch) if request.is_home_full else request.home
             store = await in_thread(slow.enter_context, Store(home, timeout=client.timeout))
             slow.callback(closing.close)  # a layout may be writing to the store
@@ -224,17 +229,37 @@ async def _plan_alone(
     return layouts, instead
 
 
-async def _chosen(client: Client, archives: Sequence[LockedArchive]) -> list[LockedArchive]:
+async def _chosen(client: Client, layout: Layout) -> list[LockedArchive]:
     """With a file in place of each release that the layout has to choose from."""
-    chosen = [it for it in archives if not it.choose]
-    if undecided := [it for it in archives if it.choose]:
+    chosen = [it for it in layout.archives if not it.choose]
+    if undecided := [it for it in layout.archives if it.choose]:
         from keelmirror.install.offers import offers_of
 
-        found = await offers_of(client, [it.target for it in undecided])
+        while True:
+            try:
+                found = await offers_of(client, [it.target for it in undecided])
+                break
+            except Refused as refused:
+                undecided = _without_unlisted(layout, undecided, refused)
         for archive, offers in zip(undecided, found, strict=True):
             if archive.choose and (file := archive.choose(offers)):
                 chosen.append(file)
     return chosen
+
+
+def _without_unlisted(
+    layout: Layout, archives: Sequence[LockedArchive], refused: Refused
+) -> list[LockedArchive]:
+    """What to ask for next. If there is nothing, the install is refused or handed over."""
+    if any(no.cause is not Cause.UNLISTED for no in refused.refusals):
+        raise refused
+    names = {no.package for no in refused.refusals}
+    unlisted = [it for it in archives if str(it.target) in names]
+    if any(it.if_unlisted for it in unlisted):
+        return [(it in unlisted and it.if_unlisted) or it for it in archives]
+    if unlisted and all(it.may_be_local for it in unlisted):
+        raise layout.hand_over(f"the catalog lacks {min(names)}")
+    raise refused
 
 
 async def _keep_showing(show: ShowProgress, trees: Sequence[Tree], stager: Stager) -> None:

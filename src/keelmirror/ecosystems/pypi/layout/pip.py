@@ -140,11 +140,16 @@ class PipLayout(PythonLayout):
         if file := pin.file:
             target = Target("pypi", name, pin.version, file.filename)
             return self.settled(LockedArchive(target, pin.hashes, file.url, file.size or 0))
-        old = self.environment.installed.get(name)
+        archive, old = self._release(name, pin), self.environment.installed.get(name)
         if old and old._replace(version=old.version.partition("+")[0]).is_release(pin.version):
-            pin = pin._replace(version=old.version)  # 1.0+local meets ==1.0
-        choose = partial(self._choose, name, pin)
-        return LockedArchive(Target("pypi", name, pin.version), pin.hashes, choose=choose)
+            build = self._release(name, pin._replace(version=old.version))  # 1.0+local meets ==1.0
+            return build._replace(if_unlisted=archive)
+        return archive
+
+    def _release(self, name: str, pin: PinnedRelease) -> LockedArchive:
+        target, choose = Target("pypi", name, pin.version), partial(self._choose, name, pin)
+        is_linked = name in self._inputs.in_folders
+        return LockedArchive(target, pin.hashes, choose=choose, may_be_local=is_linked)
 
     def _choose(
         self, name: str, pin: PinnedRelease, offers: Sequence["Offer"]
@@ -153,8 +158,11 @@ class PipLayout(PythonLayout):
         best_wheel = self.environment.interpreter.best_wheel
         if pin.hashes and all(algorithm == "sha256" for algorithm, _ in pin.hashes):
             digests = {b"", *(digest for _, digest in pin.hashes)}
-            # Without one that fits, the hash of another ends the whole install.
-            offers = [it for it in offers if it.entry.digest in digests] or offers
+            fitting = [it for it in offers if it.entry.digest in digests]
+            if not fitting and name in self._inputs.in_folders:
+                self._doubts.append(NeedsInstaller(f"{name} may be from a folder of links"))
+                return None
+            offers = fitting or offers  # the hash of another ends the whole install
         by_name = {it.entry.filename: it for it in offers}
         installed = old.filename if (old := self.receipt.origin(name)) else None
         if installed and installed in by_name:

@@ -75,6 +75,7 @@ class PipInputs:
         self.pins: dict[str, PinnedRelease] = {}
         self.others: list[str] = []  # source trees, commits and archives with an address
         self.places: list[Path] = []  # of those that are on this machine
+        self.in_folders: set[str] = set()  # pins of which a folder of links may have a file
         self.constraints: list[Dependency] = []
         self.compiles = self.checks_dependencies = True
         self._needs_hashes, self._indexes = False, list[str]()
@@ -98,6 +99,8 @@ class PipInputs:
         for index in self._indexes:
             if names := unhashed and self._offered(index, unhashed):
                 raise NeedsInstaller(f"{min(names)} has no hash, and may be from a private index")
+            if local_path(index, self._request.folder):
+                self.in_folders |= self._offered(index, {*self.pins})
         for name, _, specifiers, _ in self.constraints:
             if name in self.pins and not allows(specifiers, self.pins[name].version):
                 raise NeedsInstaller(f"{name} is pinned to a version that is not {specifiers}")
@@ -147,9 +150,12 @@ class PipInputs:
                 asked = parse_requirement(line.value)
                 if (place := local_path(asked.place, self._request.folder)) and not place.exists():
                     raise NeedsInstaller(f"{line.written[:80]!r} is no requirement, path or URL")
+                name = asked.project
                 if place and holds(line.value.partition(";")[2], self._values):
                     self.places.append(place)
-                self.others.append(asked.project or re.split("[ @]", line.written)[0])
+                    if place.suffix == ".whl":
+                        name = normal_name(place.name.partition("-")[0])
+                self.others.append(name or re.split("[ @]", line.written)[0])
             elif holds(needed.marker, self._values):
                 hashes = checkable(it.partition(":")[::2] for it in line.hashes)
                 if len(hashes) < len(line.hashes) or (constrains and hashes):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -216,7 +216,7 @@ class PythonLayout(Layout):
         infos = [*(it.info for it in wheels), *(os.path.basename(it.folder) for it in old)]
         is_merged = os.path.isdir(self.root)
         commands, warnings = [], [*self.warnings]
-        if names := self.left_to_installer:
+        if names := self.left_to_installer - self._local_wheels_in_place:
             reason = f"{some(names)} must be built, or cannot be had as a wheel from the catalog"
             if self.request.ignore_scripts:
                 warnings.append(f"{reason}: left out, because of --ignore-scripts")
@@ -233,11 +233,20 @@ class PythonLayout(Layout):
             committing=partial(self._committing, old_files, [it[0] for it in skeleton]),
         )
 
+    @cached_property
+    def _local_wheels_in_place(self) -> set[str]:
+        """Only with --ignore-scripts, since otherwise the installer looks at them."""
+        if not (self.places and self.request.ignore_scripts):
+            return set()
+        from keelmirror.ecosystems.pypi.layout.local_wheels import installed_from
+
+        return {name for it in self.places if (name := installed_from(it, self.environment))}
+
     def _goes(self, old: Distribution) -> bool:
         """An installer keeps a release that it finds, whichever archive that has come from."""
         if old.name not in self.left_to_installer:
             return old.name in self.extraneous or old.name in self.wheels
-        if old.name in self._kept:
+        if old.name in self._kept or old.name in self._local_wheels_in_place:
             return False
         version, is_scriptless = self._sdists.get(old.name), self.request.ignore_scripts
         if not version and (place := old.read("direct_url.json")):
