@@ -76,6 +76,5 @@ only for a uv that it would otherwise refuse. The first version made paths absol
 |---|---|
 | run-unneeded-stop-refuses | Yarn 1, as above. And uv is still refused for any stopped file in a folder of links: it would build with one before anything could be judged |
 | run-pythonpath-fails-valid-installs | `pip --python`, and a Poetry that is started by its path, with `PYTHONPATH` replaced. No hook runs in them, so they meet the tripwire |
-| run-pnpm-needs-upstream-for-admitted | `trustLockfile` would mend it, but would turn off pnpm's check of locked entries for everyone |
 | run-old-pip-is-refused | Under `-I`, a pip before 22.3 runs no code of keel's, so a revoked wheel that is named by its path could not be refused. Python 3.7 has no audit hooks, and a port of the hook was not attempted |
 | run-documented-refusals | The package `latest` is fixed. A paused uv cannot be given another cache, and its own may hold a revoked file (P3). An archive that no catalog lists is forbidden by P1 |

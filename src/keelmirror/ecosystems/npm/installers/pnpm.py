@@ -31,6 +31,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     named,
     project_at,
 )
+from keelmirror.ecosystems.npm.installers.pnpm_policies import exclude_unlisted
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 
@@ -58,6 +59,7 @@ _INSTALLS = (
     *("ic", "install-clean", "patch-remove"),
 )
 _REPAIRS = ("update", "up", "upgrade", "remove", "rm", "uninstall", "un", "uni", "audit", "import")
+_FROM_THE_LOCK = ("install", "i", "ci", "clean-install", "ic", "install-clean")
 _RUNS = ("run", "exec", "test", "start")
 _RECURSIVE = ("recursive", "multi", "m")
 _COMMANDS = (*_INSTALLS, *_REPAIRS, *_RUNS, *_RECURSIVE, "dlx", "create", "store", "publish")
@@ -191,6 +193,15 @@ class Pnpm(JsInstaller):
             plan.left = None
         if call.program.resolve().suffix != ".cjs":  # after pnpm 10, it verifies against listings
             plan.prefetch += {Target("npm", it.project) for it in plan.prefetch}
+            is_plain = command in _FROM_THE_LOCK and not (call.paused or repairs or specs)
+            if is_plain and (project.root / lockfile[0]).is_file():
+                plan.follow = partial(
+                    exclude_unlisted,
+                    plan=plan,
+                    call=call,
+                    words=words,
+                    lockfile=project.root / lockfile[0],
+                )
         if lock_only or command not in _INSTALLS:
             plan.prefetch, plan.wants = [], []
         if plan.prefetch and not (plan.wants or repairs):  # the agent fetches all of it ahead
