@@ -13,3 +13,6 @@
   trace.
 - **Cost:** One unsynced write of a sector for each applied entry. The marker's file has a second sector, which 0.3.0
   ignores.
+- **Attempt to break it:** An independent tester put all disks back and kept only the leader's marker, or only a
+  follower's. Either note can raise the alarm, but an older race showed:
+  [authority-one-marker-is-outrun](authority-one-marker-is-outrun.md).

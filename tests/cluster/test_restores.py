@@ -244,15 +244,17 @@ def test_a_lagging_replica_does_not_take_a_restore_that_the_majority_passes_over
     fetch(cluster, "bad", code=3)
 
 
-def test_replicas_whose_markers_prove_a_loss_sign_nothing(make_cluster):
+@pytest.mark.parametrize("rebooted", [0, 2])
+def test_replicas_whose_markers_prove_a_loss_sign_nothing(make_cluster, rebooted):
     cluster = make_cluster(authorities=3, mirrors=1)
     names = cluster.names("authority")
     publish(cluster, [BAD])
     cluster.kill(*names, M)
     disks = [copy_disk(cluster, name) for name in names]
     cluster.start(*names)
-    revoke_bad(cluster)
-    cluster.kill(*names)
+    revoke_bad(cluster, *(names[rebooted:] if rebooted else ()))
+    cluster.kill(*names[rebooted:])
+    cluster.cut_power(*names[:rebooted])
     for put_back in disks:
         put_back()
     cluster.start(*names, wait=False)

@@ -7,6 +7,7 @@ from keelmirror.consensus.messages import (
     Append,
     Canvass,
     FetchEntries,
+    Position,
     RecoveryReply,
     RecoveryRequest,
     Vote,
@@ -332,3 +333,17 @@ def test_a_replica_stops_when_too_many_bad_disks_have_rewritten_history():
     world.heal()
     with pytest.raises(Damaged, match="history was lost"):
         world.run(5000)
+
+
+def test_whoever_recovers_first_has_heard_what_each_marker_shows():
+    world = Director(3)
+    a, b, _ = world.nodes
+    for node in world.nodes:
+        node.lose_power()
+    world.hold([a], None, RecoveryRequest)
+    for node in world.nodes:
+        node.start()
+    a.state.promised = applied = Position(99, 99)
+    recovery = b.replica.recovery
+    world.wait(lambda: recovery.unproven is not None)
+    assert recovery.unproven < recovery.promised == applied

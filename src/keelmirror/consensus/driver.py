@@ -198,12 +198,14 @@ class ReplicatedLog:
         self._flush()
 
     def _check_recovery(self, replica: Replica) -> None:
-        """Stop if every replica has answered, and none has what this one's marker shows."""
-        self._recovery, promised = replica.recovery or self._recovery, self._store.promised
-        if self._recovery and (best := self._recovery.unproven) is not None and best < promised:
-            lost = (
-                f"it had applied entry {promised.index}, and the best log left ends at {best.index}"
-            )
+        """Stop if every replica has answered, and none has what a marker shows.
+
+        Each judges by all markers: those that ended first would pass for a trusted majority.
+        """
+        self._recovery = recovery = replica.recovery or self._recovery
+        if recovery and (best := recovery.unproven) is not None and best < recovery.promised:
+            promised = recovery.promised
+            lost = f"entry {promised.index} was applied, and the best log left ends at {best.index}"
             self._replica = None
             self._history_lost = HistoryLost(promised.index, f"it is on an older disk: {lost}")
 
@@ -242,7 +244,9 @@ class ReplicatedLog:
                     catalog = self._application.position()
                     current = store.disk is Disk.CURRENT
                     replica = self._start(
-                        ReplicaState(self._settings, header, entries, catalog, current)
+                        ReplicaState(
+                            self._settings, header, entries, catalog, current, store.promised
+                        )
                     )
                 while True:
                     if save := replica.state.take_save():

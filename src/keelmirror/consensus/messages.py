@@ -92,6 +92,7 @@ class RecoveryReply(_Body, frozen=True, tag="Answer"):
     trusted: bool
     last: Position
     committed: list[Position]
+    promised: Position = START  # from an untrusted sender, what its marker shows that it applied
 
 
 class FetchEntries(_Body, frozen=True, tag="Fetch"):

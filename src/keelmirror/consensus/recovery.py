@@ -36,6 +36,7 @@ class Recovery:
     def __init__(self, state: ReplicaState, random: Random, now: Now) -> None:
         self.vouched = state.intact
         self.unproven: Position | None = None  # the target, if no trusted majority stands for it
+        self.promised = state.promised  # the most that a marker shows, here or in an answer
         self._state = state
         self._settings = state.settings
         self._random = random
@@ -107,6 +108,7 @@ class Recovery:
                 logs = [(answer.last, peer) for peer, answer in self._answers.items()]
             self._target, self._source = max([(state.log.last, self._settings.me), *logs])
             self.unproven = self._target if too_few else None
+            self.promised = max([state.promised, *(it.promised for it in self._answers.values())])
             self._fetch_after(state.log.last.index, now)
         if self._target is not None and state.log.last >= self._target:
             state.wanted = 0

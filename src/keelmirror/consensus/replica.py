@@ -11,6 +11,7 @@ from random import Random
 
 from keelmirror.consensus.clocks import Now, PeerClocks
 from keelmirror.consensus.messages import (
+    START,
     Ack,
     Append,
     Canvass,
@@ -168,7 +169,9 @@ class Replica:
             # Even a superseded asker is answered: that is how it learns to pick a higher number.
             trusted = not self.recovery or self.recovery.vouched
             committed = [state.log.base, state.log.catalog]
-            state.promise(peer, RecoveryReply(body.nonce, trusted, state.log.last, committed))
+            promised = START if trusted else state.promised
+            reply = RecoveryReply(body.nonce, trusted, state.log.last, committed, promised)
+            state.promise(peer, reply)
             return
         if message.vector[peer] < state.vector[peer]:
             return

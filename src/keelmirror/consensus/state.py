@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from keelmirror.consensus.log import Header, Log, Save, weight
-from keelmirror.consensus.messages import Body, LogEntry, Position, RaftMessage, Stretch
+from keelmirror.consensus.messages import START, Body, LogEntry, Position, RaftMessage, Stretch
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import Damaged
 
@@ -18,9 +18,13 @@ class ReplicaState:
         entries: Sequence[LogEntry],
         catalog: Position,
         current: bool = False,
+        promised: Position = START,
     ) -> None:
-        """`current` says that a marker shows this to be the log that the replica last wrote."""
-        self.settings = settings
+        """`current` says that a marker shows this to be the log that the replica last wrote.
+
+        If the log falls short of the marker, `promised` is what the replica had applied.
+        """
+        self.settings, self.promised = settings, promised
         self.term = header.term
         self.vector = header.vector or (0,) * settings.replicas
         self.log = Log(header, entries)
