@@ -7,3 +7,4 @@
   [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_import_again.py::test_only_named_modules_are_taken_from_a_cache
 - **Cost:** The documented command now exits 1 without `--names`.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

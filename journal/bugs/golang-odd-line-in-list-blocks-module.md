@@ -7,3 +7,4 @@
   [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_addressed.py::test_a_line_that_is_no_version_is_passed_over
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** They are folded letter by letter, as Go does. [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/golang/test_modules.py::test_a_zip_that_go_would_not_unpack_is_rejected
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -7,3 +7,4 @@
   [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_addressed.py::test_an_upstream_need_not_answer_head
 - **Cost:** A second request, and a closed connection, for each file of such an upstream.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

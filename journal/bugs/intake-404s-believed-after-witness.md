@@ -7,3 +7,4 @@
 - **Fix:** The catalog notes it. [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_restarts.py::test_an_upstream_that_has_lived_is_not_believed_when_it_denies_all
 - **Cost:** Up to three writes for each upstream, once.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

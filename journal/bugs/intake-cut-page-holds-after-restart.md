@@ -6,3 +6,4 @@
 - **Fix:** The catalog notes it. [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_restarts.py::test_a_cut_page_removes_nothing
 - **Cost:** An index that stops closing its pages gets a warning in place of holds, until its address changes.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

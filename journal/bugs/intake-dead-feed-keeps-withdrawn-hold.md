@@ -8,3 +8,4 @@
 - **Test:** tests/intake/test_restarts.py::test_a_dead_feed_keeps_only_the_holds_that_it_has_named
 - **Cost:** A new file for each feed, at format 1, which is rewritten when the feed has a new id. An emptied node
   behaves as before.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

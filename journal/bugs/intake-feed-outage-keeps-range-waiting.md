@@ -6,3 +6,5 @@
 - **Fix:** the answer itself saves what waited for it, and tries again until that is done.
 - **Test:** `tests/intake/test_records.py::test_a_range_that_waited_for_a_proxy_is_held_while_the_feed_is_down`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester ran the original reproduction, which passes, and read the change.
+  Nothing was found.

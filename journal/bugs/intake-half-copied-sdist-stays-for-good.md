@@ -6,3 +6,4 @@
 - **Fix:** It is read to its end. [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_restarts.py::test_an_sdist_without_a_hash_is_admitted_only_whole
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -7,3 +7,4 @@
   [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_import_again.py::test_other_bytes_of_an_npm_version_are_named
 - **Cost:** A registry that states no hash, or only MD5, is downloaded again by each run.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

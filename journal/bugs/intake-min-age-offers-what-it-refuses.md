@@ -7,3 +7,4 @@
   [Design](../what-intake-cannot-assume.md).
 - **Test:** tests/intake/test_restarts.py::test_a_new_minimum_age_takes_young_files_off_a_listing_until_they_are_old
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

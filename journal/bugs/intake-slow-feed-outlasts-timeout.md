@@ -8,3 +8,4 @@
 - **Test:** tests/intake/test_restarts.py::test_waiting_for_a_silent_feed_is_no_progress_for_a_client, and
   test_a_silent_feed_that_was_read_before_soon_counts_as_down
 - **Cost:** Admissions go on under the catalog's holds after 10 s of silence, where it was 60.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

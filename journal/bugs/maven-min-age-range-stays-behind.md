@@ -7,3 +7,5 @@
 - **Test:** tests/intake/test_addressed.py::test_under_a_minimum_age_a_listing_has_the_versions_that_are_old_enough
 - **Cost:** Under `min-age`, one HEAD for each version at a project's first listing, and for each young one at every
   look.
+- **Attempt to break it:** An independent tester had upstream refuse one version's POM, and found
+  [intake-undated-version-hides-removals](intake-undated-version-hides-removals.md).

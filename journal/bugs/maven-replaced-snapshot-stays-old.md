@@ -8,3 +8,4 @@
 - **Test:** tests/intake/test_addressed.py::test_an_admitted_file_that_upstream_replaces_raises_an_alert
 - **Cost:** Up to eight more requests for each look at a project with admitted files. Other bytes of the same size, with
   no checksum, go unnoticed.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -89,3 +89,21 @@ def test_a_version_in_another_upstream_is_refused_with_the_cause(start, tmp_path
             refused = site.fetch(f"pkg:maven/{GROUP}/lib@1.1", code=5)
             assert "the upstream own does not have it" in refused.output
             site.fetch(f"pkg:maven/{GROUP}/lib@1.0-team1")
+
+
+@pytest.mark.parametrize("status", [403, 500])
+def test_a_version_that_cannot_be_dated_hides_no_removal(start, team, status):
+    old = {"Last-Modified": formatdate(1e9, usegmt=True)}
+    team.twists[".*"] = lambda said: said._replace(headers=old)
+    site, page = start(min_age=86400), f"/{LIB}/maven-metadata.xml"
+    site.fetch(*(f"pkg:maven/{GROUP}/lib@1.{it}" for it in "01"))
+    assert site.agent.get(f"/maven{page}").status == 200
+    team.twists = {r".*[/v]1\.[23][./].*": lambda _: Said(status)} | team.twists
+    team.files[f"/m2{page}"] = team.files[f"/m2{page}"].replace(b">1.1<", b">1.3<")
+    del team.files[f"/m2/{LIB}/1.1/lib-1.1.pom"], team.files[f"/m2/{LIB}/1.1/lib-1.1.jar"]
+    site.becomes(f"pkg:maven/{GROUP}/lib@1.1", "held")
+    listing = site.agent.get(f"/golang/{HOST}/lib/@v/list")
+    if status == 403:
+        assert listing.body.split() == [b"v1.0.0", b"v1.1.0"]
+    else:
+        assert listing.status == 503

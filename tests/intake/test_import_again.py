@@ -39,9 +39,22 @@ def test_links_and_other_archives_are_named_and_by_products_are_not(shared_clust
     (folder / "older-1.0.tar.bz2").write_bytes(bz2.compress(tar))
     for name in ("index.html", "README", f"{plain.name}.asc", f"{plain.name}.metadata"):
         (folder / name).write_text("text")
+    (folder / "LICENSE-MIT").write_text("text")
+    (folder / "license_tools-1.0.egg").write_text("text")
     report = imported(shared_cluster, folder, code=1)
-    named = sorted(it.partition(": ")[0] for it in report["problems"])
-    assert (report["imported"], named) == (2, [f"{folder}/linked", f"{folder}/older-1.0.tar.bz2"])
+    named = sorted(it.partition(": ")[0].removeprefix(f"{folder}/") for it in report["problems"])
+    assert report["imported"] == 2
+    assert named == ["license_tools-1.0.egg", "linked", "older-1.0.tar.bz2"]
+
+
+def test_with_names_what_is_lost_of_those_projects_is_named(shared_cluster, tmp_path):
+    repository = Repository(folder := tmp_path / "m2")
+    for name in ("wanted", "foreign"):
+        repository.add(name, "1.0"), repository.add(name, "1.1").with_suffix(".pom").unlink()
+    (tmp_path / "names").write_text(f"{GROUP}:wanted\n{GROUP}:absent\n")
+    report = imported(shared_cluster, folder, "--names", tmp_path / "names", code=1)
+    named = {it.partition(": ")[0].rpartition("/")[2] for it in report["problems"]}
+    assert named == {"wanted-1.1.jar", f"{GROUP}:absent"}
 
 
 def test_what_a_maven_folder_would_lose_is_named(shared_cluster, tmp_path):
@@ -108,3 +121,12 @@ def test_a_second_import_keeps_what_was_decided_since(shared_cluster, agent, old
         page = again()
         assert page["dist-tags"] == {"latest": "2.0.0"} and version in page["versions"]
         assert "deprecated" not in page["versions"]["1.0.0"]
+
+
+def test_a_tag_leaves_a_version_that_the_old_registry_has_unpublished(shared_cluster, agent, old):
+    for version in ("1.0.1", "1.0.2"):
+        old.npm.clear()
+        old.add_npm("pulled", version)
+        imported(shared_cluster, f"npm={old.url}/npm")
+    shared_cluster.keel("run", "--", "true", home=agent.home)
+    assert agent.get("/npm/pulled").json["dist-tags"] == {"latest": "1.0.2"}

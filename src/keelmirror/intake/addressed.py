@@ -70,19 +70,30 @@ class AddressedRegistry(Registry):
         return None
 
     async def dated(self, page: IndexPage) -> IndexPage:
-        """By the catalog, or else by asking for the file."""
+        """By the catalog, or else by asking for the file. One that fails stays without a date.
+
+        That makes the page `unsure`, unless the file is only blocked while others have dates.
+        """
         if not page.files:
             return page
         entries = self._known(Target(self.ecosystem, page.files[0].project))
         times = {it.filename: it.published for it in entries if it.published}
 
+        failed: dict[str, Trouble] = {}
+
         async def date(file: Remote) -> None:
-            if status := await self.status(file.url):
-                times[file.filename] = status.modified
+            try:
+                if status := await self.status(file.url):
+                    times[file.filename] = status.modified
+            except Trouble as error:
+                failed[file.version] = error
 
         await each([it for it in page.files if it.filename not in times], date, DATED_AT_ONCE)
         files = [it._replace(published=times.get(it.filename, 0)) for it in page.files]
-        return page._replace(files=files)
+        unsure = [
+            (it, str(why)) for it, why in failed.items() if not (times and type(why) is Blocked)
+        ]
+        return page._replace(files=files, unsure=(*page.unsure, *unsure))
 
     async def release(self, wanted: Target) -> list[Remote]:
         try:

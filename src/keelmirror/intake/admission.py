@@ -21,7 +21,7 @@ from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.schedule import Tier
 from keelmirror.intake.upstreams import Followed, Registries
-from keelmirror.intake.web import Absent
+from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Blob, State
 from keelmirror.verify.verdict import is_revoked
@@ -104,9 +104,11 @@ class Admitter:
         return await self._saver.save([*dropping(known), *ops], contents) if ops else 0
 
     async def _dated(self, found: _Found) -> _Found:
-        if self._reconciler.config.min_age:
-            return found._replace(page=await found.registry.dated(found.page))
-        return found
+        if not self._reconciler.config.min_age:
+            return found
+        if (page := await found.registry.dated(found.page)).unsure:
+            raise Trouble(page.unsure[0][1])
+        return found._replace(page=page)
 
     def _used(self, project: Target, registry: Registry) -> None:
         if upstream := self._registries.named(project.ecosystem, registry.source):

@@ -2,16 +2,17 @@
 
 import os
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.archives import find_archives, walk
+from keelmirror.ecosystems.targets import Target
 
 # Checksums, signatures, pages and notes, which a registry keeps beside its packages.
 _BY_PRODUCT = re.compile(
-    r"(README|LICEN[CS]E|[A-Z\d]+SUMS).*"
+    r"(README|LICEN[CS]E|[A-Z\d]+SUMS)([-_.][A-Z]+)*"
     r"|.*\.(md5|sha\d+|asc|sig|sigstore|attestation|provenance|metadata|html?|json|txt|md)",
     re.IGNORECASE,
 )
@@ -19,19 +20,32 @@ _BY_PRODUCT = re.compile(
 
 class Found(NamedTuple):
     files: dict[Path, tuple[str, ...]]  # each with the folders that it lies in, below the named one
-    left_out: list[str]
+    left_out: dict[Path, str]  # each with the cause
+
+    def lost(self, projects: Collection[Target]) -> list[str]:
+        """What is left out. With `projects`, only what may be theirs, as its name shows."""
+        starts = tuple(_plain(f"{it.project.rpartition('/')[2]}-") for it in projects)
+        return [
+            f"{path}: {why}"
+            for path, why in self.left_out.items()
+            if not projects or os.path.isdir(path) or _plain(path.name).startswith(starts)
+        ]
+
+
+def _plain(name: str) -> str:
+    return re.sub(r"[-_.]+", "-", name).lower()
 
 
 def find(sources: Sequence[Path]) -> Found:
     files = dict.fromkeys(find_archives(sources), tuple[str, ...]())
-    left_out, folders = list[str](), [it for it in sources if it.is_dir()]
+    left_out, folders = dict[Path, str](), [it for it in sources if it.is_dir()]
     roots = [it.resolve() for it in folders]
     for folder in folders:
         for path in walk(folder):
             if path in files:
                 files[path] = path.relative_to(folder).parts[:-1]
             else:
-                left_out += (f"{path}: {why}" for why in _why_left(path, roots))
+                left_out.update((path, why) for why in _why_left(path, roots))
     return Found(files, left_out)
 
 

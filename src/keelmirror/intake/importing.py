@@ -12,7 +12,7 @@ from pathlib import Path
 
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
-from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
+from keelmirror.ecosystems import ECOSYSTEMS, ecosystem, semver
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target
@@ -60,6 +60,7 @@ class Importer:
     ) -> None:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
         self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
+        self._met: set[Target] = set()  # the projects that the folders have
         self.report = Report()
 
     @asynccontextmanager
@@ -86,10 +87,15 @@ class Importer:
 
     async def files(self, found: Found, names: Sequence[str]) -> None:
         """With `names`, only those projects."""
-        self.report.problems += () if names else found.left_out
+        only = _projects(names)
+        if names and not only:
+            raise UsageError("--names has no valid name")
+        self.report.problems += found.lost(only)
         paths = list(found.files)
         batches = (paths[at : at + FOLDER_BATCH] for at in range(0, len(paths), FOLDER_BATCH))
-        await each(batches, partial(self._some_files, found, _projects(names)), 3)
+        await each(batches, partial(self._some_files, found, only), 3)
+        lacking = (it for it in names if self._met.isdisjoint(_projects([it])))
+        self.report.problems += (f"{it[:200]}: the folders have no package of it" for it in lacking)
 
     async def _some_files(self, listed: Found, only: set[Target], paths: Sequence[Path]) -> None:
         packages: list[tuple[Path, InspectedArchive, Path | bytes]] = []
@@ -100,6 +106,7 @@ class Importer:
                 file = Target.of(made[0][0].entry)
                 if only and file.whole not in only:
                     return
+                self._met.add(file.whole)
                 kind = ecosystem(file.ecosystem)
                 if not only and kind.is_cached(path):
                     raise KeelError(
@@ -228,13 +235,16 @@ def _tags_to_set(
     theirs: Mapping[str, str], ours: Mapping[str, str], fresh: set[str], local: set[str]
 ) -> dict[str, str]:
     """A tag follows the old registry to a version that has just come, unless it has been put on
-    one of the `local` versions, which only this catalog has. Otherwise it stays.
+    a higher one of the `local` versions, which only this catalog has. Otherwise it stays.
     """
     # A publish leaves `latest` implied, so an import's own has erased the stated one.
     tags = {"latest": ours["latest"]} if fresh and "latest" in ours else {}
     for tag, version in theirs.items():
         if tag in ours:
-            follows = version in fresh and ours[tag] not in local
+            # A lower one may as well be one that the old registry has since unpublished.
+            follows = version in fresh and (
+                ours[tag] not in local or semver.order(ours[tag]) < semver.order(version)
+            )
         else:
             follows = not (tag == "latest" and local)
         if follows:
@@ -248,8 +258,6 @@ def _projects(names: Sequence[str]) -> set[Target]:
     for name, kind in product(names, ECOSYSTEMS.values()):
         with suppress(KeelError):
             found.add(Target(kind.name, kind.normalize(name)))
-    if names and not found:
-        raise UsageError("--names has no valid name")
     return found
 
 

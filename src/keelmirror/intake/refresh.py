@@ -154,8 +154,8 @@ class Refresher:
         removals = await self._removals(project, page, lacking, suspicion)
         returns, unsettled = await self._returns.ops(known, page)
         index = await self._saver.save([*changes.ops, *removals, *returns], changes.contents)
-        if page.unsure:
-            raise Trouble(page.unsure[0][1])
+        if offered.unsure:
+            raise Trouble(offered.unsure[0][1])
         young = any(map(reconciler.barred, offered.files))  # those may come of age
         if not (lacking or returns or unsettled or young):
             stored = Blob.of(page.document) if leaf.listed and page.files else leaf.document
