@@ -46,5 +46,12 @@ tarball is still refused.
 
 ## Not covered
 
-A list inside a signed envelope, where it is in base64, is passed over in a folder. A jar in a Maven
-repository on disk is judged with what it shades, but its inner jars are not opened.
+A tarball that intake has never fetched is judged by its name alone in two more cases, so a revocation of its digest, or of
+something that it bundles, is missed (report-check-passes-tarball-it-cannot-fetch):
+
+- It is below the minimum age. Intake then does not list it, and the check cannot tell that from a private package.
+- Yarn 4 has locked it. That lockfile has neither the tarball's hash nor its address. Fetching by the name alone would admit the public
+  namesake of a private package, and give the name to that upstream.
+
+pnpm's lockfile has no addresses either, so intake asks upstream about its unlisted names, unless they are reserved. Zstandard data
+with a window over 128 MiB (`--long=31`) is unread, since reading it could take 2 GiB of memory.

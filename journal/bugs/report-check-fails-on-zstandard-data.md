@@ -7,3 +7,5 @@
 - **Test:** tests/ecosystems/test_layers.py::test_zstandard_is_told_by_what_is_in_it. It needs the new library, so it
   was not run on the old code.
 - **Cost:** A new dependency, `pyzstd`.
+- **Attempt to break it:** An independent tester checked data from `zstd` at four settings, and found
+  [report-check-passes-pzstd-layer](report-check-passes-pzstd-layer.md). Data from `--long=31` is unread.

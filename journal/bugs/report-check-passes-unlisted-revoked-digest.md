@@ -9,3 +9,6 @@
 - **Test:** tests/intake/test_check_files.py::test_a_locked_tarball_that_is_not_listed_is_not_called_clean
 - **Cost:** The first check of a project that was locked without keel has intake fetch its tarballs, and exits 1 if it
   cannot.
+- **Attempt to break it:** An independent tester tried the lockfiles of pnpm, Yarn and Bun, private names and a minimum
+  age, and found [report-check-ignores-hash-in-lockfile](report-check-ignores-hash-in-lockfile.md) and [two cases that
+  are not covered](../check-all-clears.md#not-covered).

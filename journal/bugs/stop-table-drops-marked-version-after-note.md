@@ -5,3 +5,5 @@
 - **Fix:** any dotted number, package URL or digest after a `#` rejects the row. See [the design](../reading-vendors-tables.md).
 - **Test:** `tests/stops/test_lists.py::test_what_is_ambiguous_is_named`.
 - **Cost:** a true comment with such a number, in a cell that keel reads, must be deleted.
+- **Attempt to break it:** An independent tester tried six more cells. `#1, ==1.0.3` is rejected. A number without a
+  dot, as in `#1 or 2` or `#a, ^2`, still counts as a comment.

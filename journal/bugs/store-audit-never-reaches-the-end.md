@@ -7,3 +7,4 @@
 - **Fix:** It goes on from the last page that it has compared ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_listings.py::test_an_audit_goes_on_where_a_failure_has_ended_it
 - **Cost:** A pass that has met an outage is followed by a whole one.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

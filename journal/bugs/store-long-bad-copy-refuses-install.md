@@ -7,3 +7,5 @@
   ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_pace.py::test_a_bad_chunk_is_taken_from_the_other_store_within_one_answer
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester made one store's copy of a file of 9 MiB short, long, empty, missing,
+  or wrong in the middle or at the end. Each installed and was repaired. A file with damage in both stores was refused.

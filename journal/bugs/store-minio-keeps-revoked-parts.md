@@ -8,3 +8,4 @@
 - **Test:** tests/origin/test_listings.py::test_parts_are_erased_where_uploads_are_listed_by_their_whole_key. It has a
   stand-in for MinIO; the fix was not run on MinIO itself.
 - **Cost:** One more request to erase a blob of over 8 MiB, or of unknown size.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

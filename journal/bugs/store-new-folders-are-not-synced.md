@@ -8,3 +8,5 @@
 - **Test:** tests/blobs/test_folders_and_locks.py::test_every_new_folder_is_synced_in_its_parent. Whether it was seen to
   fail without the fix was not recorded.
 - **Cost:** A sync for each new folder.
+- **Attempt to break it:** An independent tester ran the original reproduction, which passes, and looked through the
+  other places that make folders. Nothing was found.

@@ -8,3 +8,5 @@
   ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_listings.py::test_a_store_that_cannot_list_uploads_is_filled_and_erased
 - **Cost:** Such a store needs a lifecycle rule for broken-off uploads. The manual says so.
+- **Attempt to break it:** An independent tester had a store answer 403 and 405 to the listing of uploads. It was still
+  filled, revoked objects were erased, and the status warned.

@@ -7,3 +7,6 @@
   ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_operating.py::test_a_restore_copies_only_the_files_that_two_stores_do_not_have
 - **Cost:** A restore hashes what it copies, and reads one store's copy of what it leaves out. Not measured.
+- **Attempt to break it:** An independent tester restored 239 files with one store down, both emptied, and one copy
+  spoilt. Nothing was lost. A restore reads only the nearer copy, so the spoilt one in the other store waits for the
+  scrub.

@@ -7,3 +7,4 @@
   ([design](../stores-that-are-slow-or-odd.md)). The same case now takes 748 MB.
 - **Test:** tests/origin/test_pace.py::test_stalled_readers_take_neither_a_store_nor_much_memory
 - **Cost:** One connection to a store for each reader, without a limit.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

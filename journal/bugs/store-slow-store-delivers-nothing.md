@@ -6,3 +6,4 @@
 - **Fix:** Each MiB goes on once it has the hash that the manifest gives ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_pace.py::test_the_first_chunk_goes_out_before_the_store_has_sent_the_third
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

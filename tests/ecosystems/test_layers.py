@@ -136,15 +136,25 @@ def test_very_deep_folders_are_unread_and_hide_nothing(tmp_path, by_links):
     assert found(survey) == [PY] and "folders deep" in survey.unread[0].cause
 
 
+@pytest.mark.parametrize("start", [b"", b"P*M\x18\4\0\0\0size"], ids=["zstd", "pzstd"])
 @pytest.mark.parametrize("name", ["log.zst", "log.zstd", "layer.tar.zst", "data.zarr/c/0/0"])
-def test_zstandard_is_told_by_what_is_in_it(tmp_path, name):
+def test_zstandard_is_told_by_what_is_in_it(tmp_path, name, start):
     plain = layer(tmp_path / "plain", ("requirements.txt", tarfile.REGTYPE, "bad==1.0"))
     packed = pyzstd.compress(plain.read_bytes())
 
     def survey_of(kind, content):
-        return search([write(tmp_path / kind, {name: content, "requirements.txt": "sound==1"})])
+        files = {name: start + content, "requirements.txt": "sound==1"}
+        return search([write(tmp_path / kind, files)])
 
     data, whole = survey_of("data", pyzstd.compress(b"1,2\n" * 999)), survey_of("whole", packed)
     assert not data.unread and not whole.unread
     assert PY in found(whole) and PY not in found(data)
     assert survey_of("cut", pyzstd.compress(plain.read_bytes()[:1024]) + packed[:-9]).unread
+    assert survey_of("garbled", packed[:4] + bytes(20)).unread
+
+
+@pytest.mark.parametrize("place", ["m2/a/app/1.0", "files-2.1/a/app/1.0/0123"])
+def test_the_jars_inside_a_repositorys_jar_count(tmp_path, place):
+    pom = "<project><groupId>a</groupId><artifactId>app</artifactId></project>"
+    survey = search([write(tmp_path, {f"{place}/app-1.0.war": WAR, f"{place}/app-1.0.pom": pom})])
+    assert {JAVA, "pkg:maven/a/app@1.0"} <= set(found(survey)) and not survey.unread

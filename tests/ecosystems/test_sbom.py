@@ -1,6 +1,7 @@
 """CycloneDX and SPDX documents. Syft wrote those in sboms/, from a small tree of packages."""
 
 import json
+from base64 import b64encode, urlsafe_b64encode
 from pathlib import Path
 
 import pytest
@@ -88,3 +89,32 @@ def test_a_go_module_is_found_as_syft_and_trivy_spell_it(tmp_path, url, name, mo
     component = {"name": name, "purl": f"pkg:golang/{url}"}
     document = json.dumps({"bomFormat": "CycloneDX", "components": [component]})
     assert found(search([write(tmp_path, {"list": document})])) == [f"pkg:golang/{module}"]
+
+
+def envelope(predicate, encode=b64encode):
+    """As cosign sorts its keys, so that the type comes late."""
+    statement = {
+        "_type": "https://in-toto.io/Statement/v1",
+        "x": "?~" * 4000,
+        "predicate": predicate,
+    }
+    payload = encode(json.dumps(statement).encode()).decode()
+    return {"payload": payload, "payloadType": "application/vnd.in-toto+json", "signatures": []}
+
+
+def test_a_list_is_read_inside_a_signed_envelope(tmp_path):
+    bom, other = {"bomFormat": "CycloneDX", "components": [{"purl": JS}]}, envelope({"built": 1})
+    bundle = {"mediaType": "application/vnd.dev.sigstore.bundle.v0.3+json", "proof": "x" * 5000}
+    for at, (documents, listed) in enumerate(
+        (
+            ([envelope(bom)], [JS]),
+            ([envelope(bom, lambda it: urlsafe_b64encode(it).rstrip(b"="))], [JS]),
+            ([bundle | {"dsseEnvelope": envelope(bom)}], [JS]),
+            ([other, envelope(bom)], [JS]),
+            ([other, other], []),
+            ([bundle], []),
+        )
+    ):
+        files = {"any": "\n".join(map(json.dumps, documents)), "requirements.txt": ""}
+        survey = search([write(tmp_path / str(at), files)])
+        assert (found(survey), survey.unread) == (listed, [])

@@ -107,3 +107,17 @@ def test_a_check_brings_in_no_namesake_of_a_private_package(site, tmp_path, chan
     site.upstream.twists[unasked] = lambda said: asked.append(said) or said
     site.keel("check", tmp_path / "app")
     assert not asked
+
+
+@pytest.mark.parametrize("kind", ["yarn.lock", "bun.lock"])
+def test_the_digest_is_learnt_for_other_lockfiles_with_a_hash(site, tmp_path, kind):
+    name = f"bad-{kind}"
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path, name)}")
+    (it,) = json.loads((tmp_path / "package-lock.json").read_text())["packages"].values()
+    entry = [f"{name}@1.0.1", "", {}, it["integrity"]]
+    texts = {
+        "yarn.lock": f'# yarn lockfile v1\n\n{name}@1.0.1:\n  version "1.0.1"\n'
+        f'  resolved "{it["resolved"]}"\n  integrity {it["integrity"]}\n',
+        "bun.lock": json.dumps({"lockfileVersion": 1, "packages": {name: entry}}),
+    }
+    site.keel("check", write(tmp_path / "app", {kind: texts[kind]}), code=3)

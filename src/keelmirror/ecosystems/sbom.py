@@ -2,6 +2,7 @@
 
 import json
 import re
+from base64 import b64decode
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -25,12 +26,15 @@ from keelmirror.errors import KeelError
 # Keys come in any order, so the start of a large document may show only those of an entry.
 _START = re.compile(
     rb'\A\s*+\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
-    rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+)"'
+    rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+'
+    # An envelope, by its type or by how a statement starts in base64.
+    rb'|application/vnd\.(in-toto\+json|dev\.sigstore\.bundle)[^"]*+|eyJfdHlwZSI[^"]*+)("|\Z)'
     rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf|<SPDXID>|<spdxVersion>)"
     rb"|^(SPDXVersion|spdxVersion|SPDXID): ",
     re.DOTALL | re.MULTILINE,
 )
 _OTHER_FORM = "keel does not read SPDX 3 or RDF: convert it to SPDX 2 or CycloneDX"
+_STATEMENT = "application/vnd.in-toto+json"
 _SHA256 = re.compile(r"[0-9a-fA-F]{64}")
 
 
@@ -74,7 +78,7 @@ def _entries(text: str) -> list[ListEntry] | None:
         return _of_xml(parse_xml(text))
     if re.search(r"^SPDXVersion: ", text, re.MULTILINE):
         return list(_of_tags(text))
-    document = json.loads(text) if text.startswith("{") else [*yaml_documents(text), {}][0]
+    document = _parse_json(text) if text.startswith("{") else [*yaml_documents(text), {}][0]
     if "spdx.org" in str(document.get("@context")):
         raise KeelError(_OTHER_FORM)
     if "artifacts" in document and "descriptor" in document:
@@ -83,11 +87,23 @@ def _entries(text: str) -> list[ListEntry] | None:
     return [entry for each in lists for entry in each] if lists else None
 
 
+def _parse_json(text: str) -> Any:
+    """Attestations may come one to a line."""
+    try:
+        return json.loads(text)
+    except ValueError:
+        if _STATEMENT not in text:
+            raise
+    return dict(enumerate(map(json.loads, filter(str.strip, text.split("\n")))))
+
+
 def _lists_in(value: Any, depth: int = 0) -> Iterator[list[ListEntry]]:
     """Exports and attestations wrap a list, or one for each platform, in objects of their own."""
     if not isinstance(value, dict) or depth > 3:
         return
-    if isinstance(value.get("bomFormat"), str):
+    if value.get("payloadType") == _STATEMENT:  # DSSE, which allows both alphabets of base64
+        yield from _lists_in(json.loads(b64decode(f"{value.get('payload', 'e30')}==", "-_")))
+    elif isinstance(value.get("bomFormat"), str):
         own = value.get("metadata", {}).get("component")
         yield list(_components([*value.get("components", ()), *filter(None, [own])]))
     elif isinstance(value.get("spdxVersion"), str):

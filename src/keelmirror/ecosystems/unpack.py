@@ -23,13 +23,13 @@ from keelmirror.errors import KeelError
 PACKAGE_ZIPS = tuple(it for kind in ECOSYSTEMS.values() for it in kind.zip_suffixes)
 _EXTENDED = b"LKxgX"  # long names and pax headers, which tarfile reads whole
 _STEP = 1 << 20
-_ZSTANDARD = b"\x28\xb5\x2f\xfd"
+_ZSTANDARD = b"\x28\xb5\x2f\xfd", b"\x50\x2a\x4d\x18"  # pzstd starts with a skippable frame
 Opener = Callable[..., Any]
 _COMPRESSED: dict[bytes, Opener] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
-    _ZSTANDARD: pyzstd.open,
+    **dict.fromkeys(_ZSTANDARD, pyzstd.open),
 }
 
 # A member's path, and a function that reads it. That works only until the next member is taken.

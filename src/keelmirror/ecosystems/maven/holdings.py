@@ -38,6 +38,13 @@ def _stated_in(jar: Path | BytesIO) -> list[Target]:
     return []  # its digest still counts
 
 
+def holds_jars(path: Path) -> bool:
+    if path.name.endswith(MAVEN.zip_suffixes) and os.path.isfile(path):
+        with suppress(*_DAMAGE), zipfile.ZipFile(path) as archive:
+            return any(it.endswith(MAVEN.zip_suffixes) for it in archive.namelist())
+    return False
+
+
 class JarReader(ArchiveReader):
     """A shaded jar holds other releases unpacked, and an application's holds their jars."""
 

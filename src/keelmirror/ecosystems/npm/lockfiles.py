@@ -221,6 +221,8 @@ def read_yarn_lock(found: PinCollector, text: str) -> None:
             source, _, checksum = (fields.get("resolved") or reference).partition("#")
             if not fields.get("resolved") and not re.search(r"[:/]|^\.|\.tgz$", source):
                 source = ""  # a range or a tag
+            if source.startswith(("https://", "http://")):
+                checksum = str(fields.get("integrity") or checksum)
             found.add(fields.get("name", name), version, source, checksum=checksum)
     if not entries and "yarn lockfile v1" not in text:
         found.unknown.append("it has neither entries nor Yarn 1's heading")
@@ -265,6 +267,7 @@ def read_bun_lock(found: PinCollector, text: str) -> None:
             found.unknown.append(f"the entry {key[:200]!r} names no package")
         elif semver.clean(named[2]):
             address = next((it for it in entry[1:2] if isinstance(it, str)), "")
-            found.add(named[1], named[2], address)
+            integrity = next((it for it in entry[3:4] if isinstance(it, str)), "")
+            found.add(named[1], named[2], address, checksum=integrity)
         elif named[2] != "root:":
             found.add(named[1], named[2], named[2])
