@@ -37,6 +37,10 @@ That price refused valid packages, so it is now paid only from the first unusual
 differently. While every header so far is a ustar file, folder or simple pax record, with plain octal numbers, no link's name and one size, all are at the same
 block, and a file's content is skipped. A fixture that follows a link or a GNU long name still counts, and manifests that are already admitted stay as they are.
 
+The first definition of plain was too wide, as a trial with real installers showed. npm 11, npm 12 and pnpm 10 took a pax size of `0.0` or of twenty zeros for 0, and pnpm 12 the latter, where the scan
+kept the header's size. npm reads a name on from a newline after its null byte, so a final slash there makes a folder. Neither is plain now, and a name also counts as read past its null byte.
+Nor are a pax path without a slash and GNU's sparse fields, though no installer in that trial, Bun included, was misled by them. A newline inside a pax path was not tried.
+
 The tar is decompressed once into a temporary file. That replaced one more pass through the archive
 for each level of `file:` dependencies, and lets links and duplicates be looked up.
 

@@ -16,6 +16,8 @@ The lock was an `flock` on the folder around the tree's path, taken in two round
 A folder takes only shared byte locks, so a run sets its own and then asks for another's. Two that meet both step back, for a random time. A tree that exists is locked
 itself too, for containers that mount one volume. Planning asks for each lock before it looks into a tree, so hand-overs are covered, and no project is planned twice.
 A run that meets a lock releases all of its own, so no circle can form. Scripts get the list of held trees in a variable, and their own `keel install` does not wait for those.
+At first it took no lock on them at all, so two that one script started deleted each other's staging folder. Each depth of scripts now has a byte of its own.
+A script that clears its environment, as tox does, still waits for the outer install, and fails after `--timeout`.
 
 The lock ends with the command. If that alone is killed with SIGKILL, an installer that it had started goes on without one. Passing the descriptor down was rejected: any daemon that a script starts would keep it.
 
@@ -33,6 +35,15 @@ fails after its timeout. One that was paused earlier wakes to a closed socket.
 | Vet each installer's command before the commit | It would judge the old tree, and so refuse the install that replaces a revoked package. Not built |
 | Roll back after a refusal | The installer's own changes cannot be undone, and it would put revoked code back. Not built |
 | **Judge local archives first, and let a whole hand-over go before the other tree** | The other tree is verified and staged, dropped, and laid after the installer, under a new verdict |
+
+Waiting broke projects whose scripts or builds use the other tree: they failed on every try, or ran the old packages and exited 0.
+
+| Option, for such a project | |
+|---|---|
+| Lay the other tree after a failure, and try again | A script that succeeds with the old packages goes unnoticed. Not built |
+| Run the installer without scripts first | pip has no such mode, and pnpm would then skip the builds. Not built |
+| Refuse if the lockfile names a stop | The installer may leave that package out. Not built |
+| **Wait only if the lockfile names a stop** | Any other refusal by that installer, as of an unpinned dependency, comes after the other tree has changed |
 
 What an installer fetches itself, such as a build's dependency or an address, is known only once it runs. A stop there still comes after other packages have changed.
 

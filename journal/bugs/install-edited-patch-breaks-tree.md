@@ -4,5 +4,5 @@
 - **How it showed:** After a patch was edited, its package was deleted before pnpm refused the lockfile.
 - **Cause:** Only the patches' names were compared.
 - **Fix:** Their hashes are compared too, and pnpm gets an install in which one differs.
-- **Test:** `tests/install/test_unusual_projects.py::test_an_edited_patch_changes_nothing`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_an_edited_patch_changes_nothing`. Seen to fail on afeeb60.
 - **Cost:** None known.

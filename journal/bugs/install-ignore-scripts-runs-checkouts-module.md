@@ -4,5 +4,5 @@
 - **How it showed:** A checkout's `venv.py` or `pip.py` ran under `--ignore-scripts`.
 - **Cause:** `python -m` was started in the project's folder.
 - **Fix:** venv and keel start without that folder on their path, and pip by its script.
-- **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Seen to fail on afeeb60.
 - **Cost:** None known.

@@ -4,5 +4,5 @@
 - **How it showed:** In a workspace's member, its own old lockfile was installed.
 - **Cause:** The nearest lockfile counted.
 - **Fix:** The workspace's comes first.
-- **Test:** `tests/install/test_unusual_projects.py::test_a_members_leftover_lockfile_does_not_count`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_a_members_leftover_lockfile_does_not_count`. Seen to fail on afeeb60.
 - **Cost:** Each install looks for a workspace above it. Not measured.

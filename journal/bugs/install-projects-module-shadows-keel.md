@@ -4,5 +4,5 @@
 - **How it showed:** A project's `json.py` made keel crash before its scripts.
 - **Cause:** `python -m keelmirror run` was started in the project's folder.
 - **Fix:** It starts with `-P`.
-- **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Seen to fail on afeeb60.
 - **Cost:** None known.

@@ -4,5 +4,5 @@
 - **How it showed:** Packages were uninstalled in spite of `managed = false`.
 - **Cause:** Any setting that is false was taken for harmless.
 - **Fix:** That one sends the install to uv.
-- **Test:** `tests/install/test_unusual_projects.py::test_an_environment_that_uv_does_not_manage_is_left_alone`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_an_environment_that_uv_does_not_manage_is_left_alone`. Seen to fail on afeeb60.
 - **Cost:** None known.

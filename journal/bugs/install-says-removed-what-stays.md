@@ -4,5 +4,5 @@
 - **How it showed:** A package in a former member's folder was reported as removed, and stayed.
 - **Cause:** The report went by the old receipt alone.
 - **Fix:** It names only packages in the folders that were updated.
-- **Test:** `tests/install/test_unusual_projects.py::test_a_former_members_package_is_not_called_removed`. Not seen to fail without the fix. The tester's own case now passes.
+- **Test:** `tests/install/test_unusual_projects.py::test_a_former_members_package_is_not_called_removed`. Seen to fail on afeeb60.
 - **Cost:** None known.

@@ -89,6 +89,33 @@ def test_a_path_outlasts_a_header_that_npm_passes_over(tmp_path):
     assert ("inner", "1.0.0") in describe(tmp_path, data + END).manifest.bundled
 
 
+def patched(data, at, value):
+    """With other bytes in its first header."""
+    header = bytearray(data[:512])
+    header[at : at + len(value)], header[148:156] = value, b" " * 8
+    header[148:155] = b"%06o\0" % sum(header)
+    return bytes(header) + data[512:]
+
+
+CARRIER, TAIL = member("package/a", bundle()), b"\n/node_modules/inner"
+READ_BY_SOME = {
+    "size-with-a-point": stray("size", "0.0", tarfile.XHDTYPE) + CARRIER,
+    "size-of-many-zeros": stray("size", "0" * 20, tarfile.XHDTYPE) + CARRIER,
+    "number-for-a-path": stray("path", "0", tarfile.XHDTYPE) + CARRIER,
+    "slash-after-the-name": patched(CARRIER, 98, b"\n/"),
+    "sparse-map": patched(member("package/a", bundle(), tarfile.GNU_FORMAT), 482, b"1"),
+    "path-after-the-name": patched(member("x", INNER), 67, TAIL + b"/package.json"),
+    "path-after-the-prefix": patched(
+        member("package.json", INNER), 345, b"x".ljust(110, b"\0") + TAIL
+    ),
+}
+
+
+@pytest.mark.parametrize("form", READ_BY_SOME)
+def test_a_header_that_installers_read_in_two_ways_hides_no_member(tmp_path, form):
+    assert ("inner", "1.0.0") in describe(tmp_path, OWN + READ_BY_SOME[form] + END).manifest.bundled
+
+
 def test_links_in_a_circle_cost_nothing(tmp_path):
     links = {"node_modules/self": "..", "a": "b", "b": "a", "node_modules/inner/up": ".."}
     data = b"".join(

@@ -98,12 +98,24 @@ def test_a_script_can_run_keel_install_in_its_own_project(it):
     assert it.installed() == [f"{it.name}-1.0"]
 
 
+def test_the_installs_that_a_script_starts_take_turns_too(it):
+    it.lock_editable()
+    waits = f"import os\nos.environ.get('WAIT') and os.system({WAITS!r})\n"
+    it.write("backend.py", waits + (it.project / "backend.py").read_text())
+    it.write("editable.txt", "-e .")
+    install = f"{shlex.join(map(str, KEEL))} install -r editable.txt"
+    meets = f"until [ -e started ]; do sleep 0.1; done; {install} --timeout 1 2>said; touch go"
+    with_script(it, f"({meets}) & WAIT=1 {install}; code=$?; touch started; wait; exit $code")
+    it.keel("install", timeout=600)
+    assert BUSY in (it.project / "said").read_text()
+
+
 def test_an_install_does_without_an_agent_that_is_paused(it):
     with_script(it, "", "test")
     it.start_agent()
     os.kill(pid := control.find(it.home).pid, signal.SIGSTOP)
     try:
         it.keel("install", timeout=120)
+        assert installed(it.project)
     finally:
         os.kill(pid, signal.SIGCONT)
-    assert installed(it.project)

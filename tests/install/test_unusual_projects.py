@@ -19,7 +19,7 @@ from tests.support.odd_tarballs import END, member
 from tests.support.packages import npm_tarball, wheel
 from tests.support.python_projects import LINUX, PythonProject, publish_wheels
 from tests.support.stores import tree
-from tests.support.tools import VENV
+from tests.support.tools import VENV, js_path
 
 NO_SCRIPTS = "--ignore-scripts"
 
@@ -145,6 +145,40 @@ def test_a_tree_waits_for_the_installer_that_does_the_other(it, words):
     said = it.keel("install", "--json", *words).json
     assert said["added"] == [f"pkg:npm/{it.name}@1.0.0"] and "-r" in said["commands"][-1]["argv"]
     assert installed(it.project) and it.installed() == ["leaf-1.0"]
+
+
+def test_a_script_finds_the_new_environment_unless_its_lockfile_names_a_stop(it):
+    it.env["PATH"] = js_path(it.folder / "bin").split(":")[0] + ":" + it.env["PATH"]
+    it.env["npm_config_registry"] = it.cluster.spare_url()
+    it.publish(tarball := npm_tarball(it.dist, it.name))
+    with edited(lock_tarballs(it.project, tarball) / "package.json") as manifest:
+        manifest["scripts"] = {"preinstall": "ls .venv/bin > seen"}
+    for number in (1, 2):
+        it.require(f"moving=={number}.0")
+        assert "so running `npm ci" in it.keel("install").stderr
+        assert f"moving{number}" in (it.project / "seen").read_text()
+    it.require("moving==1.0")
+    it.cluster.revoke(f"pkg:npm/{it.name}@1.0.0")
+    it.keel("install", code=3)
+    assert it.installed() == ["moving-2.0"]
+
+
+@pytest.mark.parametrize("how", ["uv", "pip"])
+def test_a_build_finds_node_modules_unless_its_lockfile_names_a_stop(it, how):
+    it.publish(tarball := npm_tarball(it.dist, it.name), wheel(it.dist, it.name, "1.0.0"))
+    lock_tarballs(it.project, tarball)
+    it.lock_editable(it.name)
+    looks = f"open('node_modules/{it.name}/package.json').close()\n"
+    it.write("backend.py", looks + (it.project / "backend.py").read_text())
+    if how == "pip":
+        (it.project / "uv.lock").unlink()
+        it.require("leaf", f"{it.name}==1.0.0", "-e .")
+    env = {"UV_REINSTALL_PACKAGE": "leaf"}
+    assert it.keel("install", "--json", env=env).json["added"] == [f"pkg:npm/{it.name}@1.0.0"]
+    shutil.rmtree(it.project / "node_modules")
+    it.revoke()
+    it.keel("install", env=env, code=3)
+    assert not (it.project / "node_modules").exists()
 
 
 def test_files_have_the_time_of_their_install(it):
@@ -330,12 +364,22 @@ def test_a_members_leftover_lockfile_does_not_count(app):
     assert f"the lockfile is that of {app.project}" in said
 
 
-@pytest.mark.parametrize("installer", ["pnpm"])
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm10"])
 def test_a_members_link_to_the_workspace_goes_without_a_receipt(app):
-    app.keel("install", NO_SCRIPTS)
-    (link := app.project / "packages/lib/node_modules/app").symlink_to("../../..")
-    app.keel("install", NO_SCRIPTS)
-    assert not link.is_symlink()
+    (app.project / "packages/own").mkdir()
+    (app.project / "packages/own/package.json").write_text('{"name": "own", "version": "1.0.0"}')
+    with edited(app.project / "packages/lib/package.json") as manifest:
+        manifest["dependencies"]["alias"] = "workspace:own@*"
+    lock(app)
+    app.plain("pnpm", "install", "--frozen-lockfile", NO_SCRIPTS)
+    link = app.project / "packages/lib/node_modules/alias"
+    assert link.is_symlink()
+    with edited(app.project / "packages/lib/package.json") as manifest:
+        del manifest["dependencies"]["alias"]
+    lock(app)
+    (by_hand := link.with_name("top")).symlink_to("../../..")
+    assert not app.keel("install", NO_SCRIPTS).stderr
+    assert by_hand.is_symlink() and not link.is_symlink()
 
 
 def test_without_scripts_no_wheel_from_an_address_stays_unjudged(it):

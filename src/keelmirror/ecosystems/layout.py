@@ -62,6 +62,8 @@ class InstallerCommand(NamedTuple):
     reason: str  # a phrase, such as "esbuild and 2 more have install scripts"
     env: Mapping[str, str] = {}  # beside the request's
     folder: Path | None = None
+    # Of a whole install: gives its lockfiles if it runs the project's own scripts or builds.
+    scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
 
 
 class Unsupported(Exception):

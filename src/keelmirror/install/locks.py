@@ -3,6 +3,8 @@
 A lock is one byte of the folder around the tree's real place, chosen by the tree's name. So it
 needs no file, outlives a tree that is replaced, and does not hold up the tree's neighbours. Folders
 take only shared locks, so a taker sets its own and then looks for another's.
+
+The installs that a holder's scripts start use another byte, so they wait only for each other.
 """
 
 import fcntl
@@ -13,7 +15,7 @@ import zlib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-HELD = "KEEL_INSTALL_LOCKS"  # tells a script's own `keel install` which trees it need not wait for
+HELD = "KEEL_INSTALL_LOCKS"  # each tree once for every install around a script that holds it
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -39,7 +41,7 @@ class TreeLocks:
 
     def take(self, root: Path | str) -> None:
         """It never waits. Whoever meets Busy must release all, so that no two wait in a circle."""
-        if (real := os.path.realpath(root)) not in (*self._inherited, *self._held):
+        if (real := os.path.realpath(root)) not in self._held:
             os.makedirs(os.path.dirname(real), exist_ok=True)
             if not self._set(real):
                 raise Busy(real)
@@ -52,9 +54,10 @@ class TreeLocks:
     def _set(self, root: str) -> bool:
         """Gives whether nobody else has it."""
         parent, name = os.path.split(root)
-        places = {parent: 1 + zlib.crc32(os.fsencode(name))}
+        level = self._inherited.count(root) << 33  # beyond the bytes of the level before
+        places = {parent: level + 1 + zlib.crc32(os.fsencode(name))}
         if os.path.isdir(root):  # it may be a volume, which each container has in another folder
-            places[root] = 0
+            places[root] = level
         is_free, held = True, self._held.setdefault(root, [])
         for folder, byte in places.items():
             held.append(fd := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))

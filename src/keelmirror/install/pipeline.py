@@ -155,7 +155,7 @@ async def _attempt(
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)
-            if instead:  # an installer may yet be refused, so the other trees wait for it
+            if instead and trees and await _goes_first(instead, require_clear):
                 return done._replace(postponed=tuple(it.layout.ecosystem for it in trees))
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
@@ -163,6 +163,24 @@ async def _attempt(
     except OSError as error:
         where = os.fsdecode(error.filename or request.folder).partition("/.keel-staging")[0]
         raise KeelError(f"cannot install into {where}: {error.strerror}") from None
+
+
+async def _goes_first(instead: Sequence[InstallerCommand], require_clear: RequireClear) -> bool:
+    """An installer may yet be refused, so the other trees wait for it.
+
+    But the project's own scripts may need those. Then they wait only if its lockfiles name a stop.
+    """
+    from keelmirror.ecosystems.search import search
+
+    if not (
+        paths := await in_thread(lambda: [p for it in instead for p in it.scripted_lockfiles()])
+    ):
+        return True
+    try:
+        await require_clear((await in_thread(search, paths)).holdings)
+    except Refused:  # which the installer may not be, since it can leave that package out
+        return True
+    return False
 
 
 def _absent_optionals(refused: Refused, trees: Sequence[Tree]) -> frozenset[str]:

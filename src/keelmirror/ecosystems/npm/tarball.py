@@ -11,7 +11,7 @@ import tarfile
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from itertools import chain
+from itertools import chain, product
 from mmap import PROT_READ, mmap
 from tempfile import SpooledTemporaryFile
 from typing import IO, NamedTuple
@@ -32,12 +32,16 @@ _CHECKSUM = re.compile(rb"[\s\0]{0,7}\+?[0-7]")
 _NUMBER = re.compile(rb"[\s\0]*\+?([0-7]*)")
 _PAX = re.compile(rb"(?:^|\n)\d+ (path|linkpath|size)=([^\n\0]*)")
 # Numbers in plain octal and no link's name. A high bit would make a later field a binary number.
+# Where others have the prefix, GNU's format has the map of a sparse file.
 _PLAIN = re.compile(
     rb"[^\0].{99}(?:[0-7]{6}[0-7 ][ \0]|\0{8}){3}(?:[0-7]{10}[0-7 ][ \0]){2}[0-7]{6}[\0 ]{2}"
-    rb"[05x]\0{100}ustar(?:\x0000|  \0).{64}[\0 0-7]{16}.{131}[\0 0-7]{36}",
+    rb"[05x]\0{100}ustar(?:\x0000|  \0(?=.{80}\0{167})).{64}[\0 0-7]{16}.{131}[\0 0-7]{36}",
     re.DOTALL,
 )
-_PLAIN_PAX = re.compile(rb"(?:\d+ (?:path=[^\n\0=]+|(?:size|[amc]time|[ug]id)=[\d.]+)\n)*")
+# Some installers take a path without a slash for a number, and some round a size.
+_PLAIN_PAX = re.compile(
+    rb"(?:\d+ (?:path=[^\n\0=/]*/[^\n\0=]*|size=\d{1,12}|(?:[amc]time|[ug]id)=[\d.]+)\n)*"
+)
 _EXTENDED = b"LNKxXg"
 _LINKS = b"12"
 _NO_FILES = b"23456"
@@ -131,6 +135,7 @@ class Tarball:
             if is_agreed and at < expected:
                 continue
             is_agreed &= at == expected and bool(_PLAIN.fullmatch(header))
+            is_agreed &= b"\0" not in header[:100].rstrip(b"\0")
             self.budget.spend(members=1)
             self.is_tar = True
             if at > expected and not self._ended:
@@ -179,6 +184,7 @@ class Tarball:
         usual = [f"{prefix}/{name}"] if prefix else []
         usual += [name] if not prefix or header[257:265] != tarfile.POSIX_MAGIC else []
         names = [*usual, *(_text(it.value) for it in stated if it.key == "path")]
+        names += _names_past_null(header)
         usual = [_text(it.value) for it in stated if it.key == "path" and it.usual] or usual
         texts = (it.value.strip() for it in stated if it.key == "size")
         sizes = [member.size, *(int(it) for it in texts if it.isdigit() and len(it) < 20)]
@@ -279,6 +285,15 @@ def _has_one_length(header: TarHeader, own_name: str) -> bool:
     names = (own_name, *header.names)
     is_folder = header.kind == tarfile.DIRTYPE[0] or any(it.endswith(("/", "\\")) for it in names)
     return len({*header.sizes, *[0] * is_folder}) == 1
+
+
+def _names_past_null(header: bytes) -> list[str]:
+    """npm and pnpm 12 read on after a field's first null byte, if more than padding follows."""
+    name, prefix = header[:100], header[345 : 500 if header[475] else 475]
+    if not any(b"\0" in it.rstrip(b"\0") for it in (name, prefix)):
+        return []
+    readings = ({_text(it), it.rstrip(b"\0").decode("utf-8", "replace")} for it in (prefix, name))
+    return sorted("/".join(filter(None, parts)) for parts in product(*readings))
 
 
 def _is_header(block: bytes) -> bool:

@@ -3,15 +3,12 @@
 from typing import TYPE_CHECKING
 
 from keelmirror.ecosystems.layout import InstallRequest, Layout
-from keelmirror.ecosystems.npm.layout.project import JsProject, NotUnderstood
+from keelmirror.ecosystems.npm.layout.project import NPM_LOCKS, PNPM_LOCK, JsProject, NotUnderstood
 from keelmirror.ecosystems.npm.project import NpmProject
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.npm.layout.npm_tree import NpmLayout
     from keelmirror.ecosystems.npm.layout.pnpm_tree import PnpmLayout
-
-NPM_LOCKS = ("npm-shrinkwrap.json", "package-lock.json")
-PNPM_LOCK = "pnpm-lock.yaml"
 
 
 def plan_install(request: InstallRequest) -> Layout | None:

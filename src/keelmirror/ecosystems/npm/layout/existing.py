@@ -7,13 +7,16 @@ if it is just as keel laid it, before any script ran. So scripts always start fr
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from keelmirror.ecosystems.layout import STAGING, InstallRequest, LockedArchive, StagedTree
 from keelmirror.ecosystems.npm.layout.plans import PlannedArchive
-from keelmirror.ecosystems.npm.layout.project import NotUnderstood
+from keelmirror.ecosystems.npm.layout.project import NotUnderstood, read_text, table
+from keelmirror.ecosystems.npm.pnpm_lock import NEEDS, parse_pnpm_lock
+from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.receipts import (
     fingerprint,
     load_receipt,
@@ -24,6 +27,7 @@ from keelmirror.ecosystems.receipts import (
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 
+CURRENT_LOCKFILE = "node_modules/.pnpm/lock.yaml"
 _INSTALLERS_STATE = {".package-lock.json", ".modules.yaml"}
 
 
@@ -142,10 +146,8 @@ class ExistingTree:
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
         if entry.is_symlink():
-            if path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry):
-                return True
-            member = os.path.relpath(os.path.realpath(entry), self._base)
-            return os.path.normpath(f"{member}/node_modules") in self._modules
+            is_known = path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry)
+            return is_known or path in self._pnpms_links
         if entry.is_file():
             return "/.bin/" in path and _is_shim(entry)
         if path in self._old.units:
@@ -153,6 +155,20 @@ class ExistingTree:
         if _is_hidden(entry) or not entry.is_dir():
             return False
         return all(self._is_installed(it, f"{path}/{it.name}", planned) for it in os.scandir(entry))
+
+    @cached_property
+    def _pnpms_links(self) -> set[str]:
+        """Those of the last install, by pnpm's own record. It keeps any other."""
+        try:
+            last = parse_pnpm_lock(read_text(self._base / CURRENT_LOCKFILE))[-1]
+            return {
+                os.path.normpath(f"{folder}/node_modules/{name}")
+                for folder, needs in last.importers.items()
+                for kind in NEEDS
+                for name in table(needs.get(kind))
+            }
+        except READ_ERRORS:
+            return set()
 
     def _expect(self, path: str, description: object) -> bool:
         """Note what a file is made from. Gives whether the one in place was made from the same."""

@@ -38,6 +38,7 @@ from keelmirror.ecosystems.npm.layout.project import (
     NotUnderstood,
     check_defaults,
     table,
+    whole_install,
     why_installer_runs,
 )
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
@@ -96,7 +97,7 @@ class NpmLayout(Layout):
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
-        return Unsupported(InstallerCommand(("npm", "ci", *_options(request)), reason))
+        return whole_install(request, ("npm", "ci", *_options(request)), reason)
 
     def hand_over(self, reason: str) -> Unsupported:
         return self.unsupported(self._project.request, reason)

@@ -26,7 +26,7 @@ from keelmirror.ecosystems.npm.layout.commands import (
     make_runnable,
     with_unix_shebang,
 )
-from keelmirror.ecosystems.npm.layout.existing import ExistingTree
+from keelmirror.ecosystems.npm.layout.existing import CURRENT_LOCKFILE, ExistingTree
 from keelmirror.ecosystems.npm.layout.plans import kept_plan
 from keelmirror.ecosystems.npm.layout.pnpm_graph import LINK, VIRTUAL_STORE, Needs
 from keelmirror.ecosystems.npm.layout.pnpm_plan import (
@@ -41,6 +41,7 @@ from keelmirror.ecosystems.npm.layout.project import (
     JsProject,
     Manifest,
     table,
+    whole_install,
     why_installer_runs,
 )
 from keelmirror.ecosystems.npm.layout.shims import PackageCommand, read_commands, shim
@@ -48,7 +49,7 @@ from keelmirror.ecosystems.npm.pnpm_lock import NEEDS
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.verify.leaves import Entry
 
-MODULES_STATE, CURRENT_LOCKFILE = "node_modules/.modules.yaml", f"{VIRTUAL_STORE}/lock.yaml"
+MODULES_STATE = "node_modules/.modules.yaml"
 _WORKSPACE_STATE = "node_modules/.pnpm-workspace-state-v1.json"
 _HOISTED = f"{VIRTUAL_STORE}/node_modules"
 _DEFAULT_AGE_SECONDS = 24 * 3600
@@ -92,7 +93,7 @@ class PnpmLayout(Layout):
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
-        return Unsupported(InstallerCommand(_frozen_install(request), reason))
+        return whole_install(request, _frozen_install(request), reason)
 
     def hand_over(self, reason: str) -> Unsupported:
         return self.unsupported(self._project.request, reason)

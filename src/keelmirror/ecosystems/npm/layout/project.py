@@ -3,14 +3,15 @@
 import os
 import re
 from collections.abc import Iterable, Mapping
+from itertools import product
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from keelmirror.ecosystems.layout import InstallRequest
+from keelmirror.ecosystems.layout import InstallerCommand, InstallRequest, Unsupported
 from keelmirror.ecosystems.npm.layout.machine import NodePlatform
-from keelmirror.ecosystems.npm.project import members_of
+from keelmirror.ecosystems.npm.project import NpmProject, members_of, settings
 from keelmirror.ecosystems.npm.specs import local_tarball
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.ecosystems.semver_ranges import satisfies
@@ -21,6 +22,9 @@ Manifest = dict[str, Any]
 NAME = r"(?:@[\w.~'!()*-]+/)?(?!\.)[\w.~'!()*-]+"
 INSTALL_SCRIPTS = ("preinstall", "install", "postinstall")
 _OWN_SCRIPTS = (*INSTALL_SCRIPTS, "preprepare", "prepare", "postprepare")
+_ANY_OWN_SCRIPTS = (*_OWN_SCRIPTS, "prepublish", "dependencies", "pnpm:devPreinstall")
+NPM_LOCKS = ("npm-shrinkwrap.json", "package-lock.json")
+PNPM_LOCK = "pnpm-lock.yaml"
 _VARIABLE = re.compile(r"\$\{([^${}?]+)\??\}")
 _COMMENT = re.compile(r"(?<!\\)[;#].*")
 
@@ -163,6 +167,18 @@ def table(value: object) -> dict[str, Any]:
 
 def listed(value: object) -> list[Any]:
     return value if isinstance(value, list) else [] if value is None else [value]
+
+
+def whole_install(request: InstallRequest, argv: tuple[str, ...], reason: str) -> Unsupported:
+    def scripted_lockfiles() -> list[Path]:
+        project = NpmProject(request.folder)
+        scripts = [table(settings(it / "package.json").get("scripts")) for it in project.members]
+        if request.ignore_scripts or not any(any(map(it.get, _ANY_OWN_SCRIPTS)) for it in scripts):
+            return []
+        paths = product({project.root, request.folder}, (*NPM_LOCKS, PNPM_LOCK))
+        return [folder / name for folder, name in paths if (folder / name).exists()]
+
+    return Unsupported(InstallerCommand(argv, reason, scripted_lockfiles=scripted_lockfiles))
 
 
 def why_installer_runs(scripted: Iterable[str], foreign: Iterable[str]) -> str:

@@ -38,7 +38,7 @@ if TYPE_CHECKING:
 def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     root, interpreter, is_new = _choose_environment(request)
     # A plain `-m` would take a module of the project's for venv or pip.
-    commands = [(interpreter.executable, "-Im", "venv", "--without-pip", str(root))] * is_new
+    making = [(interpreter.executable, "-Im", "venv", "--without-pip", str(root))] * is_new
     python = f"{root}/bin/python"
     has_pip = not is_new and any(root.glob("lib/*/site-packages/pip"))
     has_pip &= (root / "bin/pip").is_file()
@@ -46,10 +46,11 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     arguments = ["install", *_requirement_arguments(request, files)]
     arguments += {True: ["--compile"], False: ["--no-compile"], None: []}[request.bytecode]
     arguments += ["--only-binary=:all:"] * request.ignore_scripts
-    fallback = Fallback([*commands, (*pip, *arguments)])
+    builds = partial(unavoidable_build, request, files, root, interpreter)
+    commands = [*making, (*pip, *arguments)]
+    fallback = Fallback(commands, scripted_lockfiles=lambda: files if builds() else ())
     if request.ignore_scripts:  # --only-binary does not hold for what a wheel needs by its address
-        builds = partial(unavoidable_build, request, files, root, interpreter)
-        fallback = Fallback(fallback.commands, builds, {"KEEL_PIP_NO_BUILDS": "1"})
+        fallback = Fallback(commands, builds, {"KEEL_PIP_NO_BUILDS": "1"})
     request.lock(root)
     finish_removal(root)
     with fallback.on_doubt():

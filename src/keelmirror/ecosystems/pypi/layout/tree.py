@@ -42,6 +42,7 @@ class Fallback(NamedTuple):
     # With --ignore-scripts: what the commands could still build, if anything.
     unavoidable_build: Callable[[], str | None] | None = None
     env: Mapping[str, str] = {}
+    scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
 
     def because(self, reason: str) -> list[InstallerCommand]:
         if self.unavoidable_build and (cause := self.unavoidable_build()):
@@ -50,7 +51,8 @@ class Fallback(NamedTuple):
                 f" keep it from running a build: {cause}"
                 "\nnext: change either of those, or leave out --ignore-scripts"
             )
-        return [InstallerCommand(argv, reason, self.env) for argv in self.commands]
+        *making, last = (InstallerCommand(argv, reason, self.env) for argv in self.commands)
+        return [*making, last._replace(scripted_lockfiles=self.scripted_lockfiles)]
 
     @contextmanager
     def on_doubt(self) -> Iterator[None]:

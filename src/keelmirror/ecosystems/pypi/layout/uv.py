@@ -21,6 +21,7 @@ from keelmirror.ecosystems.pypi.uv_files import workspace_root
 from keelmirror.ecosystems.targets import Target
 
 _PYTHON = re.compile(r'\A[^[]*?^requires-python = "([^"\\]*)"', re.MULTILINE)
+_SOURCE_TREE = re.compile(rb"^source = \{ (?:editable|directory) = ", re.MULTILINE)
 # Each package's file, or None if it is from no registry; those that the project itself names; and
 # the paths of local archives.
 _Plan = tuple[dict[str, Table | None], set[str], list[str]]
@@ -53,8 +54,13 @@ def plan(request: InstallRequest) -> Layout | None:
                 return f"uv would either build or uninstall {path.parent.stem}"
         return None
 
+    def scripted_lockfiles() -> list[Path]:
+        return [lockfile] if _SOURCE_TREE.search(read_bytes(lockfile)) else []
+
     commands = [(*argv, *filter(flags.get, flags))]
-    fallback = Fallback(commands, unavoidable_build if request.ignore_scripts else None)
+    fallback = Fallback(commands, scripted_lockfiles=scripted_lockfiles)
+    if request.ignore_scripts:
+        fallback = Fallback(commands, unavoidable_build)
     with fallback.on_doubt():
         return UvLayout(request, lockfile, fallback)
 
