@@ -37,8 +37,22 @@ All who wait for one lease read one file, and it used to get the settings of all
 Now it gets the first one's. Each waiter whose settings differ is stopped and continued, which makes the kernel start its `open` again, at the
 next leased file. It is vetted a second time there. An interactive shell that is its parent may report the stop.
 
+## What a tester found afterwards
+
+- **The agent waited for itself.** It asks uv for its environment in a thread, with the command's variables. That uv waited at the leased library,
+  and letting it go needed a thread of the same pool. With 36 threads, 100 installs at once did not show it. With the six of a machine
+  that reports two processors, 12 took 47 s, against 1 s before. Threads of its own for the checkpoint would not do, since vetting an npm at the
+  same lease needs the pool too. So the agent takes the folder out of the variable for uv, Node and Python when it starts them itself.
+- **A list is not a setting.** Commands that get the user's own settings had the variable put back to what it was before `keel run`, without
+  what a script had added since. Now only keel's folder is taken out.
+- **Knowing npm's arguments lifted a guard.** Its whole lockfile had also covered, by chance, its own `noproxy` and `npm exec` with its own cache.
+  Without a lockfile both had always been open. The first is now refused as `NO_PROXY` is. For the second, refusing every own cache would
+  have broken CI jobs that keep one, so that cache's index is read, as `keel check` reads it.
+
 ## What it does not cover
 
+- **run-library-path-hides-script-default stays open.** `${LD_LIBRARY_PATH:-DIR}` no longer gives DIR. `LD_PRELOAD` and `LD_AUDIT` would
+  make the loader complain of the leased file, and were not tried. The pause stays, since without it revoked packages install.
 - With musl, or below a script that replaces `LD_LIBRARY_PATH` too, both installers are handled as before.
 - `env -i` drops this variable as it does the others, so **run-cleared-environment-installs-revoked stays open**. Beyond variables, a child inherits
   only descriptors and limits, which no installer consults, a seccomp filter or a tracer, and namespaces. A filter needs `no_new_privs` and a

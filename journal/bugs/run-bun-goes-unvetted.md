@@ -6,3 +6,4 @@
   wants a Bun whose NO_PROXY covers its registry to install, with no lockfile, while the package is allowed. Its downloads would pass the agent, so P1 forbids that, and it is refused.
 - **Test:** tests/installers/test_js_hooks.py::test_a_bun_that_is_started_by_its_path_is_vetted
 - **Cost:** that of run-heap-option-hides-npm-prefix, and the refusal for NO_PROXY.
+- **Attempt to break it:** an independent tester started Bun by its path with a revoked local file, eight at once, with an edited manifest, and for valid work. Nothing revoked was installed. The bugs of the pause itself are under run-heap-option-hides-npm-prefix.

@@ -5,3 +5,4 @@
 - **Fix:** a listing for any other caller asks first. Requests share one try, and a failed one is not repeated until there is a newer beat.
 - **Test:** tests/agent/test_registry.py::test_a_listing_has_what_was_just_published_though_no_beat_was_pushed
 - **Cost:** a round trip to a mirror for each group of such requests; not measured.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -5,3 +5,4 @@
 - **Fix:** they count for every program but curl. See [the design](../passing-on-requests.md).
 - **Test:** tests/installers/test_passing_on.py::test_an_unknown_installers_short_option_names_a_source
 - **Cost:** another program's request to an address after `-f` or `-i` is decrypted before it is passed on.
+- **Attempt to break it:** an independent tester had wget fetch a revoked tarball with `-i`, which failed as it should, and read the code. No unknown installer was run.

@@ -5,3 +5,4 @@
 - **Fix:** an address below the project's page at its own upstream is known to be.
 - **Test:** tests/intake/test_sources_without_pages.py::test_a_source_supplies_an_installer_whose_registry_is_the_upstream
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester read the change, and installed with pnpm 10 and 12 while only a source had bytes. It found nothing in this fix.

@@ -83,6 +83,54 @@ def test_one_without_the_preloaded_script_runs_and_removes_past_a_stopped_lockfi
     assert "ended 0" in past_the_shim(js, f"{HEAP} {line.replace('NAME', js.name)}").stdout
 
 
+@pytest.mark.parametrize(
+    ("js", "line"),
+    [
+        ("npm", "npm_config_noproxy=127.0.0.1 npm install"),
+        ("npm", "npm exec --noproxy 127.0.0.1 -y NAME"),
+        ("npm", "npm --proxy http://127.0.0.1:9 install --fetch-retries=0"),
+        ("pnpm10", "npm_config_noproxy=127.0.0.1 pnpm install"),
+    ],
+    indirect=["js"],
+)
+def test_one_without_the_preloaded_script_may_not_go_around_the_agent(js, line):
+    js.publish()
+    js.manifest({js.name: "1.0.0"})
+    result = past_the_shim(js, f"{HEAP} {line.replace('NAME', js.name)}", code=None)
+    assert "ended 0" not in result.stdout and "with its own" in result.stderr
+    assert not (js.project / "node_modules").exists()
+    harmless = f"{HEAP} npm_config_noproxy=.example {js.program} install"
+    assert "ended 0" in past_the_shim(js, harmless).stdout
+    publish = f"{HEAP} npm publish --dry-run --noproxy 127.0.0.1"
+    assert "with its own" not in past_the_shim(js, publish, code=None).stderr
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+@pytest.mark.parametrize(
+    "line",
+    [
+        "npm exec --cache .npm --prefer-offline -y --package NAME -c true",
+        "npm_config_cache=.npm npm install --prefer-offline --no-package-lock --no-save NAME",
+    ],
+)
+def test_an_npm_without_the_preloaded_script_takes_nothing_stopped_from_its_own_cache(js, line):
+    js.publish()
+    line = f"{HEAP} {line.replace('NAME', js.name)}"
+    assert "ended 0" in past_the_shim(js, line).stdout
+    js.delete("node_modules")
+    js.trial.revoke()
+    result = past_the_shim(js, line, code=None)
+    assert "ended 0" not in result.stdout and REASON in result.stderr
+    assert not (js.project / "node_modules").exists()
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_a_command_that_gets_the_users_own_settings_keeps_the_scripts_libraries(js):
+    js.write("editor", 'echo "found $LD_LIBRARY_PATH."')
+    script = 'LD_LIBRARY_PATH=/opt/own:$LD_LIBRARY_PATH npm config edit --editor "sh editor"'
+    assert "found /opt/own." in js.trial.run("sh", "-c", script).stdout
+
+
 @pytest.mark.parametrize("js", ["npm"], indirect=True)
 def test_programs_find_their_libraries_behind_the_leased_one(js):
     js.trial.env["LD_LIBRARY_PATH"] = "/opt/own"

@@ -160,6 +160,18 @@ def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_
 
 
 @using("yarn4")
+def test_a_package_whose_folder_yarn_has_backdated_is_taken_out_only_if_it_is_new(js):
+    js.publish()
+    js.write(".yarnrc.yml", "nodeLinker: pnpm\nenableGlobalCache: false\n")
+    js.trial.run(*js.add, js.name)
+    js.trial.revoke()
+    js.trial.run("chmod", "-R", "g+w", ".", code=None)
+    assert (manifest := js.project / "node_modules" / js.name / "package.json").exists()
+    script = f"rm -r node_modules; NODE_OPTIONS= {js.trial.folder}/bin/yarn install"
+    assert REASON in js.trial.run("sh", "-c", script, code=3).stderr and not manifest.exists()
+
+
+@using("yarn4")
 def test_what_an_unseen_yarn_has_mapped_from_a_projects_cache_fails_its_script(js):
     js.publish()
     js.write(".yarnrc.yml", "nodeLinker: pnp\nenableGlobalCache: false\n")

@@ -275,3 +275,15 @@ def test_a_change_of_modes_does_not_have_an_installed_package_taken_out(py):
     py.trial.revoke()
     py.trial.run("chmod", "-R", "g+w", ".", code=None)
     assert edited.read_text() == "the user's"
+
+
+@using("uv")
+def test_the_uv_that_the_agent_asks_does_not_wait_for_the_agent(py):
+    """A few of them at once would hold all the threads that the agent needs to let them go on."""
+    (uv := py.trial.folder / "bin/uv").write_text(
+        f'#!/bin/sh\necho "$LD_LIBRARY_PATH" >> {py.trial.user}/seen\nexec {BIN}/uv "$@"\n'
+    )
+    uv.chmod(0o755)
+    py.trial.run(*py.install, wheel(py.trial.dist, "good"), env={"LD_LIBRARY_PATH": "/opt/own"})
+    *asked, installing = (py.trial.user / "seen").read_text().split()
+    assert set(asked) == {"/opt/own"} and installing.endswith(":/opt/own")

@@ -37,3 +37,9 @@ def test_pnpms_trust_policy_is_not_passed_for_want_of_upstreams_page(js):
     assert js.trial.run(*command, code=None).returncode and not js.versions()
     js.liar.lie = None
     assert "downgrade" in js.trial.run(*command, code=1).output.lower()
+
+
+def test_a_pnpm_without_a_trust_policy_gets_its_optional_dependency_from_a_source(js):
+    js.write("pnpm-workspace.yaml", "fetchRetries: 0\n")
+    js.trial.run(*js.add, "--save-optional", js.name, "--registry", f"{js.trial.agent}/npm/")
+    assert js.versions() == {"1.0.1"}

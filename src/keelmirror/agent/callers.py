@@ -168,6 +168,13 @@ class ProxyCaller:
         """Those of them that are only this machine's default index."""
         return self._read(machine_defaults)
 
+    @cached_property
+    def may_compare_provenance(self) -> bool:
+        with suppress(OSError):
+            if self.process and (installer := self.process.installer):
+                return installer.may_compare_provenance(self.process.call)
+        return True
+
     def _read(self, find: Callable[[Invocation], Iterable[str]]) -> list[str]:
         with suppress(OSError):
             if self.process:

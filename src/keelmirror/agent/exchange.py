@@ -102,6 +102,8 @@ class AgentExchange:
             if (index := self.parts.get("index"))
             else self.base
         )
+        if whole and (caller := CALLER.get()):
+            whole = await asyncio.to_thread(lambda: caller.may_compare_provenance)
         page, etag = await listings.page(
             project, base, accept, own=self.own, only=only, whole=whole
         )

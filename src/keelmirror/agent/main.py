@@ -26,7 +26,7 @@ from keelmirror.agent.service import Service
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
-from keelmirror.ecosystems.installer import CHECKPOINT, AgentAccess
+from keelmirror.ecosystems.installer import AT_START, CHECKPOINT, AgentAccess
 from keelmirror.run.checkpoint import Checkpoint, in_library_path
 from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher
@@ -67,7 +67,7 @@ async def serve(
         checkpoint = Checkpoint(folder.run / "checkpoint", public.read_bytes())
         bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
         leased = bundle.folder and bundle.folder / CHECKPOINT
-        start = in_library_path(folder.run / "checkpoint-start")
+        start = in_library_path(folder.run / AT_START)
         log = Checkpoint(folder.run / "checkpoint-log", b"")
         emptied = log.folder and log.folder / CHECKPOINT
         leases = checkpoint.folder, leased, emptied, start.folder

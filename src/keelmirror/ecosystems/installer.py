@@ -29,6 +29,7 @@ LAUNCHER = Path(__file__).parents[1] / "run" / "launcher.py"
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps the user's own value
 NO_HOST = "keel.invalid"  # for lists of exemptions from the proxy, where an empty one is ignored
 CHECKPOINT = "keel-ca.pem"  # the one file in `AgentAccess.checkpoint`
+AT_START = "checkpoint-start"  # the name of `AgentAccess.at_start`
 EVICTED = "evicted"  # a file in each ecosystem's cache from which something was ever taken out
 
 
@@ -241,6 +242,14 @@ class Installer(ABC):
         """Whether it leaves all downloads to other processes, which are vetted in turn."""
         return False
 
+    def exemptions(self, call: Invocation) -> dict[str, str]:
+        """A paused call's settings that lead past the agent, each with its hosts as in NO_PROXY."""
+        return {it: call.env[it] for it in ("no_proxy", "NO_PROXY") if call.env.get(it)}
+
+    def may_compare_provenance(self, call: Invocation) -> bool:
+        """Whether a listing that lacks upstream's provenance could mislead it."""
+        return True
+
     def may_keep_cache(self, call: Invocation) -> bool:
         """Whether a paused call is judged so strictly that a cache of its own does no harm."""
         return False
@@ -324,6 +333,14 @@ def in_front(folder: Path, search_path: str) -> str:
     """A list such as PATH, with this folder first and only there."""
     others = search_path.split(os.pathsep) if search_path else []
     return os.pathsep.join([str(folder), *(each for each in others if each != str(folder))])
+
+
+def unpaused(env: Mapping[str, str]) -> dict[str, str]:
+    """Without the leased library. A program that the agent waits for must not wait for it."""
+    rest = dict(env)
+    folders = rest.pop("LD_LIBRARY_PATH", "").split(os.pathsep)
+    own = os.pathsep.join(it for it in folders if os.path.basename(it) != AT_START)
+    return rest | {"LD_LIBRARY_PATH": own} if own else rest
 
 
 def unsafe(what: str, why: str, next_step: str) -> Refused:

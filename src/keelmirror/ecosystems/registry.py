@@ -77,7 +77,7 @@ class Exchange(Protocol):
     async def listing(self, project: Target, release: Target | None = None) -> Listing: ...
 
     async def serve_listing(self, project: Target, *, whole: bool = False) -> web.Response:
-        """If `whole`, it is refused where it would lack something that upstream has said."""
+        """If `whole`, a caller that may compare provenance is refused where it would lack that."""
 
     async def serve_file(self, likely: Sequence[Target]) -> web.StreamResponse:
         """The file at the request's address, or its metadata if the route has such a part.

@@ -25,11 +25,17 @@ def stated(
     """Each value with its file."""
     line = re.compile(rf"""^[ \t]*+["']?(?:{keys})["']?[ \t=:]++(?:"(.+?)"|'(.+?)'|(.*\S))""", re.M)
     home = env.get("HOME") or str(Path.home())
+    for path, text in texts(files, env, cwd):
+        for found in line.findall(text):
+            value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found))
+            yield path, home + value[1:] if value.startswith("~/") else value
+
+
+def texts(files: Iterable[str], env: Mapping[str, str], cwd: Path) -> Iterator[tuple[Path, str]]:
+    home = env.get("HOME") or str(Path.home())
     for path in dict.fromkeys(it for pattern in files for it in _paths(pattern, env, home, cwd)):
         with suppress(*READ_ERRORS):  # the installer cannot read it either
-            for found in line.findall(as_node_decodes(read_bytes(path))):
-                value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found))
-                yield path, home + value[1:] if value.startswith("~/") else value
+            yield path, as_node_decodes(read_bytes(path))
 
 
 def _paths(pattern: str, env: Mapping[str, str], home: str, cwd: Path) -> Iterable[Path]:

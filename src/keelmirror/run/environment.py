@@ -26,6 +26,7 @@ from keelmirror.ecosystems.installer import (
     script,
     spelled_once,
     spellings,
+    unpaused,
 )
 from keelmirror.ecosystems.settings_files import configured
 from keelmirror.run import launcher
@@ -129,7 +130,8 @@ def trusted_by(call: Invocation) -> bytes:
 def without_keel(env: Mapping[str, str], access: AgentAccess) -> Changes:
     """The changes to a baseline that give the user's own network and caches back."""
     replaced = (it for it, value in env.items() if _is_ours(value, env, access))
-    return {name: own_value(env, name) for name in (*replaced, *_EXEMPTIONS)}
+    own = {name: own_value(env, name) for name in (*replaced, *_EXEMPTIONS)}
+    return own | {"LD_LIBRARY_PATH": unpaused(env).get("LD_LIBRARY_PATH")}  # a script adds to it
 
 
 def _is_ours(value: str, env: Mapping[str, str], access: AgentAccess) -> bool:

@@ -113,11 +113,10 @@ class CommandVetter:
                 if call.env.get(spelling) not in values:
                     return spelling
         hosts = [f"{it}:443" for it in PUBLIC_REGISTRIES]
-        for name in ("no_proxy", "NO_PROXY"):
-            if exempt := call.env.get(name):
-                sources = (*hosts, *map(authority, named_sources(call)))
-                if any(is_exempt(it, exempt) for it in sources):
-                    return name
+        for name, exempt in installer.exemptions(call).items():
+            sources = (*hosts, *map(authority, named_sources(call)))
+            if any(is_exempt(it, exempt) for it in sources):
+                return name
         # An installer passes keel's own options on when it starts itself again.
         options = [] if lenient else installer.options_to_drop(call)
         words, harmless = Words(call.arguments, options), set[str]().union(*wanted.values())

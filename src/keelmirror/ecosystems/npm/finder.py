@@ -98,7 +98,7 @@ class NpmFinder(Finder):
         if name == "node_modules":
             return InstallFolder(self._node_modules)
         if {"index-v5", "content-v2"} <= entries or (name == "_cacache" and "index-v5" in entries):
-            return InstallFolder(_npm_cache, (), _HASHED)
+            return InstallFolder(npm_cache, (), _HASHED)
         if "package.json" in entries and _BUNS.search(str(path)):
             return InstallFolder(_bun_cache_entry)
         if re.fullmatch(r"v\d+", name) and "files" in entries and _is_hashed(path / "files"):
@@ -138,7 +138,7 @@ def _bun_cache_entry(folder: Path) -> Reading:
     yield _holding(folder, [stated, named], "run `bun pm cache rm`")
 
 
-def _npm_cache(folder: Path) -> Reading:
+def npm_cache(folder: Path) -> Reading:
     releases: list[Target | None] = []
     for path in _files_under(folder / "index-v5"):
         try:

@@ -13,6 +13,7 @@ from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
     LAUNCHER,
+    NO_HOST,
     AgentAccess,
     Changes,
     Installer,
@@ -20,6 +21,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
     own_value,
     spelled_once,
+    spellings,
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installers import trees
@@ -37,6 +39,7 @@ _PROXY_SETTINGS = (
     "YARN_HTTP_PROXY",
     "YARN_HTTPS_PROXY",
 )
+PROXY_OPTIONS = ("--proxy", "--https-proxy", "--noproxy")
 MORE_CAS, CA_FILE = "NODE_EXTRA_CA_CERTS", "npm_config_cafile"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?[^/@:]+)(?:@(.*))?")
 _FOLDER = re.compile(r"(?:@?[^@:]+@)?(?:file:|link:|portal:|(?=[./~]|[^@].*/))(?P<path>.+)")
@@ -82,6 +85,19 @@ class JsInstaller(Installer):
 
     def is_hooked(self, call: Invocation) -> bool:
         return _is_node(call) and str(PRELOAD) in call.env.get("NODE_OPTIONS", "")
+
+    def exemptions(self, call: Invocation) -> dict[str, str]:
+        found, words = super().exemptions(call), Words(call.arguments, PROXY_OPTIONS)
+        agent = call.env.get("http_proxy")
+        for option in PROXY_OPTIONS if _is_node(call) else ():
+            variables = spellings(call.env, f"npm_config_{option[2:].replace('-', '_')}")
+            values = {it: call.env[it] for it in variables}
+            for name, value in (values | {option: ",".join(words.values(option))}).items():
+                if option == "--noproxy":
+                    found[name] = value.replace(NO_HOST, "")
+                elif "://" in value and value.rstrip("/") != agent:
+                    found[name] = "*"
+        return {name: hosts for name, hosts in found.items() if hosts}
 
     def may_keep_cache(self, call: Invocation) -> bool:
         return _is_node(call)

@@ -23,10 +23,12 @@ from keelmirror.ecosystems.installer import (
     spellings,
 )
 from keelmirror.ecosystems.npm import holdings
+from keelmirror.ecosystems.npm.finder import npm_cache
 from keelmirror.ecosystems.npm.installed import read_package
 from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
     CA_FILE,
+    PROXY_OPTIONS,
     JsInstaller,
     judge_project,
     leaves_out,
@@ -42,7 +44,7 @@ from keelmirror.ecosystems.targets import Target
 _VALUED = (
     *("--cache", "--prefix", "-C", "--workspace", "-w", "--package", "--call", "-c", "--tag"),
     *("--registry", "--userconfig", "--loglevel", "--omit", "--include", "--location", "--before"),
-    *("--install-strategy", "--script-shell", "--shell"),
+    *("--install-strategy", "--script-shell", "--shell", *PROXY_OPTIONS),
 )
 _CLEAN = ("ci", "clean-install", "ic", "install-clean", "isntall-clean", "install-ci-test", "cit")
 _ADDS = ("install", "i", "add", "install-test", "it")
@@ -127,6 +129,11 @@ class NpmCli(JsInstaller):
         may_install = not {*_CLEAN, *_ADDS, *_REPAIRS}.isdisjoint(words[1:])
         return bool(re.fullmatch(self.passive, f"npm {words[0]}")) and not may_install
 
+    def exemptions(self, call: Invocation) -> dict[str, str]:
+        command = "".join(Words(call.arguments, _VALUED).plain[:1])
+        publishes = command in _PUBLISHES and not call.name.startswith("npx")
+        return {} if publishes else super().exemptions(call)
+
     def downloads_only_packages(self, call: Invocation) -> bool:
         return not _is_unknown(call) and super().downloads_only_packages(call)
 
@@ -148,12 +155,16 @@ class NpmCli(JsInstaller):
         if command in ("exec", "x", "init", "create"):
             specs = words.values("--package", "-p") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd / prefix, specs)]
+            if not all(_runs_what_is_here(call.cwd / prefix, it) for it in specs):
+                plan.check += _in_own_cache(call, words, access)
             plan.offline = {"npm_config_offline": "true"}
             return plan
         if command not in _REPAIRS:
             plan.check += named(call.cwd, specs)
         if command in _INFORMS:
             return plan
+        if command not in _CLEAN:  # which takes only what is locked
+            plan.check += _in_own_cache(call, words, access)
         if words.has("-g", "--global") or words.value("--location") == "global":
             folders = [it / "lib" for it in _global_prefixes(call, prefix, self.source_files)]
             plan.left, plan.left_is_new = partial(trees.installed, folders, time.time()), True
@@ -214,6 +225,29 @@ def _uses_vetted_cache(call: Invocation, words: Words, access: AgentAccess) -> b
     named = [call.env[it] for it in spellings(call.env, "npm_config_cache")]
     is_ours = bool(named) and all(Path(it).is_relative_to(access.folder) for it in named)
     return is_ours and not words.has("--cache") and not _is_unknown(call)
+
+
+def _in_own_cache(call: Invocation, words: Words, access: AgentAccess) -> list[Holding]:
+    """A paused npm keeps that cache, and may resolve by it without asking the agent."""
+    if not call.paused or _is_unknown(call) or _uses_vetted_cache(call, words, access):
+        return []
+    names = words.values("--cache")
+    names = names or [call.env[it] for it in spellings(call.env, "npm_config_cache")]
+    caches = [call.cwd / it for it in names] or [
+        *configured(NpmCli.source_files, "cache", call.env, call.cwd),
+        Path(call.env.get("HOME", "/"), ".npm"),
+    ]
+    found: list[Holding] = []
+    for cache in caches:
+        if os.path.isdir(cache / "_cacache/index-v5"):
+            found += (it for it in npm_cache(cache / "_cacache") if isinstance(it, Holding))
+        found += trees.installed(cache.glob("_npx/*"))
+    return found
+
+
+def _runs_what_is_here(folder: Path, spec: str) -> bool:
+    """With a range, it may want another version."""
+    return "@" not in spec[1:] and bool(already_here(folder, [spec]))
 
 
 def _is_unknown(call: Invocation) -> bool:

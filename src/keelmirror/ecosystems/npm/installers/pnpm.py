@@ -33,6 +33,7 @@ from keelmirror.ecosystems.npm.installers.common import (
 )
 from keelmirror.ecosystems.npm.installers.pnpm_policies import exclude_unlisted
 from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.settings_files import texts
 from keelmirror.ecosystems.targets import Target
 
 _OURS = tuple(
@@ -69,6 +70,10 @@ _COPYING = "clone-or-copy"  # through a hard link, an edit would reach the store
 # Each connection costs the agent a TLS handshake, and pnpm would open about a hundred.
 _CONCURRENCY, _CONNECTIONS = "pnpm_config_network_concurrency", "16"
 _CACHE = re.compile(r"sto(r(e(di?)?)?)?|cachedi?")
+# The setting, or what may set it out of sight.
+_TRUST_POLICY = re.compile(
+    r"trust[-_]?pol|configDependencies|updateConfig|pnpmfile|userconfig", re.I
+)
 _STORE_LINE = re.compile(r"""^([ \t]*+"?storeDir"?: *)["']?.*/(v\d+)["']?(,?)$""", re.M)
 
 
@@ -121,6 +126,14 @@ class Pnpm(JsInstaller):
             return name in (it.replace("-", "") for it in _OURS) or bool(_CACHE.fullmatch(name))
 
         return [it for it in Words(call.arguments, ()).names() if is_ours(it)]
+
+    def may_compare_provenance(self, call: Invocation) -> bool:
+        start = call.cwd / Words(call.arguments, _VALUED).value("--dir", "-C", "--prefix")
+        files = [*self.source_files, "package.json", ".pnpmfile.cjs", ".pnpmfile.mjs"]
+        files += ("$npm_config_userconfig", "$NPM_CONFIG_USERCONFIG", "/etc/npmrc")
+        settings = (text for _, text in texts(files, call.env, start.resolve()))
+        names = (it for it in call.env if it.lower() != "npm_config_userconfig")
+        return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *settings)))
 
     def only_runs(self, call: Invocation) -> bool:
         first = Words(call.arguments, _VALUED, commands=_COMMANDS, stop_at=1).plain[:1]

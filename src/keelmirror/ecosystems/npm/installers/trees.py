@@ -18,6 +18,7 @@ from keelmirror.errors import KeelError
 
 MODULES = "node_modules"
 PNP_MAPS = (".pnp.cjs", ".pnp.data.json")
+_YARNS_DATE = 456_789_000  # of all in its archives, and of the folders that it copies from them
 _LOCATION = re.compile(
     r'"packageLocation": "([^"]*-npm-(\d[^"/]*?)-[0-9a-f]{10}(?:-\w+\.zip)?)/node_modules/([^"]+)/"'
 )
@@ -74,7 +75,8 @@ def _has_older_files(package: str, since: float) -> bool:
     date its files as it likes, and their other date changes with `chmod -R`. So both must be new.
     """
     with suppress(FileNotFoundError):
-        if os.stat(package).st_mtime < since:
+        dated = os.path.dirname(package) if os.stat(package).st_mtime == _YARNS_DATE else package
+        if os.stat(dated).st_mtime < since:
             return True
     for folder, folders, files in os.walk(package):
         folders[:] = (it for it in folders if it != MODULES)

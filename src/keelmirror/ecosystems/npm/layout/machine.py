@@ -11,6 +11,7 @@ from functools import cache
 from pathlib import Path
 
 from keelmirror.ecosystems import semver
+from keelmirror.ecosystems.installer import unpaused
 from keelmirror.ecosystems.semver_ranges import satisfies
 
 _PROCESSORS = {"x86_64": "x64", "aarch64": "arm64", "i686": "ia32", "armv7l": "arm"}
@@ -60,7 +61,7 @@ class NodePlatform:
             said = subprocess.check_output(
                 [program, "--version"],
                 cwd=self._folder,
-                env={**self._env, **_NO_DOWNLOADS},
+                env=unpaused(self._env) | _NO_DOWNLOADS,
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
                 timeout=30,

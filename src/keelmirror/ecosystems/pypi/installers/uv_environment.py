@@ -7,7 +7,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from keelmirror.ecosystems.command_line import Words
-from keelmirror.ecosystems.installer import Invocation, unsafe
+from keelmirror.ecosystems.installer import Invocation, unpaused, unsafe
 
 # The options that bear on its choice.
 _VALUED = ("-p", "--python", "--project", "--config-file", "--python-preference")
@@ -38,7 +38,7 @@ def _dry_run(call: Invocation, cwd: Path, options: list[str]) -> Path | None:
     with subprocess.Popen(
         [*isolating, call.program, *dry_run, *options],
         cwd=cwd,
-        env={name: it for name, it in call.env.items() if not _DROPPED.fullmatch(name)},
+        env={name: it for name, it in unpaused(call.env).items() if not _DROPPED.fullmatch(name)},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,

@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import local
 
+from keelmirror.ecosystems.installer import unpaused
 from keelmirror.ecosystems.layout import StoredPackage
 from keelmirror.ecosystems.pypi.layout.interpreters import IN_TARGET_PYTHON, Interpreter
 from keelmirror.errors import KeelError
@@ -24,7 +25,7 @@ def dated(bytecode: bytes, mtime_ns: int) -> bytes:
 
 class Compiler:
     def __init__(self, interpreter: Interpreter, installer: str, env: Mapping[str, str]) -> None:
-        self._interpreter, self._installer, self._env = interpreter, installer, env
+        self._interpreter, self._installer, self._env = interpreter, installer, unpaused(env)
         self._by_hash = by_hash = bool(env.get("SOURCE_DATE_EPOCH"))
         self._name = (
             f"pyc-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"

@@ -27,8 +27,11 @@ def output_of(request: InstallRequest, *argv: str) -> bytes:
     """Empty if the command fails."""
     import subprocess
 
+    from keelmirror.ecosystems.installer import unpaused
+
+    env = unpaused(request.env)
     done = subprocess.run(
-        argv, cwd=request.folder, env=request.env, capture_output=True, stdin=subprocess.DEVNULL
+        argv, cwd=request.folder, env=env, capture_output=True, stdin=subprocess.DEVNULL
     )
     return b"" if done.returncode else done.stdout
 
