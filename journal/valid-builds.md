@@ -39,6 +39,23 @@ its path was then refused for "its own" store. The existing tests of paths showe
 
 The costs in time were not measured.
 
+## What a tester then found
+
+Five regressions and one gap. In each, a fix had taken one case for all: the project's lockfile for a package's, `build.rs` for all that Cargo
+finds by itself, a missing POM for a cut deploy, a POM's packaging for proof that there is no jar, a retraction for one that leaves a version,
+and a shell's first plain word for its script.
+
+Undoing the 404 in an outage would have brought back the refusal of every plug-in marker, so intake now looks for the jar. On a 503 Gradle may
+still end with exit 0 and without it, as it did before these fixes, but it asks again afterwards.
+
+Not changed:
+
+- A rustc that a script starts outside Cargo, with its own `RUSTC_LOG`, writes its log to the leased file, where it is lost: 0 of 658 lines
+  were shown. Without that variable a revoked crate runs, which is worse.
+- A release that is deployed without a POM is in no range if other releases have one (by reading). It looks the same as a cut deploy.
+- A Go by its path with its own `GOPRIVATE` tried to get a revoked private module from its repository, for `go install PUBLIC@VERSION` of a
+  module that requires it. No repository answered in that trial.
+
 ## What stays open
 
 None of these was tried in code.

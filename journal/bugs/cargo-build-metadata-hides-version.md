@@ -7,3 +7,4 @@
   design](../valid-builds.md).
 - **Test:** tests/cargo/test_unusual_work.py::test_versions_that_differ_only_in_build_metadata_are_both_served
 - **Cost:** Each download looks at the crate's listing, which the agent as a rule has; not measured.
+- **Attempt to break it:** An independent tester built and installed each of two such versions and revoked each by digest with a warm cache. Only the revoked one was refused.

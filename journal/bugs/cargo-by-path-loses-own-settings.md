@@ -7,3 +7,4 @@
 - **Test:** tests/cargo/test_unusual_work.py::test_a_cargo_by_its_path_never_builds_without_the_users_settings
 - **Cost:** That build is refused, and not made to work. So is a Cargo that a test starts by its path in `/tmp`, if the user's settings have
   a list.
+- **Attempt to break it:** An independent tester ran builds, installs and build scripts that call Cargo, with a list in the user's settings. None built without them. `cargo install NAME` by its path is refused if keel's home is outside the user's.

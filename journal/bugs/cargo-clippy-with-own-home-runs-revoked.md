@@ -9,3 +9,4 @@
 - **Test:** tests/cargo/test_unusual_work.py::test_a_cargo_without_any_of_keels_wrappers_is_vetted
 - **Cost:** A compiler outside keel's wrappers waits for the agent as it starts; not measured. If a script sets `RUSTC_LOG` for one, that
   log is lost. Only Rust 1.96 was tried: an older compiler that lacks the variable has no such hook.
+- **Attempt to break it:** An independent tester ran eight such builds at once, and all were refused; valid ones whose build script asks rustc worked. A rustc that a script starts itself with `RUSTC_LOG` now loses its log ([open](../valid-builds.md)).

@@ -7,3 +7,4 @@
 - **Test:** tests/cargo/test_unusual_work.py::test_what_a_build_script_generates_in_its_crate_stays
 - **Cost:** A planted file stays too, though only the crate's own code can bring it into a build. A crate from a local registry is still
   unpacked afresh.
+- **Attempt to break it:** An independent tester ran six builds of such a crate at once, which worked, and found cargo-install-builds-added-file.

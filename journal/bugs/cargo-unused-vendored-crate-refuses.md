@@ -8,3 +8,4 @@
 - **Test:** tests/cargo/test_unusual_work.py::test_a_stopped_vendored_crate_refuses_only_the_build_that_takes_it
 - **Cost:** A Cargo before 1.75 meets no checkpoint. If a feature that is newly turned on brings in a stopped vendored crate, it is
   judged only when it has ended, and exits 3. Such a Cargo was not run.
+- **Attempt to break it:** An independent tester had seven commands resolve again to a revoked crate, and all were refused. They found cargo-package-builds-revoked-vendored.

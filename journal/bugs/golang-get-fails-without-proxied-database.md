@@ -6,3 +6,4 @@
 - **Fix:** It redirects Go there, for tiles and for the modules of the default upstream. See [the design](../valid-builds.md).
 - **Test:** tests/golang/test_go_command.py::test_go_is_sent_to_a_checksum_database_that_upstream_does_not_pass_on
 - **Cost:** One more question to intake for each such lookup. It fails as before until intake is upgraded.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** In an outage, a path that is a folder in an admitted zip gets 404. See [the design](../valid-builds.md).
 - **Test:** tests/golang/test_go_command.py::test_an_admitted_program_installs_while_upstream_is_down
 - **Cost:** Each such answer reads a zip of up to 100 MiB, after waiting for upstream.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** If the highest version is stopped, the list leaves out what its `go.mod` retracts. See [the design](../valid-builds.md).
 - **Test:** tests/golang/test_go_command.py::test_a_stopped_versions_retractions_stay_in_force
 - **Cost:** A bad version's false retractions last until its `go.mod` is stopped by digest. Lists have no ETag, which Go never used.
+- **Attempt to break it:** An independent tester let the revoked version retract all others, and found golang-revoked-version-retracts-all-others.

@@ -6,3 +6,4 @@
 - **Fix:** The path is believed where the rest of the name fits. See [the design](../valid-builds.md).
 - **Test:** tests/maven/test_pages.py::test_an_uploaded_poms_name_may_use_a_parents_property
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

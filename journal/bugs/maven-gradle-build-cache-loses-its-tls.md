@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_jvm_settings.py::test_gradles_build_cache_keeps_its_own_tls
 - **Cost:** It still goes through the agent when isolated, behind a proxy with a login, or when a cached configuration skips the init
   script.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

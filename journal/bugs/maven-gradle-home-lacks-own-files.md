@@ -6,3 +6,4 @@
 - **Fix:** It links all but Gradle's own state. Jars there are judged like other local files. See [the design](../valid-builds.md).
 - **Test:** tests/installers/test_jvm_settings.py::test_gradle_finds_the_users_files_in_its_home_and_they_are_judged
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester used the project's own `.gradle` as the home, with the configuration cache and offline. It built, and was refused after a revocation.

@@ -7,3 +7,4 @@
   design](../valid-builds.md).
 - **Test:** tests/installers/test_jvm_settings.py::test_a_range_passes_over_a_stopped_version_that_this_machine_never_had
 - **Cost:** One more walk of Maven's cache, and a proof for each cached list, before each build; not measured.
+- **Attempt to break it:** An independent tester revoked what `+` had chosen, with the configuration cache on. Gradle took the version before, and later reused its configuration.

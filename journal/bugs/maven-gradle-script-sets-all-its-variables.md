@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_jvm_settings.py::test_a_gradle_whose_script_sets_all_its_variables_is_refused
 - **Cost:** One more shell for each `uname` below `keel run`; not measured. A script that also puts the system's folders first on `PATH` has
   thrown away all that keel set, and is not vetted.
+- **Attempt to break it:** An independent tester started the script in four more ways, and found maven-gradle-shell-option-hides-script.

@@ -6,3 +6,4 @@
 - **Fix:** A file that is named by a commit is a file of the snapshot itself. See [the design](../valid-builds.md).
 - **Test:** tests/maven/test_pages.py::test_upstreams_files_are_served_under_unusual_names
 - **Cost:** A stop of one such build's file refuses the whole snapshot.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** An entity of plain text is expanded, within a bound on its length times its uses. See [the design](../valid-builds.md).
 - **Test:** tests/maven/test_names.py::test_xml_may_declare_plain_text
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** For those two, a 403 is as good as a 404. For a file that is asked for, it still is not. See [the design](../valid-builds.md).
 - **Test:** tests/maven/test_pages.py::test_upstream_may_answer_403_for_what_nobody_asked_for
 - **Cost:** A file whose checksum is withheld is admitted as one that has none.
+- **Attempt to break it:** An independent tester only read the change and its test, and found nothing.

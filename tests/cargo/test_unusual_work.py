@@ -99,6 +99,34 @@ def test_a_vendored_crate_that_no_checkpoint_saw_fails_the_command(site, trial, 
     assert REASON in trial.run("cargo", "tree", code=3).stderr
 
 
+@pytest.mark.parametrize("program", ["cargo", CARGO], ids=["shim", "path"])
+def test_a_package_takes_no_stopped_crate_in_place_of_a_path(site, trial, name, program):
+    witness, vendor = trial.dist / "ran", trial.dist / "vendor"
+    script = f'fn main() {{ std::fs::write("{witness}", "").unwrap(); }}'
+    for file in (site.index.add(name, files={"build.rs": script}), site.index.add(f"{name}x")):
+        cargo.vendor(vendor, file)
+    write(trial.project / ".cargo/config.toml", cargo.replacing("own", directory=str(vendor)))
+    (trial.user / ".cargo/config.toml").unlink()
+    for path, text in cargo.sources(name).items():
+        write(trial.project / "fixed" / path, text)
+    cargo.project(trial.project, {name: {"version": "1", "path": "fixed"}, f"{name}x": "1"})
+    trial.run("cargo", "check")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    trial.run("sh", "-c", f"{program} check && {program} package --no-verify")
+    result = trial.run("sh", "-c", f"{program} package", code=None)
+    assert result.returncode and REASON in result.stderr and not witness.exists()
+
+
+def test_no_program_is_installed_from_a_file_added_to_the_cache(site, trial, name):
+    site.index.add(name, files={"src/bin/own.rs": "fn main() {}"})
+    trial.run("cargo", "install", name, "--root", "first")
+    (folder,) = trial.home.glob(f"run/caches/vetted/cargo/src/*/{name}-1.0.0")
+    for path in ("src/main.rs", "src/bin/a.rs", "src/bin/b/main.rs", "examples/c.rs"):
+        write(folder / path, "fn main() {}")
+    trial.run("cargo", "install", name, "--bins", "--examples", "--root", "second")
+    assert [it.name for it in trial.project.glob("second/bin/*")] == ["own"]
+
+
 def test_cargos_git_folder_may_be_cleaned(trial):
     for path, text in cargo.sources("fromgit").items():
         write(trial.dist / path, text)

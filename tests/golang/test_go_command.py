@@ -301,6 +301,14 @@ def test_a_stopped_versions_retractions_stay_in_force(site):
     site.go("mod", "download", f"{lib}@v1.2.0")  # as without keel, for one who names it
 
 
+def test_a_stopped_version_cannot_retract_all_the_others(site):
+    site.proxy.add(lib := f"{HOST}/lib")
+    last = site.proxy.add(lib, "v1.1.0", more="retract v1.0.0\n")
+    site.go("mod", "download", last)
+    site.cluster.revoke(f"pkg:golang/{last}", reason=REASON)
+    site.go("install", f"{lib}/cmd/say@v1.0.0")
+
+
 def test_a_stopped_version_that_is_not_built_is_still_listed_in_the_graph(site):
     victim = site.proxy.add(f"{HOST}/victim")
     golang.project(site.project, [site.proxy.add(f"{HOST}/top", requires=[victim])], site.proxy)

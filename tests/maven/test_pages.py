@@ -77,6 +77,14 @@ def test_half_a_deploy_is_not_offered(site, name, deploy):
     assert "1.1" in said(site, name, "version")
 
 
+def test_a_snapshots_file_may_be_deployed_without_a_pom(site, name, deploy):
+    deploy(first := "2-20240102.030405-1")
+    deploy(second := "2-20240102.030406-2", ".jar")
+    files = parse_xml(site.get(f"{name}/2-SNAPSHOT/{PAGE}").body).iterfind(".//snapshotVersion")
+    assert dict(texts(it, "extension", "value") for it in files) == {"pom": first, "jar": second}
+    assert said(site, f"{name}/2-SNAPSHOT", "buildNumber") == ["1"]  # Gradle needs that one's POM
+
+
 def test_a_revoked_snapshot_gives_the_number_for_its_fix(site, name, deploy):
     deploy(bad := "2-20240102.030405-1")
     site.agent.revoke(f"{GROUP}:{name}:2-SNAPSHOT")
@@ -120,6 +128,13 @@ def test_an_admitted_pom_that_promises_no_jar_needs_no_upstream(site, name):
     site.central.failing[name] = 503
     assert site.get(f"{name}/1/{name}-1.jar").status == 404
     assert site.get(f"{name}/1/{name}-1-linux.jar").status == 503
+
+
+def test_a_jar_that_its_pom_does_not_promise_is_not_called_absent_in_an_outage(site, name):
+    maven.jar(site.central.add(name, "1", AS_POM).with_suffix(".jar"), {"code": name})
+    assert site.get(f"{name}/1/{name}-1.pom").status == 200
+    site.central.failing[name] = 503
+    assert site.get(f"{name}/1/{name}-1.jar").status == 503
 
 
 def test_upstream_may_answer_403_for_what_nobody_asked_for(site, name):

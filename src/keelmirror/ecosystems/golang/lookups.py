@@ -32,7 +32,8 @@ def _highest_first(releases: Iterable[Target]) -> list[Target]:
 async def without_retracted(exchange: Exchange, listing: Listing) -> Listing:
     """The go command reads retractions from the highest version that it is offered. So those of
     a higher one, which is stopped, are applied here. Like Go, it does without a go.mod that it
-    cannot get.
+    cannot get. Retractions that leave nothing are ignored, since Go needs a latest version even to
+    install another.
     """
     known = await exchange.builds(Target("golang", listing.project))  # of a project, all releases
     highest = _highest_first(it for it in known if "+" not in str(it.version))[:1]
@@ -53,9 +54,9 @@ async def without_retracted(exchange: Exchange, listing: Listing) -> Listing:
             order(a) <= order(version) <= order(b) for a, b in spans
         )
 
-    return listing._replace(
-        offers=[it for it in listing.offers if not is_retracted(it.entry.version)]
-    )
+    left = [it for it in listing.offers if not is_retracted(it.entry.version)]
+    has_zip = any(it.entry.filename.endswith(".zip") for it in left)
+    return listing._replace(offers=left) if has_zip else listing
 
 
 async def is_folder(exchange: Exchange, module: Target, version: str | None) -> bool:

@@ -57,11 +57,21 @@ def with_plugins(page: bytes | None, uploaded: bytes) -> bytes:
     return _encoded(root)
 
 
-def snapshot_page(snapshot: Target, entries: Sequence[Entry]) -> bytes | None:
-    """Names the newest build of each file. None if these have no timestamps."""
-    builds = [(stamp, it) for it in entries if (stamp := _stamp(it.version))]
-    builds.sort(key=cmp_to_key(_compare))
-    return _snapshot_page(snapshot, builds[-1][0], builds) if builds else None
+def snapshot_page(
+    snapshot: Target, entries: Sequence[Entry], single: Sequence[Entry] = ()
+) -> bytes | None:
+    """Names the newest build of each file. None if these have no timestamps.
+
+    The build of a `single` file is not named as the last, since Gradle takes all from that one.
+    """
+    if not (builds := _builds(entries)):
+        return None
+    return _snapshot_page(snapshot, builds[-1][0], _builds([*entries, *single]))
+
+
+def _builds(entries: Sequence[Entry]) -> list[_Build]:
+    builds = ((stamp, it) for it in entries if (stamp := _stamp(it.version)))
+    return sorted(builds, key=cmp_to_key(_compare))
 
 
 def stopped_page(snapshot: Target, builds: Iterable[Target]) -> bytes | None:

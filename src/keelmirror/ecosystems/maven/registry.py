@@ -30,7 +30,7 @@ from keelmirror.ecosystems.maven.paths import (
     release_of,
 )
 from keelmirror.ecosystems.maven.versions import order
-from keelmirror.ecosystems.maven.whole_releases import has_no_code, whole
+from keelmirror.ecosystems.maven.whole_releases import has_no_code, whole, without_pom
 from keelmirror.ecosystems.registry import (
     REVALIDATE,
     Exchange,
@@ -86,7 +86,10 @@ async def _is_needless(exchange: Exchange, file: Target) -> bool:
     if file != file_of(file, "jar"):
         return False
     lacking = {it.position for it in await exchange.verdicts([file, file_of(file, "pom")])}
-    return lacking == {0} and await has_no_code(exchange, file.release)
+    if lacking != {0} or not await has_no_code(exchange, file.release):
+        return False
+    # Intake lists such a jar with its POM, if upstream has one.
+    return not any(file.names(it.entry) for it in (await exchange.listing(file.whole)).offers)
 
 
 async def _require_clear_files(exchange: Exchange, pom: bytes) -> None:
@@ -210,7 +213,8 @@ async def _snapshot(exchange: Exchange, snapshot: Target) -> bytes | None:
         trouble = error
     offers = (await exchange.listing(snapshot.whole)).offers if known else []
     if offers := [it for it in offers if Target.of(it.entry).release in known]:
-        return snapshot_page(snapshot, [it.entry for it in await whole(exchange, offers)])
+        kept = [it.entry for it in await whole(exchange, offers)]
+        return snapshot_page(snapshot, kept, [it.entry for it in without_pom(offers)])
     if page := said or stopped_page(snapshot, known):
         return page
     if trouble:

@@ -63,14 +63,15 @@ class MavenUpstream(AddressedUpstream):
         text, found = await asyncio.gather(
             upstream.read(self.usual_url(upstream.base, pom)), self._found(upstream, list(first))
         )
-        main, module = list[Target](), list[Target]()
+        main, others = list[Target](), list[Target]()
         with suppress(ValueError):
             said = await asyncio.to_thread(read_pom, text or b"")
             main = [file_of(wanted, extension_of(said.own.type))]
-            module = [file_of(wanted, "module")] * said.has_module
+            others = [file_of(wanted, "module")] * said.has_module
+            others += [file_of(wanted, "jar")] * (said.own.type == "pom")  # Gradle takes one
         more = await asyncio.gather(
             self._found(upstream, [it for it in main if it not in first]),
-            self._found(upstream, [it for it in module if it not in first], optional=True),
+            self._found(upstream, [it for it in others if it not in first], optional=True),
         )
         return [*found, *more[0], *more[1]]
 

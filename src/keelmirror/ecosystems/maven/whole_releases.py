@@ -26,6 +26,12 @@ async def whole(exchange: Exchange, offers: list[Offer]) -> list[Offer]:
     return [it for it in offers if Target.of(it.entry).release in kept]
 
 
+def without_pom(offers: list[Offer]) -> list[Offer]:
+    """`deploy:deploy-file` may add a file to a snapshot in a build of its own."""
+    described = {it.entry.version for it in offers if it.entry.filename.endswith(".pom")}
+    return [it for it in offers if it.entry.version not in described]
+
+
 async def has_no_code(exchange: Exchange, release: Target) -> bool:
     with suppress(ValueError):
         pom = read_pom(await exchange.content(file_of(release, "pom")))

@@ -29,6 +29,11 @@ class Arguments(Words):
         return self.command == "publish" and not self.has("--dry-run", "-n")
 
     @property
+    def builds_package(self) -> bool:
+        """Which is resolved anew, with the registry's crates in place of paths and patches."""
+        return self.command in ("package", "publish") and not self.has("--no-verify")
+
+    @property
     def takes_crates(self) -> bool:
         """A command that keel does not know may, since it can be an alias or a plug-in."""
         lists = {"install": "--list", "metadata": "--no-deps"}.get(self.command, "")

@@ -103,6 +103,7 @@ def in_own_home(call: Invocation) -> list[Holding]:
     if only is None and call.env.get("CARGO_HTTP_PROXY") != call.env.get("KEEL_PROXY"):
         why = "it was started past the shim, with its own CARGO_HOME and CARGO_HTTP_PROXY"
         raise unsafe("this cargo", why, "put `keel run --` in front of it")
+    only = None if build.words.builds_package else only
     cached = unserved.crates_in(build.home / "registry", lambda it: only is None or it in only)
     local = _local_crates(build.settings) if build.is_replaced else ()
     return [*project.check, *cached, *(it for it in local if only is None or _has_any(it, only))]
@@ -118,9 +119,11 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
     is_locked = words.has("--locked", "--frozen") or call.paused or is_settled
     # Anything else may choose further crates.
     locked = {pin.release for it in result.check for pin in it.pins}
-    only = locked if result.check and is_locked and not build.installs_program else None
+    resolves_anew = build.installs_program or words.builds_package
+    only = locked if result.check and is_locked and not resolves_anew else None
     if words.command not in _REPAIRS:
-        unpacked.restore(cache, locked if only or result.settled else None)
+        is_known = (only or result.settled) and not words.builds_package
+        unpacked.restore(cache, locked if is_known else None)
         if build.is_replaced and (local := list(_local_crates(settings))):
             if is_settled and not call.paused:  # a Cargo before 1.75 meets no checkpoint
                 locks = [it.path for it in result.check]

@@ -1,7 +1,7 @@
 """Undoing edits of the unpacked crates in the cache, which Cargo would build as they are.
 
 Added files stay, since build scripts write them. Only the crate's own code can bring one into a
-build, but for a `build.rs`, which Cargo finds by its name.
+build, but for those that Cargo finds by their place.
 """
 
 import os
@@ -15,6 +15,8 @@ from pathlib import Path
 from keelmirror.ecosystems.cargo.holdings import UNPACKED
 from keelmirror.ecosystems.cargo.names import release_named
 from keelmirror.ecosystems.targets import Target
+
+_DISCOVERED = "build.rs", "src/lib.rs", "src/main.rs", "src/bin", "examples"
 
 
 def restore(cache: Path, only: Collection[Target | None] | None) -> None:
@@ -51,15 +53,17 @@ def _unpack_again(cache: Path, folder: Path) -> None:
         except (OSError, tarfile.TarError):  # a local registry's files are not in the cache
             shutil.rmtree(new.parent, ignore_errors=True)
         else:
-            _move_added(folder, new, but=("build.rs", UNPACKED))
+            _move_added(folder, new, but={folder / it for it in (*_DISCOVERED, UNPACKED)})
         folder.rename(Path(scratch, "old"))
         new.rename(folder)
         (folder / UNPACKED).write_bytes(mark)
 
 
-def _move_added(old: Path, new: Path, but: Collection[str] = ()) -> None:
-    for path in [it for it in old.iterdir() if it.name not in but]:
-        if not os.path.lexists(place := new / path.name):
+def _move_added(old: Path, new: Path, but: Collection[Path]) -> None:
+    for path in [it for it in old.iterdir() if it not in but]:
+        if not os.path.lexists(place := new / path.name) and path in {it.parent for it in but}:
+            place.mkdir()  # a crate need not have a `src`
+        if not os.path.lexists(place):
             path.rename(place)
         elif all(it.is_dir() and not it.is_symlink() for it in (path, place)):
-            _move_added(path, place)
+            _move_added(path, place, but)
