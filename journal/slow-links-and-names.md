@@ -22,7 +22,7 @@ A liar that sends just over 1 KiB a second, with no good mirror in reach, can no
 
 - **Busy mirrors.** Asking all of them before a refusal would be 120 handshakes from each of 40,000 machines, at the worst moment. An overloaded mirror that is alive
   answers within 8 s, if only with 503, and one such answer keeps the old ration. Only total silence widens it, to 12 mirrors in the timeout, all marked as late.
-- **A slow owner.** The retry is a mirror's, once for each file. Small files go to one more source and no further, since each source sends everything, and the slow link may be the asker's own.
+- **A slow owner** (since [replaced](slow-and-partial-reach.md#a-trickle-may-be-the-link)). The retry is a mirror's, once for each file. Small files go to one more source and no further, since each source sends everything, and the slow link may be the asker's own.
   Large files go on from their last byte, and the fastest of the slow sources then gets the rest.
   Going by the pace alone took tiny files on a busy machine for a trickle: in one run the replica sent 915 blobs for 200, though the load alone may explain that. So the rest must also look like taking over 15 s.
 - **A late answer for an early range** is dropped and asked again, on one connection.

@@ -12,3 +12,5 @@
   off than it was. Versions are limited to 2**46, which allows no larger factor.
 - **Test:** tests/cluster/test_restores.py::test_versions_rise_through_restores_in_quick_succession
 - **Cost:** A restore or repair within 10 s of another waits for up to 10 s. Versions after a restore have 14 digits.
+- **Attempt to break it:** An independent tester read the bound of a fork, and restored twice in a row with clients of
+  0.3.0 and of this code, which went on installing.

@@ -6,3 +6,4 @@
 - **Fix:** While none has answered at all, from 12 s on one more is tried every 2 s. See [slow links and names](../slow-links-and-names.md). A fleet of busy mirrors is still not searched in full, on purpose.
 - **Test:** tests/client/test_slow_sources.py::test_busy_mirrors_that_are_silent_hide_no_other
 - **Cost:** A refusal in a silent, busy fleet of 120 tries 12 mirrors.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** `main` first opens `/dev/null` in its place.
 - **Test:** tests/client/test_odd_machines.py::test_a_command_works_with_a_standard_stream_closed
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

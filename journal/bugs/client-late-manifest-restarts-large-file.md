@@ -6,3 +6,4 @@
 - **Fix:** Arriving bytes count, up to four times the file's size. See [slow links and names](../slow-links-and-names.md).
 - **Test:** tests/client/test_slow_sources.py::test_a_file_that_takes_longer_than_the_timeout_arrives, which covers the rule and not the late manifest
 - **Cost:** Such a download still starts again.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** An attempt halves what it asks for. The next attempt starts whole, so that a liar slows only itself.
 - **Test:** tests/client/test_odd_machines.py::test_a_proof_that_is_too_large_is_asked_for_in_parts
 - **Cost:** A mirror that always says 413 gets about ten requests in an attempt.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

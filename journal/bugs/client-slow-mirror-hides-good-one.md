@@ -6,3 +6,4 @@
 - **Fix:** One that takes nothing from the link gets 5 s, and bytes count. See [slow links and names](../slow-links-and-names.md).
 - **Test:** tests/client/test_slow_sources.py::test_a_mirror_that_begins_late_takes_over_from_a_slow_one
 - **Cost:** A silent challenger's connection stays open 4 s longer.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

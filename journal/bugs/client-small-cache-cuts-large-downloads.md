@@ -6,3 +6,4 @@
 - **Fix:** A reader keeps the file open.
 - **Test:** tests/client/test_odd_machines.py::test_a_large_file_that_is_evicted_while_it_is_read_comes_once
 - **Cost:** A descriptor for each reader, and the evicted file's room until it ends.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** Each name has at most one look-up, in its own thread. See [slow links and names](../slow-links-and-names.md). The fetch now takes 1 s.
 - **Test:** tests/client/test_slow_sources.py::test_names_that_do_not_resolve_delay_no_other
 - **Cost:** A thread for each look-up; not measured.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

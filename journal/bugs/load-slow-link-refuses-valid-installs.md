@@ -6,3 +6,4 @@
 - **Fix:** Bytes that arrive count, up to four times what the next step can need. See [slow links and names](../slow-links-and-names.md).
 - **Test:** tests/client/test_slow_sources.py::test_a_file_that_takes_longer_than_the_timeout_arrives
 - **Cost:** A liar that trickles puts a refusal off for longer.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** A relay says that it is receiving. Meanwhile no feed is added and no silent source is left. See [mirrors that keep serving](../mirrors-that-keep-serving.md).
 - **Test:** tests/mirror/test_slow_feed.py::test_a_region_behind_a_slow_link_takes_a_large_write_only_a_few_times
 - **Cost:** If both of a mirror's feeds are stuck and one source pretends to send an update, it looks elsewhere only after half of `max-age`.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

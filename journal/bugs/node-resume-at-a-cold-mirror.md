@@ -6,3 +6,4 @@
 - **Fix:** An attempt that is four chunks behind asks again from where the file has got to. See [slow links and names](../slow-links-and-names.md).
 - **Test:** tests/client/test_wide_downloads.py::test_a_late_answer_does_not_bring_again_what_another_has_brought
 - **Cost:** A challenger that is behind may ask several times.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

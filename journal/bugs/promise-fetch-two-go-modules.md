@@ -6,3 +6,4 @@
 - **Fix:** Where names clash, the percent-encoded project comes first.
 - **Test:** tests/client/test_odd_machines.py::test_files_of_one_name_are_told_apart_by_their_projects
 - **Cost:** none known
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

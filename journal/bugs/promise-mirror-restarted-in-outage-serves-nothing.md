@@ -6,3 +6,5 @@
 - **Fix:** A marker outside the data folder has the last beat that was passed on. See [mirrors that keep serving](../mirrors-that-keep-serving.md).
 - **Test:** tests/promises/test_p4.py::test_a_mirror_that_restarts_in_an_outage_serves_what_it_did
 - **Cost:** A small write to `marker-dir` for each beat.
+- **Attempt to break it:** An independent tester restarted a mirror in an outage, with peers and clients of 0.3.0: it
+  served, and withheld the revoked file. On a disk from before the revocation it served nothing, in two starts.

@@ -6,3 +6,5 @@
 - **Fix:** After a step of up to a third of `max-age`, a signer takes the later of its wall clock and its bound plus the step. See [what a clock may say](../what-a-clock-may-say.md).
 - **Test:** tests/verify/test_signers.py::test_a_signer_whose_timer_may_have_stood_still_signs_no_time_that_has_passed
 - **Cost:** The grace is shorter by the step. A larger step still ends it, since it looks just like a suspension.
+- **Attempt to break it:** An independent tester stepped the signers' clocks between two outages, and found
+  [time-stepped-signers-leave-clients-ahead](time-stepped-signers-leave-clients-ahead.md).

@@ -158,3 +158,14 @@ async def test_certificates_are_still_checked(tmp_path, monkeypatch, flaw):
             f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", "/", patience=60
         )
     await caller.close()
+
+
+def test_a_beat_from_a_fast_clock_expires_no_certificate(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1, signers=0, tls=True, max_age=20)
+    clock = WrongClock(cluster, "authority-0")
+    cluster.restart("authority-0")
+    fetching = "fetch", *publish(cluster, tmp_path, "early"), "--to", "out"
+    clock.set(3 * YEAR)
+    eventually(lambda: "root 1 has expired" in cluster.keel(*fetching, code=None).output)
+    clock.set(0)
+    cluster.keel("fetch", *publish(cluster, tmp_path, "late"), "--to", "out", "--timeout", 120)

@@ -1,13 +1,18 @@
 """A clock that another has shown to be wrong counts no more until it is checked again."""
 
+import asyncio
 import os
 
 import pytest
 
+from keelmirror.client.client import Client
 from keelmirror.client.trusted import Trusted
 from keelmirror.signer.timekeeper import Timekeeper
+from keelmirror.trust.clock import SYSTEM, Clock
 from keelmirror.verify.bounds import Bound, Moment
 from keelmirror.verify.stamps import Reading
+from tests.support.faults import WrongClock
+from tests.support.fetching import publish
 from tests.support.signing import (
     CONFIG,
     START,
@@ -101,3 +106,52 @@ def test_only_replicas_put_the_time_before_one_that_has_been_reached(index, lowe
     paused = Bound.of(Reading(START + 1000, index, START + 1000), now, now)
     for joined in (first.joined(paused, 2000), paused.joined(first, 2000)):
         assert (joined.at(now, 2000) < START + 100_000) == lowered
+
+
+@pytest.mark.parametrize("error", [-HOUR, -5000, 0, 20_000, HOUR])
+@pytest.mark.parametrize("step", [2001, 40_000, 90_000, HOUR])
+async def test_with_nobody_to_ask_a_step_counts_as_a_suspension(tmp_path, error, step):
+    first = Trusted(CONFIG, tmp_path, clock := HandClock(START + error))
+    show(first, head(statement(1)))
+    tell(first, Moment.on(clock), START, START)
+    await first.sync()
+
+    clock.offset += step
+    possible = max(START + step, clock.wall())  # it has run on, or has been put right afterwards
+    for each in (Trusted(CONFIG, tmp_path, clock), first):
+        show(each, head(statement(2)))
+        assert each.now() is None
+        each.go_on_after_step()
+        if step >= 90_000 or error == HOUR:
+            assert each.now() is None
+        else:
+            assert possible <= each.now() < possible + 100
+
+
+def test_a_clock_that_is_put_right_in_an_outage_stops_no_install(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1, signers=0, max_age=900)
+    clock, (target,) = WrongClock(cluster, "machine", -60), publish(cluster, tmp_path, "punctual")
+    cluster.keel("fetch", target, "--to", "before", home="machine")
+    cluster.kill("authority-0")
+    clock.set(0)
+    cluster.keel("fetch", target, "--to", "after", home="machine")
+
+
+async def test_a_bound_that_the_signers_contradict_is_put_right(make_cluster, tmp_path):
+    class Hasty(Clock):
+        gained = 0
+
+        def wall(self):
+            return super().wall() + self.gained
+
+        def since_boot(self):
+            return super().since_boot() + self.gained
+
+    cluster, clock = make_cluster(mirrors=1, signers=1, max_age=9000), Hasty()
+    async with Client(cluster.client_config, tmp_path, clock=clock) as client:
+        await client.refresh()
+        clock.gained = 600_000
+        async with asyncio.timeout(120):
+            while client._link.trusted.now() > SYSTEM.wall() + 300_000:
+                await client.refresh()
+                await asyncio.sleep(0.2)

@@ -1,12 +1,19 @@
 """A mirror leaves a source that trickles, and fetches no faster than its reader takes."""
 
 import asyncio
+from collections import Counter
+from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from keelmirror.mirror.fill import misses, peer_health
+from keelmirror.mirror.owners import Source
+from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.serving import MAX_WINDOW, BlobService
 from keelmirror.wire.frames import INLINE_LIMIT
+from tests.client.test_slow_sources import SkippingLoop
 from tests.support.mirrors import contents, files
 from tests.support.slow_link import slow_link
 
@@ -44,3 +51,52 @@ async def test_misses_that_cannot_be_stored_are_fetched_at_the_readers_pace(tmp_
         assert len(asked) <= max(len(got) + 1, MAX_WINDOW // INLINE_LIMIT)
         got += found
     assert got == digests
+
+
+@pytest.mark.parametrize("kind", ["large", "small"])
+@pytest.mark.parametrize(("replicas_pace", "most_from"), [(100_000, "owner"), (9 << 20, "replica")])
+def test_a_slow_owner_is_left_only_for_a_faster_replica(
+    monkeypatch, kind, replicas_pace, most_from
+):
+    """Behind one slow link all are as slow, and each that is asked brings another copy over it."""
+    route = [Source(it) for it in ("owner", "second owner", "replica", "second replica", "peer")]
+    ranks = Mock(replicas=["replica", "second replica"], near=set(), route=lambda *_: route)
+    guarded, sent, size = Mock(commit=AsyncMock(return_value=True)), Counter(), 10_000_000
+    guarded.store.just_stored.return_value = []
+    step, loop = 50_000, SkippingLoop()
+    for module in (misses, peer_health):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=loop.time))
+
+    async def send(source):
+        await asyncio.sleep(step / (replicas_pace if "replica" in source.url else 80_000))
+        sent[source.url] += step
+
+    async def fetch():
+        health = peer_health.PeerHealth(ranks, Mock(), tasks := Tasks())
+        health._healthy = AsyncMock(return_value=True)
+
+        async def fill(spool, source, *_):
+            while spool.written < size:
+                await send(source)
+                spool.written += step
+
+        async def pull(source, digests):
+            for digest in digests:
+                await send(source)
+                health.received[source.url] += step
+                yield {digest: None}
+
+        large = misses.LargeMisses(guarded, Mock(), health, tasks)
+        small = misses.SmallMisses(guarded, Mock(), health, tasks, Mock())
+        large._fill, small._pull = fill, pull
+        if kind == "large":
+            plan = [(source, True) for source in route]
+            assert await large._try_plan(Mock(size=size, written=0), plan, Mock())
+        else:
+            digests = [number.to_bytes(32) for number in range(size // step)]
+            assert sum([len(it) async for it in small.fetch(digests, False)]) == len(digests)
+        await tasks.close()
+
+    with closing(loop):
+        loop.run_until_complete(fetch())
+    assert sent.keys() == {"owner", "replica"} and sent[most_from] > 0.9 * size

@@ -4,6 +4,7 @@ It must be able to sign for any host, so its key is on no disk. It lies in share
 next agent finds it after a crash or an upgrade, until `keel agent --stop`. Importing the
 certificate code is slow, so the process that starts an agent makes the CA while the agent loads,
 with certificates for the public registries. The agent imports that code only for another host.
+The certificates hold at any date, since the wall clock may be put right after they were made.
 """
 
 import os
@@ -23,9 +24,9 @@ def create() -> bytes:
     from keelmirror.ecosystems import ECOSYSTEMS
     from keelmirror.trust import certificates
 
-    own = certificates.new_ca()
+    own = certificates.new_ca(dated=False)
     hosts = (host for each in ECOSYSTEMS.values() for host in each.public_hosts)
-    return own + b"".join(f"{it}\n".encode() + certificates.issue(own, _NAME, it) for it in hosts)
+    return own + b"".join(f"{it}\n".encode() + certificate(own, it) for it in hosts)
 
 
 def certificate(pem: bytes, host: str) -> bytes:
@@ -36,7 +37,7 @@ def certificate(pem: bytes, host: str) -> bytes:
             return found
     from keelmirror.trust import certificates
 
-    return certificates.issue(own, _NAME, host)
+    return certificates.issue(own, _NAME, host, dated=False)
 
 
 def kept(home: Path) -> bytes:

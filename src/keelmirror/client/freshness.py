@@ -152,8 +152,10 @@ class Link:
         )
         self.metadata_bytes += len(answer)
         said = decode(answer, Time)
-        self.trusted.take_time(nonce, sent, said.path, said.stamps, said.roots, nearby=nearby)
-        self._late, self._told = 0, max(self._told, sent.since_boot)
+        if self.trusted.take_time(nonce, sent, said.path, said.stamps, said.roots, nearby=nearby):
+            self._late, self._told = 0, max(self._told, sent.since_boot)
+        else:  # these signers have been paused, or earlier ones were ahead
+            await self.ask_time(attempt)
 
     def race(
         self,
@@ -273,6 +275,7 @@ class Link:
             self.start_timing()
             if self._timing:
                 await _ends_by(self._timing, deadline)
+            self.trusted.go_on_after_step()
 
     async def _search_until(self, deadline: float) -> str:
         """Join the search that all calls share. Says why there is no usable beat, if so."""

@@ -82,7 +82,7 @@ class Mirror:
             self._guarded, dispatcher, methods, self._front.access_log, self._tasks
         )
         self._gaps = GapRecorder(config, catalog_writer.now)
-        self._marker = BeatMarker(config)
+        self._marker, self._told_feeder = BeatMarker(config), ""
 
     def audit(self) -> None:
         self._doubt.set()
@@ -194,7 +194,8 @@ class Mirror:
         self._ranks.follow(self._catalog_writer.view())
 
     def _on_reach(self, relaying: bool, receiving: bool) -> None:
-        if (relaying, receiving) != (self._front.relaying, self._front.receiving):
+        told = self._front.relaying, self._front.receiving, self._told_feeder
+        if (relaying, receiving, self._ranks.feeder) != told:
             self._front.relaying, self._front.receiving = relaying, receiving
             self._pass_on_news()
 
@@ -207,7 +208,8 @@ class Mirror:
         front = self._front
         beat, gaps = self._catalog_writer.beat, front.access_log.gaps
         hint, reach = self._hints.hint(), (front.relaying, front.receiving, front.resumed)
-        self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, *reach))
+        feeder = self._told_feeder = self._ranks.feeder
+        self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, *reach, feeder))
 
     def _refetch(self, digests: list[bytes]) -> None:
         async def refetch(digest: bytes, size: int) -> None:

@@ -2,6 +2,8 @@
 
 Each blob has one chain: its two owners in the asker's region, its two in the home region, and the
 replicas. A mirror asks only nodes further up that chain, so no request comes back to it.
+Last comes the peer that brought its newest beat. That one had the beat earlier, so such steps form
+no circle either, and they end at a mirror that reaches a replica.
 """
 
 import logging
@@ -25,7 +27,7 @@ LAST_RESORTS = 4
 
 class Source(NamedTuple):
     url: str
-    direct: bool = False  # outside the chain: it may ask the replicas, but no other mirror
+    direct: bool = False  # outside the chain: it may ask only the replicas and its `feeder`
 
 
 def owners(mirrors: Sequence[Peer], shard: int) -> list[str]:
@@ -56,6 +58,7 @@ class Owners:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._setting: bytes | None = None
+        self.feeder = ""  # the peer that brought the newest beat, while that is recent
         self._arrange(config.mirrors)
 
     def follow(self, view: View) -> None:
@@ -83,6 +86,7 @@ class Owners:
         self.near = {p.url for p in (*replicas, *others) if p.region == me.region}
 
         regions = {peer.region for peer in mirrors}
+        self.regions = len(regions)
         home = next(p.region for p in (*config.authorities, *mirrors) if p.region in regions)
         self._me = me.url
         self._local = [peer for peer in mirrors if peer.region == me.region]
@@ -121,7 +125,10 @@ class Owners:
         return chain + [Source(url, direct=True) for url in resorts]
 
     def route(self, digest: bytes, direct: bool) -> list[Source]:
-        return self._origin if direct else self._routes[digest[0]]
+        route = self._origin if direct else self._routes[digest[0]]
+        if self.feeder and all(source.url != self.feeder for source in route):
+            return [*route, Source(self.feeder, direct=True)]
+        return route
 
     def _partners(self) -> dict[str, set[int]]:
         """The peers to compare holdings with, and the shards that both should have."""

@@ -182,7 +182,7 @@ async def _work() -> None:
             ranks.follow(signed_catalog.view())
         front.serving, front.warnings = news.serving, news.warnings
         front.access_log.gaps, front.relaying = news.gaps, news.relaying
-        front.receiving, front.resumed = news.receiving, news.resumed
+        front.receiving, front.resumed, ranks.feeder = news.receiving, news.resumed, news.feeder
         if news.serving:
             ready.set()
 

@@ -39,6 +39,7 @@ class News(WorkerMessage):
     relaying: bool = True
     receiving: bool = False
     resumed: bool = False
+    feeder: str = ""
 
 
 class Call(WorkerMessage):

@@ -48,7 +48,7 @@ Arrival = tuple[bytes, bytes | None]
 
 
 class Supply(Protocol):
-    """Fetches what the store lacks. With `direct`, only from replicas."""
+    """Fetches what the store lacks. With `direct`, only from replicas or the way to them."""
 
     def small(self, digests: list[bytes], direct: bool) -> AsyncGenerator[list[Arrival]]:
         """Blobs as they arrive. What cannot be had is left out."""

@@ -20,19 +20,27 @@ from keelmirror.run.installers import TOOLCHAINS
 _REMEMBERED = 1000
 
 
+def _as_file_time(wall: float, monotonic: float) -> float:
+    """No later than that of any file made since, also if the wall clock has been put back."""
+    return min(wall, time.time() - (time.monotonic() - monotonic))
+
+
 class Leftovers:
     def __init__(self) -> None:
-        self._judged: OrderedDict[Path, float] = OrderedDict()  # when each folder last was
+        # When each folder last was, by the wall clock and the monotonic one.
+        self._judged: OrderedDict[Path, tuple[float, float]] = OrderedDict()
 
     async def read(self, command: Command) -> list[Holding]:
         """Without a plan that says where to look, it is what has come into the project unseen, as
         from an installer whose script has cleared its environment.
         """
-        now = time.time()
+        now = time.time(), time.monotonic()
         if command.plan and command.plan.left:
             read: Callable[[], list[Holding]] = command.plan.left
         elif command.call:
-            read = partial(self._arrivals, command.call, command.since)
+            read = partial(
+                self._arrivals, command.call, _as_file_time(command.since, command.began)
+            )
         else:
             return []
         holdings = await asyncio.to_thread(read)
@@ -46,7 +54,8 @@ class Leftovers:
 
     def _arrivals(self, call: Invocation, began: float) -> list[Holding]:
         def since(folder: Path) -> float:
-            return max(began, self._judged.get(folder, began))
+            judged = self._judged.get(folder)
+            return max(began, _as_file_time(*judged)) if judged else began
 
         return [it for each in TOOLCHAINS.values() for it in each.arrivals(call, since)]
 

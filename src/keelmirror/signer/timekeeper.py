@@ -36,9 +36,6 @@ class Timekeeper:
         bound = self._bound = self._bound and self._bound.seen_at(now, self._allowance)
         if bound is None or now.since_boot - bound.sent > USABLE_AGES * self._max_age * 1000:
             return None
-        step = int(STEP_SHARE * self._max_age * 1000)
-        carried = bound.at(now, max(step, self._allowance))
-        if carried is None or bound.at(now, self._allowance) is not None:
-            return carried
-        # Its wall clock has been stepped. If that was after a suspension, it is right now.
-        return max(carried, now.wall) if now.wall - carried < step else None
+        if bound.at(now, self._allowance) is None:
+            bound = bound.past_step(now, int(STEP_SHARE * self._max_age * 1000))
+        return bound.at(now, self._allowance) if bound else None

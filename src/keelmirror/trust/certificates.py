@@ -13,15 +13,16 @@ from keelmirror.errors import KeelError
 CA_LIFETIME = timedelta(days=20 * 365)
 NODE_LIFETIME = timedelta(days=2 * 365)
 BACKDATED = timedelta(days=365)  # a client whose clock is far behind must still connect
+ALWAYS = datetime(1970, 1, 1, 0, 0, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
 
 
-def new_ca() -> bytes:
+def new_ca(*, dated: bool = True) -> bytes:
     """A self-signed certificate and its key, as PEM."""
     key = ec.generate_private_key(ec.SECP256R1())
     subject = _name("keel private CA")
     usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
     builder = (
-        _builder(subject, subject, key, CA_LIFETIME)
+        _builder(subject, subject, key, CA_LIFETIME if dated else None)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
     )
@@ -32,7 +33,7 @@ def public_part(pem: bytes) -> str:
     return x509.load_pem_x509_certificate(pem).public_bytes(serialization.Encoding.PEM).decode()
 
 
-def issue(ca: bytes, name: str, host: str) -> bytes:
+def issue(ca: bytes, name: str, host: str, *, dated: bool = True) -> bytes:
     """A node's certificate and its new key, as PEM."""
     signer = serialization.load_pem_private_key(ca, None)
     if not isinstance(signer, ec.EllipticCurvePrivateKey):
@@ -43,8 +44,9 @@ def issue(ca: bytes, name: str, host: str) -> bytes:
         address = x509.DNSName(host)
     key = ec.generate_private_key(ec.SECP256R1())
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key())
+    lifetime = NODE_LIFETIME if dated else None
     builder = (
-        _builder(_name(name), x509.load_pem_x509_certificate(ca).subject, key, NODE_LIFETIME)
+        _builder(_name(name), x509.load_pem_x509_certificate(ca).subject, key, lifetime)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         .add_extension(x509.SubjectAlternativeName([address]), critical=False)
@@ -58,11 +60,15 @@ def _name(text: str) -> x509.Name:
 
 
 def _builder(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, lifetime: timedelta
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    lifetime: timedelta | None,
 ) -> x509.CertificateBuilder:
     now, public = datetime.now(UTC), key.public_key()
+    start, end = (now - BACKDATED, now + lifetime) if lifetime else ALWAYS
     return x509.CertificateBuilder(
-        issuer, subject, public, x509.random_serial_number(), now - BACKDATED, now + lifetime
+        issuer, subject, public, x509.random_serial_number(), start, end
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
 
 

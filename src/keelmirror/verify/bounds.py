@@ -65,6 +65,17 @@ class Bound(Packed, frozen=True):
         missed = now.wall - self.wall - passed
         return None if missed > allowance else self._carried(now.since_boot) + max(0, missed)
 
+    def past_step(self, now: Moment, most: int) -> "Bound | None":
+        """Raised for a wall clock that has jumped ahead, unless that takes over `most`.
+
+        After a suspension that clock has either run on or been put right, so the later time counts.
+        """
+        carried = self.at(now, most)
+        if carried is None or now.wall - carried >= most:
+            return None
+        time = self.time + max(carried, now.wall) - self._carried(now.since_boot)
+        return replace(self, time=time, wall=now.wall - (now.since_boot - self.sent))
+
     def _carried(self, since_boot: int) -> int:
         return self.time + int((since_boot - self.sent) * (1 + DRIFT)) + 1
 

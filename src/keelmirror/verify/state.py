@@ -54,6 +54,7 @@ class TrustedState:
         self._suspected: int | None = None  # since boot: when this process saw that beat
         self._signers: tuple[bytes, ...] = ()
         self._awaited_root = 0  # the version of a saved root that no chain has led to yet
+        self._stepped: Bound | None = None  # the last one, if a jump of the wall clock voided it
         self._forget_time()
 
     # P1: never older than what it has seen.
@@ -130,7 +131,8 @@ class TrustedState:
             self.head, self._signers, self.fork = says, signers, None
             now = Moment.on(self._clocks)
             if self._bound and self._time_by(self._bound, now) is None:
-                self._bound, self.asked_time = None, -RENEW_MS
+                self._tighten(None)
+                self.asked_time = -RENEW_MS
             self._wall_is_behind |= self._trust_wall and now.wall < self._earliest()
 
     def saved(self) -> Saved:
@@ -181,8 +183,11 @@ class TrustedState:
         roots: Roots,
         *,
         nearby: bool = False,
-    ) -> None:
-        """Verify the answer to a nonce that was made at the moment `sent`."""
+    ) -> bool:
+        """Verify the answer to a nonce that was made at the moment `sent`.
+
+        False if it is from signers and contradicts what is known, which only replicas can settle.
+        """
         self._take_root(self.root.follow(roots))
         reading = stamps.read(nonce, path, stamped, self.root, nearby=nearby)
         self._tighten(Bound.of(reading, sent, Moment.on(self._clocks)))
@@ -194,9 +199,16 @@ class TrustedState:
         if suspicion and prompt and self.head and reading.index is not None:
             # One of any majority has stored the head's entry, unless the authority has lost it.
             self._settle(suspicion, forked=reading.index < self.head.index)
+        return reading.index is not None or not self._bound or self._bound.sent >= sent.since_boot
+
+    def go_on_after_step(self) -> None:
+        """For when the wall clock has jumped ahead, and nobody has told the time since."""
+        if self.now() is None and (bound := self._bound or self._stepped):
+            most = beats.lifetime_ms(self._max_age)
+            self._tighten(bound.past_step(Moment.on(self._clocks), most))
 
     def _forget_time(self) -> None:
-        self._bound, self._wall_is_behind = None, False
+        self._bound, self._stepped, self._wall_is_behind = None, None, False
         self.asked_time, self.current_index = -RENEW_MS, 0
 
     def _earliest(self) -> int:
@@ -210,6 +222,9 @@ class TrustedState:
     def _tighten(self, bound: Bound | None) -> None:
         now = Moment.on(self._clocks)
         good = [it for it in (self._bound, bound) if it and self._time_by(it, now) is not None]
+        known = (it for it in (self._stepped, self._bound, bound) if it and it.boot == now.boot)
+        last = max(known, key=lambda it: it.sent, default=None)
+        self._stepped = last if last and not good and not last.at(now, self._allowance) else None
         self._bound = good[0].joined(good[-1], self._allowance) if good else None
         if self._trust_wall and (time := self._time_by(self._bound, now)) is not None:
             self._wall_is_behind = now.wall < time - self._allowance

@@ -123,9 +123,9 @@ def _context(ca: str, dated: bool) -> ssl.SSLContext:
 
 
 def check_expiry(connection: ssl.SSLObject, now: int) -> None:
-    """By a time in milliseconds that has surely been reached."""
+    """By a signed time in milliseconds and by the wall clock, since either may be far ahead."""
     end = str((connection.getpeercert() or {})["notAfter"])
-    if ssl.cert_time_to_seconds(end) * 1000 < now:
+    if ssl.cert_time_to_seconds(end) < min(now / 1000, time.time()):
         raise ssl.SSLCertVerificationError(f"its certificate expired on {end}")
 
 

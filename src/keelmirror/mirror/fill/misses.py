@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable, Iterable
@@ -14,7 +13,7 @@ from typing import NamedTuple
 from keelmirror.blobs.store import DiskTrouble, Spool
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.fill.lanes import Contents, RequestQueues
-from keelmirror.mirror.fill.peer_health import PeerHealth
+from keelmirror.mirror.fill.peer_health import SLOW_PACE, STALL_SECONDS, PeerHealth
 from keelmirror.mirror.owners import Owners, Source
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.guarded_blobs import GuardedBlobStore
@@ -30,6 +29,7 @@ from keelmirror.wire.messages import MAX_BATCH, Pull
 log = logging.getLogger(__name__)
 
 PATIENCE = 10
+FASTER = 4  # times, for a slow replica to be kept in place of a source that others share
 
 # Blobs that have arrived, and how many have ended, well or not.
 Inbox = asyncio.Queue[tuple[list[Arrival], int]]
@@ -111,9 +111,12 @@ class SmallMisses:
 
             lanes = self._lanes_to(source, first=not step)
             work = self._tasks.start(lanes.order(digests, pending, lambda got: end(got, got)))
-            # Only once, since each source sends it all, and this mirror's own link may be slow.
-            received = None if step else lambda: self._neighbours.received[source.url]
-            await self._neighbours.until_stalled(source.url, work, lambda: len(left()), received)
+            watch = partial(self._neighbours.until_stalled, source.url, work, lambda: len(left()))
+            while await watch(lambda: self._neighbours.received[source.url]):
+                if rival := self._neighbours.rival_of(source.url):
+                    self._tasks.start(self._try(rival, left()[::-1], lambda got: end(got, got)))
+                    await watch(None)
+                    break
             # After a stall the next owner goes straight to a replica, or it would stall there too.
             await climb(left(), step + 1, stalled=not work.done())
             if left():
@@ -145,6 +148,22 @@ class SmallMisses:
             await climb(list(pending), 0)
         finally:
             end(list(pending), {})
+
+    async def _try(
+        self, rival: Source, digests: list[bytes], deliver: Callable[[Contents], None]
+    ) -> None:
+        """Beside a source that trickles, and only for as long as this one does not."""
+        received = self._neighbours.received
+        since, had = time.monotonic(), received[rival.url]
+        with suppress(ConnectionError):
+            async with aclosing(self._pull(rival, digests)) as arrivals:
+                async for arrived in arrivals:
+                    deliver(arrived)
+                    if (passed := time.monotonic() - since) >= STALL_SECONDS:
+                        if received[rival.url] - had < SLOW_PACE * passed:
+                            self._neighbours.rest()
+                            return
+                        since, had = time.monotonic(), received[rival.url]
 
     def _lanes_to(self, source: Source, first: bool) -> RequestQueues:
         """A second owner asks the first. In shared lanes, two could wait for each other."""
@@ -278,7 +297,7 @@ class LargeMisses:
     async def _fly(self, blob: Blob, direct: bool, report: Report) -> Growth:
         try:
             route = self._neighbours.route(blob.digest, direct)
-            # In a hurry at first. The slow sources then get their full time, fastest first.
+            # In a hurry at first. A source that was only slow then gets its full time.
             plan = [(source, True) for source in route]
             while plan and lacking(self._guarded, [blob.digest]):
                 with self._guarded.store.spool(blob.digest, blob.size) as spool:
@@ -295,7 +314,7 @@ class LargeMisses:
         self, spool: Spool, plan: list[tuple[Source, bool]], report: Report
     ) -> bool:
         """Take sources off the plan until the spool is full. Returns whether it was committed."""
-        senders, paces = [], dict[Source, float]()
+        senders, to_beat = [], 0.0  # the pace of a source that has been left for its rival
 
         def left() -> int:
             return spool.size - spool.written
@@ -308,16 +327,23 @@ class LargeMisses:
                 plan.clear()
                 return False
             (source, hurry), before, began = plan.pop(0), spool.written, time.monotonic()
-            work = asyncio.create_task(self._fill(spool, source, report))
+            work = asyncio.create_task(self._fill(spool, source, hurry, report))
+            watch = partial(self._neighbours.until_stalled, source.url, work, left)
+            earlier, to_beat, rival = to_beat, 0.0, None
             try:
-                if hurry:
-                    await self._neighbours.until_stalled(source.url, work, left, written)
-                if hurry and not work.done():
-                    paces[source] = (spool.written - before) / (time.monotonic() - began)
-                    plan.append((source, False))
-                    plan.sort(key=lambda it: -math.inf if it[1] else -paces.get(it[0], 0))
-                else:
+                while hurry and (trickles := await watch(written)):
+                    if earlier or (rival := self._neighbours.rival_of(source.url)):
+                        break
+                pace = (spool.written - before) / (time.monotonic() - began or 1)
+                if not hurry or work.done():
                     await work
+                elif rival:
+                    plan[:0], to_beat = [(rival, True), (source, False)], pace
+                elif trickles:
+                    self._neighbours.rest()
+                    plan.insert(0 if pace > FASTER * earlier else len(plan), (source, False))
+                else:
+                    plan.append((source, False))
             finally:
                 work.cancel()
                 await asyncio.wait([work])
@@ -343,13 +369,14 @@ class LargeMisses:
     def _wanted(self, spool: Spool) -> bool:
         return self._guarded.size(self._guarded.signed_catalog.view(), spool.digest) is not None
 
-    async def _fill(self, spool: Spool, source: Source, report: Report) -> None:
+    async def _fill(self, spool: Spool, source: Source, hurry: bool, report: Report) -> None:
         def progress() -> None:
             # The last byte waits for the hash, so that no reader ever gets a whole wrong file.
             readable = min(spool.written, spool.size - 1)
             report(Growth(Stage.GROWING, str(spool.path), readable))
 
         query = query_for(source, self._guarded.signed_catalog.view().version)
+        query += "" if hurry else "&lane"  # or one that is a little behind would fetch it twice
         blob = Blob(spool.digest, spool.size)
         rest = read_large(self._caller, source.url, blob, spool.written, PATIENCE, query)
         try:

@@ -16,8 +16,10 @@ log = logging.getLogger(__name__)
 
 QUIET_SECONDS = 0.15  # without progress, before a node's health is asked for
 STALL_SECONDS = 2  # without progress, before even a healthy node is passed over
-SLOW_PACE = 256 << 10  # bytes a second for as long, below which it is too
+SLOW_PACE = 256 << 10  # bytes a second for as long, below which a replica is tried
 LONG_SECONDS = 15  # unless the rest takes less than this, as a few tiny files do
+NEAR_SLOW_SECONDS = 6  # for a mirror of the region, which may be finding a faster source itself
+REST_SECONDS = 30  # after a replica was slow too
 NEAR_PROBE_SECONDS = 0.25
 FAR_PROBE_SECONDS = 1
 SUSPECT_SECONDS = 1  # between probes of a suspect
@@ -29,6 +31,7 @@ class PeerHealth:
         self.suspects: set[str] = set()
         self.received: Counter[str] = Counter()  # bytes of small blobs, by source
         self._probes: dict[str, asyncio.Task[bool]] = {}
+        self._resting_until = 0.0
 
     def route(self, digest: bytes, direct: bool) -> Sequence[Source]:
         """Suspects come last. One paused owner would otherwise slow nearly every lockfile."""
@@ -36,6 +39,17 @@ class PeerHealth:
         if not self.suspects:
             return route
         return sorted(route, key=lambda source: source.url in self.suspects)
+
+    def rival_of(self, url: str) -> Source | None:
+        """Where to try if a source trickles. A mirror would go on fetching after it was left."""
+        if time.monotonic() < self._resting_until:
+            return None
+        others = (it for it in self._ranks.replicas if it != url and it not in self.suspects)
+        return next(map(Source, others), None)
+
+    def rest(self) -> None:
+        """A rival was slow too, so the link is shared, and each further copy would slow it more."""
+        self._resting_until = time.monotonic() + REST_SECONDS
 
     def suspect(self, url: str) -> None:
         """Avoid a node until it shows that it is well. No client's request waits to find out."""
@@ -68,27 +82,31 @@ class PeerHealth:
         work: asyncio.Task[Any],
         left: Callable[[], int],
         received: Callable[[], int] | None,
-    ) -> None:
+    ) -> bool:
         """Wait for work on a node to end, or until it is time to ask another as well.
 
         With a count of the bytes `received`, a trickle is reason enough while much is `left`.
+        Returns whether that was the reason.
         """
         quiet, began, whole = 0.0, time.monotonic(), left()
         since, had = began, received() if received else 0
+        is_neighbour = url in self._ranks.near and url not in self._ranks.replicas
+        window = NEAR_SLOW_SECONDS if is_neighbour else STALL_SECONDS
         while quiet < STALL_SECONDS:
-            if received and (passed := time.monotonic() - since) >= STALL_SECONDS:
+            if received and (passed := time.monotonic() - since) >= window:
                 ends_soon = left() * (since + passed - began) < LONG_SECONDS * (whole - left())
-                if received() - had < SLOW_PACE * passed and not ends_soon:
-                    return
+                if 0 < received() - had < SLOW_PACE * passed and not ends_soon:
+                    return True
                 since, had = time.monotonic(), received()
             before = left()
             await asyncio.wait([work], timeout=QUIET_SECONDS)
             if work.done():
-                return
+                break
             quiet = quiet + QUIET_SECONDS if left() == before else 0
             if quiet:
                 probe = self._probe(url)
                 await asyncio.wait([work, probe], return_when=asyncio.FIRST_COMPLETED)
                 if not work.done() and left() == before and not probe.result():
                     self.suspect(url)
-                    return
+                    break
+        return False

@@ -39,6 +39,7 @@ FRUITLESS_SECONDS = 30
 PROBE_SECONDS = 0.5  # between questions to sources that are not being followed
 PROBED_PEERS = 3
 DETOUR_PERIODS = 6  # the longest on another source, while the first choice says that it is well
+FEEDER_PERIODS = 4
 GRACE_SECONDS = 0.25  # for the feeds to bring what a probed source already has
 UPDATE_SHARE = 0.5  # of `max_age`: the longest that an arriving update keeps other feeds off
 
@@ -71,7 +72,8 @@ class Follower:
 
     A frozen feed looks like an idle one until a beat is overdue. So in case both are, the other
     sources are asked for their versions in turn, and one that is ahead is followed for a while.
-    Behind relays that includes the replicas only while no relay says that it reaches one.
+    Behind relays that includes the replicas only while no relay says that it reaches one. A relay
+    whose beat is overdue asks a mirror of every region, and a newer beat is enough.
 
     While a large update is arriving, here or at a relay, no feed is added and no silent source is
     left: each would bring the same update over the same link.
@@ -113,11 +115,14 @@ class Follower:
                 group.create_task(self._watch(number))
             for turn in count():
                 await asyncio.sleep(PROBE_SECONDS)
+                if self._quiet_for() > FEEDER_PERIODS * self._period:
+                    ranks.feeder = ""  # or in an outage, all would pass their requests on in vain
                 self._on_reach(bool(ranks.relays) or self._has_source(), self._is_receiving())
                 if self._awaits_update():
                     continue
                 replicas = [] if self._relays_will_do() else ranks.replicas
-                sources = [*replicas, *ranks.peers[:PROBED_PEERS]]
+                most = max(PROBED_PEERS, ranks.regions) if self._seeks_beats() else PROBED_PEERS
+                sources = [*replicas, *ranks.peers[:most]]
                 if spare := [url for url in sources if url not in self._in_use]:
                     group.create_task(self._probe(spare[turn % len(spare)]))
 
@@ -164,20 +169,26 @@ class Follower:
         overdue = self._quiet_for() >= self._period + PROBE_SECONDS
         return bool(self._ranks.relays) and self._has_source() and not overdue
 
+    def _seeks_beats(self) -> bool:
+        """Whether a peer with only a newer beat will do. Those behind relays leave that to them."""
+        return not self._ranks.relays and self._quiet_for() >= self._patience
+
     async def _probe(self, url: str) -> None:
         catalog_writer = self._catalog_writer
         self._in_use.append(url)  # so that a frozen one is not asked again meanwhile
         try:
             with suppress(*NODE_FAILURES, *CATALOG_FAILURES, OSError):  # the lanes report those
-                if (
-                    not catalog_writer.beat
-                    or await self._version_of(url) <= catalog_writer.beat.says.version
+                if not catalog_writer.beat:
+                    return
+                status, before = await self._status_of(url), catalog_writer.beat.says
+                if status.version <= before.version and not (
+                    status.index > before.index and self._seeks_beats()
                 ):
                     return
-                before = catalog_writer.beat.says.version
                 await asyncio.sleep(GRACE_SECONDS)
                 if (
-                    catalog_writer.beat.says.version == before
+                    catalog_writer.beat.says.version == before.version
+                    and (status.version > before.version or self._seeks_beats())
                     and not catalog_writer.writing.locked()
                     and not self._awaits_update()
                 ):
@@ -237,7 +248,8 @@ class Follower:
     def _quiet_for(self) -> float:
         return asyncio.get_running_loop().time() - self._last_beat
 
-    def _got(self, beat: Beat) -> None:
+    def _got(self, url: str, beat: Beat) -> None:
+        self._ranks.feeder = "" if url in self._ranks.replicas else url
         self._last_beat = asyncio.get_running_loop().time()
         self._on_beat(beat)
 
@@ -275,9 +287,9 @@ class Follower:
         One feed at a time may take longer while an update is arriving. The others go on trying
         other sources, in case that one never ends.
         """
-        unfinished, loop = Unfinished(), asyncio.get_running_loop()
+        unfinished, loop, got = Unfinished(), asyncio.get_running_loop(), partial(self._got, url)
         feed = asyncio.create_task(
-            follow(self._catalog_writer, self._caller, url, self._patience, self._got, unfinished)
+            follow(self._catalog_writer, self._caller, url, self._patience, got, unfinished)
         )
         tasks, limit = [feed, asyncio.create_task(until())], max(FRUITLESS_SECONDS, self._patience)
         deadline = loop.time() + LOAD_SECONDS
@@ -309,12 +321,12 @@ class Follower:
 
     async def _far_behind(self, url: str, version: int) -> bool:
         """Whether copying the catalog beats replaying most of its history."""
-        return await self._version_of(url) - version > max(FAR_BEHIND_VERSIONS, version)
+        return (await self._status_of(url)).version - version > max(FAR_BEHIND_VERSIONS, version)
 
-    async def _version_of(self, url: str) -> int:
+    async def _status_of(self, url: str) -> Status:
         text = await self._caller.read(url, messages.STATUS, patience=self._patience)
         try:
-            return msgspec.json.decode(text, type=Status).version
+            return msgspec.json.decode(text, type=Status)
         except msgspec.DecodeError as error:
             raise BadAnswer(f"its status is malformed: {error}") from None
 
@@ -342,4 +354,4 @@ class Follower:
                 self._refusal, self._refused_until = str(error), loop.time() + rest
                 raise
             if dump.head:
-                self._got(dump.head.beat)
+                self._got(url, dump.head.beat)

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.owners import Owners
@@ -58,8 +59,8 @@ class Stamper:
         self._cut_off = False
         gap = max(LEAST_GAP, (len(ranks.peers) + 1) / FLEET_RATE)
         self._batchers = {
-            False: Batcher(self._from_anyone, gap, tasks),
-            True: Batcher(self._from_replicas, gap, tasks),
+            False: Batcher(partial(self._from_anyone, RELAYS), gap, tasks),
+            True: Batcher(partial(self._from_anyone, 0), gap, tasks),
         }
 
     async def time(self, nonce: bytes, relayed: bool) -> Time | None:
@@ -77,14 +78,16 @@ class Stamper:
         self._failures[url] += 1  # so that other peers get a turn
         return None
 
-    async def _from_anyone(self, nonce: bytes) -> Time | None:
+    async def _from_anyone(self, others: int, nonce: bytes) -> Time | None:
+        """The replicas, or else the peer that brings the beats and some `others`."""
         direct = self._tasks.start(self._from_replicas(nonce))
         direct.add_done_callback(self._note_reach)
         await asyncio.wait([direct], timeout=0 if self._cut_off else RELAY_AFTER_SECONDS)
         if direct.done() and direct.result():
             return direct.result()
         self._cut_off = True
-        peers = sorted(self._ranks.peers, key=self._failures.__getitem__)[:RELAYS]
+        ranked = sorted(self._ranks.peers, key=self._failures.__getitem__)
+        peers = {self._ranks.feeder, *ranked[:others]} - {""}
         relays = [self._tasks.start(self._from_peer(url, nonce)) for url in peers]
         for call in asyncio.as_completed([direct, *relays]):
             if answer := await call:
