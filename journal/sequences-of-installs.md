@@ -71,7 +71,15 @@ those files are written last, and rivals are in each other's fingerprints.
 
 Spares were checked while the install planned, to save time, and believed afterwards. Checking just before the move would only shorten the gap. The folder around a spare now moves into the staging folder first, which keeps its ctimes.
 
-If the home's disk is full, the install starts again with a store inside its staging folder. An installer under `keel run` has no such way out yet.
+If the home's disk is full, the install starts again with a store inside its staging folder.
+
+Under `keel run`, an installer that can do with any folder gets an empty one in `TMPDIR`, which is erased when it ends, so no later install
+can find a stopped file there. If the record of what was served cannot grow, it is deleted and kept in memory: a later agent then erases the cache.
+Before, a failed write erased the cache and was tried again.
+
+That much passed, but npm took 45 s. The agent had no room for the next leased file, so npm waited until the kernel broke the lease, and a
+paused installer would have gone on unvetted. A link into shared memory was rejected, since after a reboot another user could supply a
+library under that name. Each checkpoint now has three spare files, which take turns.
 
 ## Imitation
 

@@ -7,6 +7,7 @@ once it has died.
 """
 
 import asyncio
+import errno
 import os
 import shutil
 import stat
@@ -66,6 +67,7 @@ class InstallerCache:
         self._checked_at = b""  # the record of the beat that allowed all the others
         self._keys = 0  # that beat's root: keys that a later one retires may have forged anything
         self._writing, self.evictions = asyncio.Lock(), 0
+        self._in_memory = False  # the record is gone for lack of room, so the next agent erases all
         self.noted = 0  # files, since this agent started
         try:
             record = self._record.read_bytes()
@@ -113,7 +115,9 @@ class InstallerCache:
         if used:
             (self.folder / EVICTED).touch()
         sync_folder(self.folder.parent)
-        replace_file(self._record, HEADER)
+        self._in_memory = True
+        with suppress(OSError):
+            self._rewrite()
 
     def has_served(self, file: Target) -> bool:
         return file.filename is not None and file in self._served and file not in self._evicted
@@ -134,11 +138,30 @@ class InstallerCache:
         async with self._writing:
             batch, self._unwritten = self._unwritten, {}
             if batch:
-                if not await asyncio.to_thread(_append, self._record, _encoded(batch)):
+                if not (self._in_memory or await asyncio.to_thread(self._append, batch)):
                     self._erase()
                     return
                 self._served |= batch
                 self._unchecked.update(batch)
+
+    def _append(self, batch: dict[Target, Served]) -> bool:
+        """False if the record is gone or torn, so that it vouches for nothing any more."""
+        try:
+            with open(os.open(self._record, os.O_WRONLY | os.O_APPEND), "ab") as file:
+                file.write(_encoded(batch))
+                file.flush()
+                os.fdatasync(file.fileno())
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                return False
+            self._record.unlink(missing_ok=True)
+            sync_folder(self._root)
+            self._in_memory = True
+        return True
+
+    def _rewrite(self) -> None:
+        replace_file(self._record, HEADER + _encoded(self._served))
+        self._in_memory = False
 
     def _doubts(self, client: Client) -> set[bytes] | None:
         known = client.head and client.head.keys == self._keys
@@ -154,7 +177,12 @@ class InstallerCache:
     async def vet(self, client: Client, stopping: Callable[[Target, Refusal], None]) -> None:
         """Take out what the client's newest beat does not allow, after telling of each."""
         if not self._record.exists():
-            await self.erase()
+            async with self._writing:
+                if self._in_memory:
+                    with suppress(OSError):
+                        self._rewrite()
+                elif not self._record.exists():
+                    self._erase()
         at, keys = (client.head.record, client.head.keys) if client.head else (b"", 0)
         doubts = self._doubts(client)
         suspects = set(self._served if doubts is None else self._unchecked)
@@ -193,7 +221,8 @@ class InstallerCache:
             self._evicted = (self._evicted | gone) - settled
             if settled:
                 self._served = {key: it for key, it in self._served.items() if key not in settled}
-                await asyncio.to_thread(replace_file, self._record, HEADER + _encoded(self._served))
+                with suppress(OSError):  # a record that names too much is sound
+                    await asyncio.to_thread(self._rewrite)
 
     def _take_out(self, files: list[CachedFile]) -> bool:
         self.evictions += 1
@@ -359,15 +388,3 @@ def _make_writable(path: Path) -> None:
 
 def _encoded(served: dict[Target, Served]) -> bytes:
     return msgspec.json.Encoder().encode_lines(served.items())
-
-
-def _append(path: Path, lines: bytes) -> bool:
-    """False if the record is gone or torn, so that it vouches for nothing any more."""
-    try:
-        with open(os.open(path, os.O_WRONLY | os.O_APPEND), "ab") as file:
-            file.write(lines)
-            file.flush()
-            os.fdatasync(file.fileno())
-    except OSError:
-        return False
-    return True

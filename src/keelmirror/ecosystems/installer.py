@@ -146,6 +146,7 @@ class Installer(ABC):
     hooked = False  # it is vetted from inside, once it has started
     pauses = False  # it opens the checkpoint before it installs, as by reading all SSL_CERT_DIR
     started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
+    takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     vetted_again = False  # at the checkpoint, also after its shim
     # A stop ends it if it has only asked for that project's listing, since its cache may have
     # answered for the file. If not, that is found in what it leaves.

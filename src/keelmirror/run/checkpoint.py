@@ -21,6 +21,7 @@ from weakref import WeakSet
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems.installer import CHECKPOINT
 
+_SPARES = 3
 _BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
 # The portable builds of Node and Bun load it. Where it is part of the C library, little else does.
 _LIBRARY = "libdl.so.2"
@@ -43,8 +44,12 @@ class Checkpoint:
         asyncio.get_running_loop().add_signal_handler(signal.SIGIO, _wake_all)
         folder.mkdir(exist_ok=True)
         self._lease = -1
+        self._spares: list[Path] = []  # which take turns while the disk is full
         with suppress(OSError):  # a file system without leases
             self._lease = self._renew()
+            for number in range(_SPARES):
+                replace_file(spare := folder.with_suffix(f".{number}"), content, sync=False)
+                self._spares.append(spare)
 
     @property
     def folder(self) -> Path | None:
@@ -53,10 +58,22 @@ class Checkpoint:
     def _renew(self) -> int:
         """A lease that is broken stops nobody, so each use takes a new file."""
         staged = self._folder.with_suffix(".next")
-        replace_file(staged, self._content, sync=False)
-        lease = os.open(staged, os.O_RDWR | os.O_APPEND)
+        try:
+            replace_file(staged, self._content, sync=False)
+        except OSError:
+            for spare in self._spares:
+                with suppress(OSError):  # it is still in use
+                    staged.unlink(missing_ok=True)
+                    staged.hardlink_to(spare)
+                    return self._put_in_place(staged)
+            raise
+        return self._put_in_place(staged)
+
+    def _put_in_place(self, staged: Path) -> int:
+        lease = os.open(staged, os.O_RDWR | os.O_APPEND | os.O_NONBLOCK)
         try:
             fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            os.ftruncate(lease, len(self._content))
             staged.replace(self._folder / self._name)
         except OSError:
             os.close(lease)
@@ -85,7 +102,8 @@ class Checkpoint:
                     if written is None:
                         written = answers[new[0]]
                         with suppress(OSError):  # a full disk
-                            os.write(lease, written)
+                            if os.write(lease, written) < len(written):
+                                os.ftruncate(lease, len(self._content))
                     sent = [it for it in waiting if answers[it] != written and _open_again(it)]
                     if not (new or sent):
                         break

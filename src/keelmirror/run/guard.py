@@ -44,7 +44,8 @@ class KnownStops:
         refusals |= {_key(key): it for key, it in stopped.items()}
         if refusals != self._refusals:
             self._refusals = dict([*refusals.items()][-_REMEMBERED:])
-            replace_file(self._path, msgspec.json.encode([*self._refusals.items()]), sync=False)
+            with suppress(OSError):  # a full disk must not hide the refusal
+                replace_file(self._path, msgspec.json.encode([*self._refusals.items()]), sync=False)
 
 
 def _key(target: Target) -> Target:

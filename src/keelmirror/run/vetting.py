@@ -2,10 +2,13 @@
 
 import asyncio
 import os
+import shutil
 import time
 from collections.abc import Coroutine
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, TypeVar
 
 from keelmirror.agent.callers import is_exempt
@@ -39,6 +42,7 @@ T = TypeVar("T")
 # to look, and later.
 FIRST_WAIT, LATER_WAIT = 2.5, 0.3
 SENDING = 0.01  # seconds, by when a prefetch's first requests are on their way
+LEAST_ROOM = 4 << 20  # bytes
 OFFLINE = Refusal(
     "any install",
     Cause.STALE,
@@ -78,13 +82,31 @@ class CommandVetter:
         if not installer.installs(call):
             plan = Plan(env=installer.aside(call))
         else:
-            own = self.caches_of(installer)
-            call = call if call.paused else call._replace(env=environment.changed(call.env, own))
-            plan = await self._vet_install(service, installer, call, command)
+            with ExitStack() as stack:
+                root = self._caches_for(installer, call, command, stack)
+                own = environment.cache_settings(root, installer)
+                call = (
+                    call if call.paused else call._replace(env=environment.changed(call.env, own))
+                )
+                plan = await self._vet_install(service, installer, call, command, root)
+                command.ending.push(stack.pop_all())
             plan.env = own | plan.env
         if installer.manages(call):
             plan.env = environment.without_keel(call.env, self._access) | plan.env
         return plan
+
+    def _caches_for(
+        self, installer: Installer, call: Invocation, command: Command, stack: ExitStack
+    ) -> Path:
+        """The vetted ones. While their disk is full, an empty folder that ends with the command."""
+        vetted, elsewhere = self._guard.caches.vetted, call.cwd / (call.env.get("TMPDIR") or "/tmp")
+        may_move = installer.takes_any_cache and command.launcher and not installer.only_runs(call)
+        with suppress(OSError):
+            if may_move and _is_full(vetted) and not _is_full(elsewhere):
+                made = TemporaryDirectory(prefix="keel-", dir=elsewhere, ignore_cleanup_errors=True)
+                ((root := Path(stack.enter_context(made))) / installer.ecosystem).mkdir()
+                return root
+        return vetted
 
     async def vet_paused(self, service: Service, installer: Installer, command: Command) -> None:
         """One that no shim saw. It is too late to change its settings, so they must be right."""
@@ -127,13 +149,14 @@ class CommandVetter:
         return None
 
     async def _vet_install(
-        self, service: Service, installer: Installer, call: Invocation, command: Command
+        self, service: Service, installer: Installer, call: Invocation, command: Command, root: Path
     ) -> Plan:
         client, cache = service.client, service.caches[installer.ecosystem]
+        folder = root / installer.ecosystem
         # Reading and prefetching go on while the round trip for the current index is under way.
         current = self.start(client.refresh(current=True))
         try:
-            plan = await asyncio.to_thread(installer.plan, call, self._access, cache.folder)
+            plan = await asyncio.to_thread(installer.plan, call, self._access, folder)
         except KeelError:
             await current  # without fresh metadata, that is the cause to give
             raise
@@ -163,7 +186,7 @@ class CommandVetter:
         await self._guard.check(service)
         if cache.evictions != evictions:  # which a plan may depend on
             await asyncio.to_thread(command.ending.close)
-            return await self._vet_install(service, installer, call, command)
+            return await self._vet_install(service, installer, call, command, root)
         command.excused = await self._require_clear(service, plan)
         command.plan = plan
         await client.refresh()  # the checks took time
@@ -229,6 +252,10 @@ class CommandVetter:
         self._background.add(task := asyncio.create_task(work))
         task.add_done_callback(ended)
         return task
+
+
+def _is_full(folder: Path) -> bool:
+    return shutil.disk_usage(folder).free < LEAST_ROOM
 
 
 async def _has_choice(service: Service, pin: Pin) -> bool:

@@ -51,6 +51,7 @@ _COREPACK = r"/corepack/dist/\w+\.js$"  # all its commands lead there. Node read
 class JsInstaller(Installer):
     ecosystem = "npm"
     ends_for_listing = False
+    takes_any_cache = True
     pauses = True  # at its file of certificates, but for Yarn 2 and later
     # Archives of git commits, and Node itself.
     other_hosts = ("codeload.github.com", "api.github.com", "bitbucket.org", "nodejs.org")

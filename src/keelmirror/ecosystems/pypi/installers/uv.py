@@ -62,7 +62,7 @@ _TRIPWIRE = common.Tripwire(
 class Uv(Installer):
     ecosystem = "pypi"
     commands = ("uv", "uvx")
-    pauses = True
+    pauses = takes_any_cache = True
     own_options = ("--cache-dir", "--cert", "--link-mode")
     own_variables = ("UV_LINK_MODE",)
     cache_keys = "cache-dir"
