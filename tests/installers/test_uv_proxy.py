@@ -46,3 +46,9 @@ def test_a_named_file_is_replaced_too(trial, py):
 def test_a_uv_that_is_started_by_its_path_cannot_be_given_other_settings(trial, py):
     result = trial.run("sh", "-c", f"{BIN}/uv pip install {py.name}", code=None)
     assert "uv's setting http-proxy" in result.stderr and result.returncode and not py.has()
+
+
+@pytest.mark.parametrize("command", ["pip compile pyproject.toml", "export"])
+def test_a_written_list_names_the_command_as_it_was_typed(trial, py, command):
+    py.project(py.name)
+    assert f"#    uv {command}\n" in trial.run("uv", *command.split()).stdout

@@ -134,8 +134,13 @@ class Uv(Installer):
         job, *others = (UvJob(call, command, words, cwd, start) for start in starts)
         instead = [it.settings.without_proxy(access, paused=call.paused) for it in (job, *others)]
         if file := next(filter(None, instead), None):
-            arguments = [f"--config-file={file}", *words.rewritten(["--config-file"])]
-            return self.plan(call._replace(arguments=arguments), access, cache)
+            arguments, named = words.rewritten(["--config-file"]), {"UV_CONFIG_FILE": str(file)}
+            if command not in ("pip compile", "export"):  # which write their options into a header
+                # The variable would also reach the programs that it runs.
+                arguments, named = [f"--config-file={file}", *arguments], {}
+            changed = call._replace(arguments=arguments, env={**call.env, **named})
+            (plan := self.plan(changed, access, cache)).env |= named
+            return plan
         env, dropped = self.aside(call), [*self.own_options]
         if command in ("pip install", "pip sync"):
             env["XDG_CONFIG_DIRS"] = uv_settings.with_index(call.env, access)
