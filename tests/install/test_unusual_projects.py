@@ -349,6 +349,20 @@ def test_without_scripts_no_dependency_goes_unjudged(it):
     assert "z-under, which is not pinned" in said
 
 
+@pytest.mark.parametrize("line", ["-e .", "./app-0-py3-none-any.whl"])
+def test_without_scripts_what_a_local_package_needs_is_judged(it, line):
+    it.publish(wheel(it.dist, it.name, "1.0.0"), wheel(it.dist, it.name, "2.0.0"))
+    it.lock_editable(f"{it.name}<2")
+    wheel(it.project, "app", "0", dependencies=[f"{it.name}<2"])
+    it.require(line)
+    it.keel("install", "-r", "requirements.txt")
+    it.keel("install", "-r", "requirements.txt", NO_SCRIPTS)
+    it.revoke()
+    assert "revoked" in it.keel("install", "-r", "requirements.txt", NO_SCRIPTS, code=3).stderr
+    it.require(line, f"{it.name}==2.0.0")
+    it.keel("install", "-r", "requirements.txt", NO_SCRIPTS)
+
+
 def test_an_environment_that_uv_does_not_manage_is_left_alone(it):
     it.lock("leaf")
     it.write(

@@ -222,7 +222,7 @@ class Layout(ABC):
         """What to raise to leave the whole install to the installer."""
 
     def local_archives(self) -> Sequence["Holding"]:
-        """The files of this machine that the commands will install, to be judged beforehand."""
+        """The files of this machine that the commands install or keep, to be judged first."""
         return ()
 
     def check(self, entry: "Entry") -> None:  # noqa: B027 (most take any)

@@ -128,8 +128,9 @@ async def _attempt(
                 try:
                     trees.append(Tree(layout, staging, await _chosen(client, layout)))
                 except Unsupported as unsupported:
-                    others = tuple(it.ecosystem for it in layouts if it is not layout)
-                    return Installed([], [*instead, *unsupported.commands], postponed=others)
+                    instead += unsupported.commands
+            if not trees:
+                return Installed([], instead)
             home = Path(trees[0].staging.scratch) if request.is_home_full else request.home
             store = await in_thread(slow.enter_context, Store(home, timeout=client.timeout))
             slow.callback(closing.close)  # a layout may be writing to the store

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from keelmirror.ecosystems.layout import InstallRequest, Layout, LockedArchive
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.pypi.layout import interpreters
 from keelmirror.ecosystems.pypi.layout.environments import (
@@ -136,6 +137,24 @@ class PipLayout(PythonLayout):
         self._lacking: set[str] = set()  # pins of which the catalog has no file that will do
         self._versions = {name: pin.version for name, pin in inputs.pins.items()}
         self.archives = [self._archive(name, pin) for name, pin in inputs.pins.items()]
+
+    def local_archives(self) -> list[Holding]:
+        """Without scripts, also all unnamed packages: only pip knows which a build of its needs."""
+        pins, found = self._inputs.pins, super().local_archives()
+        is_built = (
+            it and not it.filename.endswith(".whl") for it in map(self.receipt.origin, pins)
+        )
+        if not (self.request.ignore_scripts and (self._inputs.others or any(is_built))):
+            return found
+        from keelmirror.ecosystems.pypi.holdings import installed
+
+        others = self.environment.installed.keys() - pins.keys() - self.left_to_installer
+        infos = (Path(self.environment.installed[name].folder) for name in sorted(others))
+        way_out = "pin another version of {name}, or uninstall it"
+        return [
+            *found,
+            Holding(self.root, tuple(it for info in infos for it in installed(info)), way_out),
+        ]
 
     def _archive(self, name: str, pin: PinnedRelease) -> LockedArchive:
         if file := pin.file:
