@@ -6,3 +6,4 @@
 - **Fix:** Those in the metadata count too ([design](../sequences-of-installs.md#imitation)).
 - **Test:** `tests/install/test_unusual_projects.py::test_an_empty_extra_or_group_conflicts_too`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and ran its test, and found nothing.

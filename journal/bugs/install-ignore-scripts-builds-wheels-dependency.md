@@ -6,3 +6,4 @@
 - **Fix:** keel's hook inside pip refuses to start a step of a build. See [the design](../what-installers-keep.md).
 - **Test:** `tests/install/test_python_builds.py::test_without_scripts_pip_builds_no_dependency_of_a_wheel`
 - **Cost:** Such an install fails, after pip has fetched the source.
+- **Attempt to break it:** An independent tester only read the change and ran its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** venv and keel start without that folder on their path, and pip by its script.
 - **Test:** `tests/install/test_unusual_projects.py::test_no_module_of_the_project_stands_in_for_pythons`. Seen to fail on afeeb60.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester checked that pip, started by its script, is still refused over a revoked installed package. It is.

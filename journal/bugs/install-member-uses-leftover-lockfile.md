@@ -6,3 +6,4 @@
 - **Fix:** The workspace's comes first.
 - **Test:** `tests/install/test_unusual_projects.py::test_a_members_leftover_lockfile_does_not_count`. Seen to fail on afeeb60.
 - **Cost:** Each install looks for a workspace above it. Not measured.
+- **Attempt to break it:** An independent tester only read the change and ran its test with and without it, and found nothing.

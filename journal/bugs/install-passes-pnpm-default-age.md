@@ -6,3 +6,4 @@
 - **Fix:** If the catalog dates a package within the last day, pnpm gets the install ([design](../sequences-of-installs.md#imitation)).
 - **Test:** `tests/install/test_unusual_projects.py::test_pnpm_is_asked_about_a_release_under_its_default_age`
 - **Cost:** For that day the project installs at pnpm's speed, even if it excepts the release.
+- **Attempt to break it:** An independent tester only read the change and ran its test, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** The lock is on the tree's real place ([design](../sequences-of-installs.md#locks)).
 - **Test:** `tests/install/test_turns.py::test_an_environment_is_locked_at_its_real_place_and_its_neighbours_are_not`
 - **Cost:** A run that has waited for `--timeout` now fails.
+- **Attempt to break it:** An independent tester read the locks and started installs side by side, from a script and outside of one, and found install-scripts-own-installs-overlap.

@@ -6,3 +6,4 @@
 - **Fix:** The agent says a word each second. After 10 s without one, the command does the work itself, under the same locks ([design](../sequences-of-installs.md#the-agent)).
 - **Test:** `tests/install/test_turns.py::test_an_install_does_without_an_agent_that_is_paused`
 - **Cost:** 10 s for each install while the agent is paused.
+- **Attempt to break it:** An independent tester only read the change and ran its test, and found nothing.
