@@ -146,14 +146,24 @@ def members_of(
     stated = [it for it in patterns if isinstance(it, str)] if isinstance(patterns, list) else []
     texts = [it for each in stated for it in islice(_alternatives(each), _MOST_PATTERNS)]
     left_out = [os.path.normpath(it[1:]) for it in texts if it.startswith("!")]
-    left_out += [it.removeprefix("**/").removesuffix("/**") for it in left_out]
     parts = (os.path.normpath(it).split("/") for it in texts if not it.startswith("!"))
     return [
         Path(folder)
         for folder in dict.fromkeys(it for each in parts for it in _expand(str(root), each))
         if _has_any(folder, manifests)
-        and not any(fnmatchcase(os.path.relpath(folder, root), it) for it in left_out)
+        and not any(_matches(os.path.relpath(folder, root), it) for it in left_out)
     ]
+
+
+def _matches(path: str, pattern: str) -> bool:
+    """Only `**` matches across a slash."""
+    names, ends = path.split("/"), {0}
+    for part in pattern.split("/"):
+        if part == "**" and ends:
+            ends = {*range(min(ends), len(names) + 1)}
+        else:
+            ends = {at + 1 for at in ends if at < len(names) and fnmatchcase(names[at], part)}
+    return len(names) in ends
 
 
 def _expand(folder: str, parts: list[str]) -> Iterator[str]:
@@ -169,10 +179,7 @@ def _expand(folder: str, parts: list[str]) -> Iterator[str]:
         yield from _expand(os.path.normpath(f"{folder}/{first}"), rest)
     elif os.path.isdir(folder):
         for entry in os.scandir(folder):
-            hidden = entry.name == "node_modules" or entry.name.startswith(".")
-            if (
-                not hidden
-                and entry.is_dir(follow_symlinks=False)
-                and fnmatchcase(entry.name, first)
-            ):
-                yield from _expand(entry.path, parts if first == "**" else rest)
+            hidden = entry.name == "node_modules" or (entry.name[0] == "." and first[0] != ".")
+            if not hidden and os.path.isdir(entry) and fnmatchcase(entry.name, first):
+                goes_on = first == "**" and not entry.is_symlink()  # links can form a circle
+                yield from _expand(entry.path, parts if goes_on else rest)

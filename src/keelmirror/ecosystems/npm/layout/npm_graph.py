@@ -70,6 +70,10 @@ class NpmGraph:
         self.workspaces = self._workspaces()
         self.edges: dict[str, list[Edge]] = {}
         self.flags = self._flags()
+        for place in self._children[""].values() if project.manifest().get("workspaces") else ():
+            is_unused = packages[place].link and place not in self.flags
+            if is_unused and project.manifest(folder := str(packages[place].resolved)):
+                raise NotUnderstood(f"npm may take {folder[:200]} for a member of the workspace")
 
     def _workspaces(self) -> dict[str, str]:
         stated, found = self._project.manifest().get("workspaces"), {}

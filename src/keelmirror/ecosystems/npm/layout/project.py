@@ -60,7 +60,12 @@ class JsProject:
             return []
         if any(mark in str(it) for it in listed(patterns) for mark in "{([?\\"):
             raise NotUnderstood("the workspace has an unusual pattern")
-        return [os.path.relpath(it, self.root) for it in members_of(self.root, patterns)]
+        found = [os.path.relpath(it, self.root) for it in members_of(self.root, patterns)]
+        root = os.path.realpath(self.root)
+        for folder in found:
+            if os.path.realpath(f"{root}/{folder}") != os.path.normpath(f"{root}/{folder}"):
+                raise NotUnderstood(f"the workspace has {folder} through a link")
+        return found
 
     def member_name(self, folder: str) -> str:
         name = str(self.manifest(folder).get("name") or "")
