@@ -25,3 +25,8 @@ A receipt for a local wheel was the first idea. But an installer keeps a namesak
 
 Sending every hashed pin that a folder of links has to pip would have taken wheelhouses of public packages off keel's own path, and refused them under `--ignore-scripts`.
 They go to pip only once the catalog has shown that it lacks the file.
+
+## Hidden folders in pnpm's tree
+
+Leaving them out of the stamp is not enough: Prisma's client has an install script, so it is laid again on every run, as is every package after a restart. Such a folder
+is therefore emptied entry by entry, around what is hidden. It still goes whole when the lockfile no longer has the package.

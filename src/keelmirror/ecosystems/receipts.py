@@ -6,7 +6,7 @@ An installer's own records cannot show that: they outlive edits, and do not name
 import hashlib
 import os
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -69,19 +69,21 @@ def stamp_of(paths: Iterable[str]) -> bytes:
     return fingerprint([(path.encode(errors="surrogatepass"), _identity(path)) for path in paths])
 
 
-def stamp_of_folder(folder: str) -> bytes:
+def stamp_of_folder(folder: str, without: Collection[str] = ()) -> bytes:
     """Likewise for all that it holds, and if anything is added. Empty if it cannot be read."""
     try:
-        return b"" if os.path.islink(folder) else stamp_of(sorted(_walk(folder)))
+        return b"" if os.path.islink(folder) else stamp_of(sorted(_walk(folder, without)))
     except OSError:
         return b""
 
 
-def _walk(folder: str) -> Iterator[str]:
+def _walk(folder: str, without: Collection[str]) -> Iterator[str]:
     yield folder
     folders = [folder]
     for each in folders:
         for entry in os.scandir(each):
+            if entry.path in without:
+                continue
             yield entry.path
             if entry.is_dir(follow_symlinks=False):
                 folders.append(entry.path)

@@ -6,7 +6,7 @@ if it is just as keel laid it, before any script ran. So scripts always start fr
 
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -44,23 +44,42 @@ def _empty() -> _Receipt:
 
 
 class ExistingTree:
-    """Paths are relative to the base. `modules` are the project's own node_modules folders."""
+    """Paths are relative to the base. `modules` are the project's own node_modules folders.
+
+    In the folders that are `open_to_tools`, what is hidden is no part of any unit, and always stays.
+    """
 
     def __init__(
-        self, request: InstallRequest, base: Path, modules: list[str], units: dict[str, bytes]
+        self,
+        request: InstallRequest,
+        base: Path,
+        modules: list[str],
+        units: dict[str, bytes],
+        open_to_tools: Collection[str] = (),
     ) -> None:
         _check_links(base, modules)
         self._request, self._base, self._modules, self._units = request, base, modules, units
+        self._open = open_to_tools
         self._old = load_receipt(request, base / "node_modules", _Receipt) or _empty()
         self._new, self._is_changed = _empty(), True
         self.kept = {
             unit
             for unit, (planned, stamp) in self._old.units.items()
-            if stamp and units.get(unit) == planned and stamp == stamp_of_folder(f"{base}/{unit}")
+            if stamp and units.get(unit) == planned and stamp == self._stamp(unit)
         }
         self.scripted = self._new.scripted = self._old.scripted & self.kept  # a layout adds others
         self._left: set[str] = set()
         self.strays: list[str] = []  # what `update` has found that only the installer may touch
+
+    def _generated(self, unit: str) -> list[str]:
+        """What tools have put beside its package, as Prisma does with its client."""
+        if (folder := f"{unit}/node_modules") in self._open:
+            with suppress(OSError), os.scandir(f"{self._base}/{folder}") as entries:
+                return [it.path for it in entries if _is_hidden(it)]
+        return []
+
+    def _stamp(self, unit: str) -> bytes:
+        return stamp_of_folder(f"{self._base}/{unit}", self._generated(unit))
 
     def leave(self, units: Iterable[str]) -> None:
         """The installer fills these, wholly or in part. So they stay neither now nor next time."""
@@ -117,7 +136,11 @@ class ExistingTree:
                 path, is_folder = f"{folder}/{entry.name}", entry.is_dir(follow_symlinks=False)
                 if path in stay or path in state or entry.name == STAGING:
                     continue
-                if path in unchanged or (
+                if folder in self._open and _is_hidden(entry):
+                    continue
+                if is_folder and path in self._units and self._generated(path):
+                    remove += self._all_but_generated(path)
+                elif path in unchanged or (
                     entry.is_symlink() and links.get(path) == os.readlink(entry)
                 ):
                     stay.add(path)
@@ -142,6 +165,13 @@ class ExistingTree:
         wanted = len(self._units) + len(links) + len(programs)
         self._is_changed = bool(remove or self.strays) or len(stay) < wanted
         return remove
+
+    def _all_but_generated(self, unit: str) -> list[str]:
+        if os.path.islink(modules := f"{self._base}/{unit}/node_modules"):
+            return [unit]
+        beside = (it for it in os.listdir(f"{self._base}/{unit}") if it != "node_modules")
+        inside = (f"node_modules/{it.name}" for it in os.scandir(modules) if not _is_hidden(it))
+        return [f"{unit}/{it}" for it in (*beside, *inside)]
 
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
@@ -190,7 +220,7 @@ class ExistingTree:
             if unit in self.kept:
                 new.units[unit] = self._old.units[unit]
             else:
-                stamp = b"" if unit in self._left else stamp_of_folder(f"{base}/{unit}")
+                stamp = b"" if unit in self._left else self._stamp(unit)
                 new.units[unit] = planned, stamp
         for path, (planned, _) in new.files.items():
             new.files[path] = planned, planned and stamp_of([f"{base}/{path}"])

@@ -79,7 +79,9 @@ class PnpmLayout(Layout):
         # Some registries' listings lack commands. pnpm finds those of direct dependencies anyway.
         self._direct = {key for needs in plan.importers.values() for key in needs.values()}
         self._modules = [os.path.normpath(f"{it}/node_modules") for it in plan.importers]
-        self._existing = existing = ExistingTree(request, self.base, self._modules, plan.units)
+        shared = {_HOISTED, *(f"{it}/node_modules" for it in plan.units)}
+        existing = ExistingTree(request, self.base, self._modules, plan.units, shared)
+        self._existing = existing
         existing.leave(plan.slots[key].folder for key in plan.bound)
         if self._runs_scripts or plan.foreign:
             existing.kept -= existing.scripted
