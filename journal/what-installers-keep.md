@@ -30,3 +30,11 @@ They go to pip only once the catalog has shown that it lacks the file.
 
 Leaving them out of the stamp is not enough: Prisma's client has an install script, so it is laid again on every run, as is every package after a restart. Such a folder
 is therefore emptied entry by entry, around what is hidden. It still goes whole when the lockfile no longer has the package.
+
+## Versions of pnpm, and settings
+
+Contested commands are common, so pnpm 12's order is followed and compared with the real one. An unfit dependency of an optional package is rare, so it goes to pnpm.
+pnpm 11 was not at hand. It gets the hand-over, pnpm 10's order of names, and pnpm 12's owners of commands. Of those owners, only npm's `npx` was compared.
+
+Two leads were true, and wider than reported. `ignore_scripts=0` made keel skip scripts under npm and both pnpms. `shamefullyHoist: false` cancels `publicHoistPattern` in pnpm 12
+as in 10. Both go to the installer now, as does any switch that is neither true nor false.

@@ -97,6 +97,14 @@ class PnpmGraph:
         if len({slot.folder for slot in self.slots.values()}) < len(self.slots):
             raise NotUnderstood("two of pnpm-lock.yaml's packages would share a folder")
 
+    def lacking(self) -> Iterator[PnpmPackage]:
+        """Those that are skipped, though a package that is installed must have them."""
+        for key, slot in self.slots.items():
+            required = self._needs(".", table(self._lock.snapshots[key]), ["dependencies"])
+            yield from (
+                self._package(it) for name, it in required.items() if name not in slot.needs
+            )
+
     def _needs(self, folder: str, entry: Table, kinds: Iterable[str]) -> Needs:
         found = {}
         for kind in kinds:

@@ -102,6 +102,9 @@ class PnpmPlanner:
             units[folder] = fingerprint([style, integrity, needs])
             has_commands, bundles = bool(fields.get("hasBin")), "bundledDependencies" in fields
             slots[key] = PlannedSlot(folder, name, has_commands, bundles, needs)
+        for it in graph.lacking() if self._pnpm.major > 10 else ():
+            if not self._project.is_absent(it.name, it.version):
+                raise NotUnderstood(f"{it.name} is needed, and is not made for this machine")
         for folder in graph.importers:
             self._check_engines(folder)
         # Older pnpms have other names for the folders of addresses.

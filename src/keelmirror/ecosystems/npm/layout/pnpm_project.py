@@ -94,6 +94,8 @@ class PnpmProject:
         if not re.fullmatch("[0-9]{2,3}", longest):
             raise NotUnderstood(f"the setting virtual-store-dir-max-length is {longest[:80]}")
         self.longest = int(longest)
+        if settings.get("shamefully-hoist") is False and settings.get("public-hoist-pattern"):
+            raise NotUnderstood("the setting shamefully-hoist is false beside a public pattern")
         is_hoisting = settings.get("hoist") is not False
         self.private = listed(settings.get("hoist-pattern", "*")) if is_hoisting else []
         self.public = listed(

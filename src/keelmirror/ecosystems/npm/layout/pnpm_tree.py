@@ -183,7 +183,7 @@ class PnpmLayout(Layout):
         chosen = {
             command.name: (place, command)
             for offered in reversed(offers)
-            for place, command in sorted(offered, key=lambda it: it[1].rank)
+            for place, command in sorted(offered, key=lambda it: it[1].rank(self._pnpm.major))
         }
         found, folder = {}, f"{modules}/.bin"
         for name, (place, command) in chosen.items():

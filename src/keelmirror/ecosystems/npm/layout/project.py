@@ -25,6 +25,11 @@ _OWN_SCRIPTS = (*INSTALL_SCRIPTS, "preprepare", "prepare", "postprepare")
 _ANY_OWN_SCRIPTS = (*_OWN_SCRIPTS, "prepublish", "dependencies", "pnpm:devPreinstall")
 NPM_LOCKS = ("npm-shrinkwrap.json", "package-lock.json")
 PNPM_LOCK = "pnpm-lock.yaml"
+_SWITCHES = (
+    *("ignore-scripts", "engine-strict", "production", "prod", "optional", "legacy-peer-deps"),
+    *("hoist", "shamefully-hoist", "hoist-workspace-packages"),
+    *("auto-install-peers", "trust-lockfile"),
+)
 _VARIABLE = re.compile(r"\$\{([^${}?]+)\??\}")
 _COMMENT = re.compile(r"(?<!\\)[;#].*")
 
@@ -161,6 +166,9 @@ def _typed(value: str) -> Any:
 
 def check_defaults(settings: Mapping[str, Any], defaults: Mapping[str, Any]) -> None:
     """For the settings that change the tree in ways that only the installer knows."""
+    for name in _SWITCHES:  # installers differ on whether 0 or `no` is off
+        if (value := settings.get(name)) not in (True, False, None, ""):
+            raise NotUnderstood(f"the setting {name} is {str(value)[:80]!r}")
     for name, default in defaults.items():
         if (value := settings.get(name)) is not None and value != default and (value or default):
             raise NotUnderstood(f"the setting {name} is {str(value)[:80]}")

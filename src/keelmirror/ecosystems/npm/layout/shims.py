@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from shlex import quote
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ from keelmirror.ecosystems.npm.layout.project import Manifest, table
 _SHEBANG = re.compile(rb"\s*#![ \t]*(?:/usr/bin/env(?:[ \t]+-S)?[ \t]+)?([^\r\n]+)")
 _BY_SUFFIX = {".js": "node", ".cjs": "node", ".mjs": "node", ".sh": "sh"}
 _IS_COMMAND = re.compile(r"(?!\.\.?$)[\w.!~*'()-]+|\$", re.ASCII).fullmatch
+_OWNERS = {"npx": ("npm",)} | dict.fromkeys(("pn", "pnpm", "pnpx", "pnx"), ("pnpm", "@pnpm/exe"))
 _START = """#!/bin/sh
 self=$0
 [ -L "$self" ] && self=$(readlink -f -- "$self")
@@ -25,7 +26,17 @@ class PackageCommand(NamedTuple):
     name: str
     path: str  # within its package
     interpreter: tuple[str, ...] | None  # None if there is no such file
-    rank: tuple[bool, str, semver.Order]  # of commands with one name, the highest gets it
+    owner: str  # its package's name
+    version: semver.Order
+
+    def rank(self, major: int) -> tuple[bool, Sequence[int], semver.Order]:
+        """Of commands with one name, the highest gets it under this version of pnpm."""
+        is_own = self.name == self.owner or (
+            major > 10 and self.owner in _OWNERS.get(self.name, ())
+        )
+        if major < 12:
+            return is_own, collated(self.owner).encode(), self.version
+        return is_own, [*(-ord(it) for it in self.owner), 0], self.version  # the first by name
 
 
 def read_commands(
@@ -47,8 +58,8 @@ def read_commands(
                 shebang = _SHEBANG.match(files.read(start + path), 0, 2048)
                 usual = _BY_SUFFIX.get(os.path.splitext(path)[1], "")
                 interpreter = tuple((os.fsdecode(shebang[1]) if shebang else usual).split())
-            rank = name == owner, collated(owner), semver.order(str(manifest.get("version")))
-            yield PackageCommand(name, path, interpreter, rank)
+            version = semver.order(str(manifest.get("version")))
+            yield PackageCommand(name, path, interpreter, owner, version)
 
 
 def shim(target: str, interpreter: tuple[str, ...], node_path: Iterable[str]) -> bytes:
