@@ -19,7 +19,8 @@ A run that meets a lock releases all of its own, so no circle can form. Scripts 
 At first it took no lock on them at all, so two that one script started deleted each other's staging folder. Each depth of scripts now has a byte of its own.
 A script that clears its environment, as tox does, still waits for the outer install, and fails after `--timeout`.
 
-The lock ends with the command. If that alone is killed with SIGKILL, an installer that it had started goes on without one. Passing the descriptor down was rejected: any daemon that a script starts would keep it.
+If the command alone is killed, an installer that it had started goes on. Passing the descriptors down was rejected: any daemon that a script starts would keep them.
+Killing the installer too would leave its scripts running. So a shell beside the installer holds them, sleeps on a pipe from the command, and once that closes waits for the installer's end.
 
 ## The agent
 

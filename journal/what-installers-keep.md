@@ -36,5 +36,5 @@ is therefore emptied entry by entry, around what is hidden. It still goes whole 
 Contested commands are common, so pnpm 12's order is followed and compared with the real one. An unfit dependency of an optional package is rare, so it goes to pnpm.
 pnpm 11 was not at hand. It gets the hand-over, pnpm 10's order of names, and pnpm 12's owners of commands. Of those owners, only npm's `npx` was compared.
 
-Two leads were true, and wider than reported. `ignore_scripts=0` made keel skip scripts under npm and both pnpms. `shamefullyHoist: false` cancels `publicHoistPattern` in pnpm 12
+Two leads were true, and wider than reported. `ignore_scripts=0` made keel skip scripts that npm and pnpm 12 run. `shamefullyHoist: false` cancels `publicHoistPattern` in pnpm 12
 as in 10. Both go to the installer now, as does any switch that is neither true nor false.

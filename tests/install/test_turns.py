@@ -119,3 +119,16 @@ def test_an_install_does_without_an_agent_that_is_paused(it):
         assert installed(it.project)
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def test_an_installer_that_outlives_its_command_keeps_the_tree_locked(it):
+    with_script(it, WAITS)
+    with subprocess.Popen([*KEEL, "install", "--no-agent"], cwd=it.project, env=it.env) as first:
+        try:
+            eventually(lambda: (it.project / "started").exists() or first.poll() is not None, 240)
+            first.kill()
+            first.wait()
+            assert BUSY in it.keel("install", "--timeout", 1, "--ignore-scripts", code=1).stderr
+        finally:
+            it.write("go", "")
+    it.keel("install", "--timeout", 240, "--ignore-scripts")

@@ -23,6 +23,10 @@ if TYPE_CHECKING:
     ShowProgress = Callable[[int, int, int], None]
 
 _SILENCE_SECONDS = 10
+# Should this process be killed, that one keeps the trees' locks until the installer has ended.
+# The installer does not get them itself, since a daemon that a script starts would keep them.
+_HOLD_LOCKS = """read -r line
+while read -r line < /proc/$1/stat; do case $line in *") Z "*) exit;; esac; sleep 0.1; done"""
 _FLAGS = {"--ignore-scripts": "ignore_scripts", "--json": "as_json", "--no-dev": "no_dev"}
 
 
@@ -50,7 +54,7 @@ def install(options: Options) -> int:
                 print(line, file=sys.stderr)
             if report["commands"]:
                 env |= held[-1].variables()
-                _run_commands(report, env)
+                _run_commands(report, env, [fd for it in held for fd in it.descriptors])
             leaves_agent &= not (report["commands"] or "locks" in report)
             if not report["postponed"]:
                 break
@@ -181,16 +185,16 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
         try_pruning(home, cache_bytes)
 
 
-def _run_commands(report: Report, env: dict[str, str]) -> None:
+def _run_commands(report: Report, env: dict[str, str], locks: list[int]) -> None:
     import pickle
 
     for argv, reason, own, folder in report["commands"]:
-        _run(argv, reason, env | own, folder)
+        _run(argv, reason, env | own, folder, locks)
     for step in report["after"]:
         pickle.loads(step)()
 
 
-def _run(argv: list[str], reason: str, env: dict[str, str], folder: str) -> None:
+def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: list[int]) -> None:
     import shlex
     import subprocess
 
@@ -199,7 +203,22 @@ def _run(argv: list[str], reason: str, env: dict[str, str], folder: str) -> None
     note(f"keel: {reason}, so running `{shlex.join(argv)}`")
     command = [sys.executable, "-P", "-m", "keelmirror", "run", "--", *argv]
     variables = env | _absolute_settings()
-    if code := subprocess.call(command, cwd=folder, env=variables, stdout=sys.stderr):
+    with subprocess.Popen(command, cwd=folder, env=variables, stdout=sys.stderr) as installer:
+        try:
+            with subprocess.Popen(
+                ["/bin/sh", "-c", _HOLD_LOCKS, "keel-locks", str(installer.pid)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                pass_fds=locks,
+            ) as holder:
+                try:
+                    code = installer.wait()
+                finally:
+                    holder.kill()
+        finally:
+            installer.kill()
+    if code:
         raise Failure(f"`{shlex.join(argv)}` failed", code if code > 0 else 128 - code)
 
 

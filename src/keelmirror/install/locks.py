@@ -66,6 +66,10 @@ class TreeLocks:
             is_free &= _FLOCK.unpack(other)[0] == fcntl.F_UNLCK
         return is_free
 
+    @property
+    def descriptors(self) -> list[int]:
+        return [fd for held in self._held.values() for fd in held]
+
     def release(self) -> None:
         while self._held:
             for fd in self._held.popitem()[1]:

@@ -46,7 +46,7 @@ def _empty() -> _Receipt:
 class ExistingTree:
     """Paths are relative to the base. `modules` are the project's own node_modules folders.
 
-    In the folders that are `open_to_tools`, what is hidden is no part of any unit, and always stays.
+    In the folders that are `open_to_tools`, what is hidden is no part of any unit, and stays.
     """
 
     def __init__(
