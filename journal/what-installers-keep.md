@@ -38,3 +38,14 @@ pnpm 11 was not at hand. It gets the hand-over, pnpm 10's order of names, and pn
 
 Two leads were true, and wider than reported. `ignore_scripts=0` made keel skip scripts that npm and pnpm 12 run. `shamefullyHoist: false` cancels `publicHoistPattern` in pnpm 12
 as in 10. Both go to the installer now, as does any switch that is neither true nor false.
+
+pnpm 10 hoisted another version after keel's part, if only that one had a script: it hoists again from the packages that it adds. Where one of those competes for a hoisted name,
+keel now tells it that all are missing, so it sees the whole graph. That install takes pnpm's time. Three other shapes, two with aliases, agreed without the change.
+
+## Still open
+
+- Keeping hidden folders beside every package broke a script that runs `mkdir ../.generated`. So they go where the settings allow the package's script, and
+  with them what a user has generated there by hand. Telling the two apart needs a record of what each script made, which must outlast a failure and a restart.
+- `--ignore-scripts` lays a package again that `pnpm rebuild` has built, where pnpm would keep it. keel cannot tell a build from an edit, and pnpm would keep both.
+  The tree is that of pnpm in a fresh checkout. Refusing would stop every project that installs without scripts and then rebuilds. Nothing was built for this.
+- A stop in what an installer fetches itself still comes after other packages have changed. [The options](sequences-of-installs.md#refusals) are as they were.

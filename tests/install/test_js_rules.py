@@ -51,7 +51,7 @@ def test_no_member_of_npms_is_dropped(app, folder, patterns):
 
 
 @both_pnpms
-@pytest.mark.parametrize("name", ["plain", "denied", "allowed"])
+@pytest.mark.parametrize("name", ["plain", "denied"])
 def test_what_a_tool_has_generated_beside_a_package_stays(app, name):
     app.keel("install")
     store = app.project / "node_modules/.pnpm"
@@ -94,6 +94,20 @@ def test_a_command_of_several_packages_is_the_one_that_pnpm_links(site, app):
         site.upstream.add_npm(f"with-{command}", dependencies=dict.fromkeys(names, "1"))
     depend_on(app, *(name for it in rivals.values() for name in it), "with-one", "with-three")
     assert faults(app, NO_SCRIPTS) == []
+
+
+@both_pnpms
+def test_a_version_with_scripts_is_not_hoisted_in_place_of_another(site, app):
+    site.upstream.add_npm(app.name, "1.0.0")
+    site.upstream.add_npm(app.name, "2.0.0", fields={"scripts": {"postinstall": "true"}})
+    for number in "12":
+        site.upstream.add_npm(f"{app.name}-{number}", dependencies={app.name: number})
+    depend_on(app, f"{app.name}-1", f"{app.name}-2")
+    for _ in range(2):
+        app.keel("install", env={"pnpm_config_strict_dep_builds": "false"})
+        hoisted = app.project / "node_modules/.pnpm/node_modules" / app.name
+        assert f"{app.name}@1.0.0" in hoisted.resolve().parts
+    assert (app.project / "ran").read_text().split().count("allowed") == 2
 
 
 @both_pnpms

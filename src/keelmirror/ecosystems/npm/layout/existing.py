@@ -59,7 +59,7 @@ class ExistingTree:
     ) -> None:
         _check_links(base, modules)
         self._request, self._base, self._modules, self._units = request, base, modules, units
-        self._open = open_to_tools
+        self._open = set(open_to_tools)
         self._old = load_receipt(request, base / "node_modules", _Receipt) or _empty()
         self._new, self._is_changed = _empty(), True
         self.kept = {
@@ -80,6 +80,10 @@ class ExistingTree:
 
     def _stamp(self, unit: str) -> bytes:
         return stamp_of_folder(f"{self._base}/{unit}", self._generated(unit))
+
+    def clear(self, unit: str) -> None:
+        """Its install script is to run, and may expect to find nothing that it has made."""
+        self._open.discard(f"{unit}/node_modules")
 
     def leave(self, units: Iterable[str]) -> None:
         """The installer fills these, wholly or in part. So they stay neither now nor next time."""

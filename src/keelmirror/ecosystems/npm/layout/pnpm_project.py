@@ -1,9 +1,11 @@
 """pnpm's settings, and whether pnpm-lock.yaml is up to date with them and with the manifests."""
 
 import hashlib
+import json
 import os
 import re
 from binascii import b2a_base64
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -110,6 +112,21 @@ class PnpmProject:
             content = (text or "").replace("\r\n", "\n").encode(errors="replace")
             found[key] = "" if text is None else hashlib.sha256(content).hexdigest()
         return found
+
+    def allows_scripts(self, name: str) -> bool:
+        """Whether the settings let this package's install scripts run, in some version of it."""
+        settings = self.settings
+        allowed = [key for key, it in table(settings.get("allow-builds")).items() if it is True]
+        allowed += listed(settings.get("only-built-dependencies"))
+        if path := settings.get("only-built-dependencies-file"):
+            with suppress(OSError, ValueError):
+                allowed += listed(json.loads(read_text(self._project.root / str(path))))
+        never = settings.get("never-built-dependencies")
+        return (
+            bool(settings.get("dangerously-allow-all-builds"))
+            or (never is not None and name not in listed(never))
+            or any(f"{it}@".startswith(f"{name}@") for it in allowed)
+        )
 
     def is_version(self, wanted: object) -> bool:
         return not wanted or satisfies(self.version, str(wanted), True)

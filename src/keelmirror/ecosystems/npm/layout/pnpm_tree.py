@@ -239,6 +239,9 @@ class PnpmLayout(Layout):
         for modules, (folder, needs) in zip(self._modules, plan.importers.items(), strict=True):
             links |= self._links(modules, (public if folder == "." else {}) | needs)
         files |= self._shared_shims()
+        for slot in map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ()):
+            if self._pnpm.allows_scripts(slot.name):
+                self._existing.clear(slot.folder)
         members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
         remove = self._existing.update(
             tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
@@ -284,7 +287,20 @@ class PnpmLayout(Layout):
         missing = self._left_to_pnpm
         if self._pnpm.major < 12:  # it builds and patches only what it reaches through new packages
             missing = with_dependents(missing, self._slots)
+            if self._hoists_another(missing):
+                missing = {*self._slots}
         return current_lockfile(document, document["snapshots"].keys() - missing, NEEDS)
+
+    def _hoists_another(self, missing: set[str]) -> bool:
+        """Before version 12, pnpm hoists again, as if the packages that it adds were all."""
+        plan = self._plan
+        hoisted = plan.public | plan.private
+        askers = (*plan.importers.values(), *(self._slots[key].needs for key in missing))
+        return any(
+            key in missing and hoisted.get(name, key) != key
+            for needs in askers
+            for name, key in needs.items()
+        )
 
     def _modules_state(self, public: Needs, private: Needs, scripted: list[str]) -> Manifest:
         major, hoisted = self._pnpm.major, dict[str, Manifest]()
