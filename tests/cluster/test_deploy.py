@@ -95,6 +95,7 @@ def test_a_replica_that_moves_to_a_low_port_may_bind_it(tmp_path):
     moved = replace(old, url="https://new.example.invalid", listen="")
     after.record.topology = replace(before.topology, nodes=(moved, *others))
     after.record.issue(f"node:{old.name}", old.role)
+    after.record.replica_keys[old.name] = bytes(32).hex()
     assert not service(folder := after.node_folder(old.name))["AmbientCapabilities"]
     retire_nodes(after, before)
     assert service(folder)["AmbientCapabilities"] == "CAP_NET_BIND_SERVICE"
