@@ -6,3 +6,4 @@
 - **Fix:** Hidden entries beside a package, and among the hoisted ones, are outside the stamp and stay when the package is laid again. See [the design](../what-installers-keep.md).
 - **Test:** `tests/install/test_js_rules.py::test_what_a_tool_has_generated_beside_a_package_stays`
 - **Cost:** One more listing of a folder for each package, not measured. Beside a package whose own script is allowed and runs again, they still go.
+- **Attempt to break it:** An independent tester put a hidden folder, an added package and edits beside every package, under pnpm 10 and 12. Only the hidden folders stayed, as they should.
