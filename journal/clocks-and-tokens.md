@@ -18,7 +18,8 @@ Only the last was built. Commands of 0.3.0 also go on to the next replica after 
 ## A machine's clock
 
 `keel login` saves the token's end by this machine's clock, using the `Date` of the replica's answer. The check on the machine has to
-stay, or an ended sign-in would break commands that only read.
+stay, or an ended sign-in would break commands that only read. The end is never moved earlier: a slow clock is often put right
+soon after a boot, which then ended the sign-in.
 
 ## Logout
 

@@ -62,3 +62,17 @@ An older copy of the folder could also add a mirror at a listed mirror's address
 
 Two smaller leads were true: a replica that moved to port 443 kept a unit that could not bind it, and the alarms of nodes whose names are
 only figures were taken for one. `cluster.json` no longer keeps a withdrawn token, since every change rewrites it.
+
+## What the folder cannot know
+
+An interrupted change may have been saved and undone since, or never saved. The folder looks the same either way.
+
+| Option | Against |
+|---|---|
+| Drop it whenever the catalog's list is later | The folder would forget a node that the catalog has, and its own earlier attempt can have raised the date |
+| **Drop it only if merging would alter the later list** | An unsaved change must be started again after another copy's change |
+
+Nor does the folder know which tokens are valid, since a restore revives some and a later copy issues others. So a withdrawal ends with
+asking the leader. Making that part of the stored change would survive an interruption, but from a backup it would end the name's later tokens.
+Left open: a leader of 0.3.0 lists no tokens, so from an older folder `token withdraw` still misses a later token of that name.
+`token list` shows only the folder's.

@@ -6,3 +6,5 @@
 - **Fix:** The end is saved by this machine's clock. See [Clocks and short-lived tokens](../clocks-and-tokens.md).
 - **Test:** `tests/signin/test_clocks.py::test_a_machine_whose_clock_is_ahead_uses_its_sign_in`
 - **Cost:** A machine stops using its token up to 2 s early.
+- **Attempt to break it:** An independent tester corrected a slow clock after the sign-in, and found
+  access-corrected-clock-ends-sign-in.

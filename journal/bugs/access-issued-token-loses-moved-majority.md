@@ -8,3 +8,4 @@
   from before the last move.
 - **Test:** tests/cluster/test_membership.py::test_an_issued_file_and_a_signer_follow_replicas_that_have_all_moved
 - **Cost:** Without a majority, a command waits for up to three mirrors before it says so.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

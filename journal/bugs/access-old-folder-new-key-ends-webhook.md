@@ -6,3 +6,4 @@
 - **Fix:** It always does, so that the catalog's are merged and sealed again. If neither has any, nothing is written.
 - **Test:** tests/cluster/test_older_folder.py::test_its_new_key_opens_a_later_webhook
 - **Cost:** A leader of 0.3.0 does not tell its webhooks, so under one the fault remains.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,5 @@
 - **Fix:** A replica whose clock differs from its newest beat answers 503 first. See [Clocks and short-lived tokens](../clocks-and-tokens.md).
 - **Test:** `tests/signin/test_clocks.py::test_one_replicas_wrong_clock_stops_no_sign_in_and_no_logout`
 - **Cost:** A replica that has only an old beat signs nobody in until the next.
+- **Attempt to break it:** An independent tester stepped a lone replica's clock back and forth by 45 and 600 s. Signing
+  in worked again within 4 s of each correction.

@@ -7,3 +7,4 @@
   both its key and its token are new.
 - **Test:** tests/cluster/test_membership.py::test_the_only_replicas_token_can_be_replaced
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -7,3 +7,4 @@
   again would have undone the reason for the permit.
 - **Test:** tests/migration/test_operating.py::test_alerts_are_dismissed_while_that_release_leads
 - **Cost:** Until then, a node that has been shown a reviewer's auditing token could dismiss alerts.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** That change is no longer on the write's account (`marking.sweep`).
 - **Test:** `tests/authority/test_long_writes.py::test_the_log_names_a_digest_and_not_the_file_that_it_describes`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

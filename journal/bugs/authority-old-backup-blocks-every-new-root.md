@@ -8,3 +8,4 @@
 - **Fix:** Keys that this folder has replaced show that the catalog's list is the older one, and the folder's is sent.
 - **Test:** tests/migration/test_operating.py::test_roots_and_webhooks_can_change_after_a_restore_from_before_a_new_key
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,5 @@
 - **Fix:** It is dropped, with exit 1, if the catalog's setting is later. One that 0.3.0 saved has no date, and is still overwritten.
 - **Test:** `tests/cluster/test_older_folder.py::test_its_interrupted_change_undoes_no_later_one`. The tester's script failed before the fix; this test was not run without it.
 - **Cost:** One more request when such a change is resumed.
+- **Attempt to break it:** An independent tester tried other pending changes, and found
+  access-old-folder-revives-removed-webhook.

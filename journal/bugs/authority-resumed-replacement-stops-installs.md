@@ -9,3 +9,4 @@
 - **Test:** tests/cluster/test_membership.py::test_an_interrupted_replacement_is_dropped_if_it_would_end_the_majority
 - **Cost:** The command that drops it exits 1, and must be run again. Under a leader of 0.3.0 the change is finished as
   before.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** It is read in time slices beforehand. See [Writes that take long](../long-writes.md).
 - **Test:** `tests/authority/test_long_writes.py::test_a_tag_reads_its_project_before_the_step_that_saves_it`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

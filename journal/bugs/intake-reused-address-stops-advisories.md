@@ -6,3 +6,4 @@
 - **Fix:** Known moves only say whom the search asks first. Intake's other calls also translate once.
 - **Test:** `tests/cluster/test_write_tokens.py::test_a_node_writes_to_a_leader_at_another_replicas_former_address`. The tester's script failed before the fix; this test was not run without it.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -8,3 +8,4 @@
 - **Test:** tests/cluster/test_store_status.py::test_one_name_for_two_buckets_is_not_up_to_date. On the old code it
   fails only for the new field; the tester's script shows the fault itself.
 - **Cost:** A replica of 0.3.0 is still compared by name alone.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** A store that was added later counts only once the leader calls it filled. See [Dropping a store](../the-operators-folder.md#dropping-a-store).
 - **Test:** `tests/origin/test_operating.py::test_the_last_store_with_the_files_stays_until_another_has_them`
 - **Cost:** A new file in the operator's folder. Dropping the last of the first stores takes a running leader of this release.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

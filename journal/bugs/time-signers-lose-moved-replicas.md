@@ -8,3 +8,4 @@
 - **Test:** tests/cluster/test_membership.py::test_an_issued_file_and_a_signer_follow_replicas_that_have_all_moved. On
   the old code it fails before it comes to the signer; the tester's script shows that part.
 - **Cost:** One proof for each signer and beat period.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

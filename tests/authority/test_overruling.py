@@ -33,7 +33,9 @@ def held(offline):
         (Range("1", "2"), advise(EVERYTHING), VERSIONS),
         (Range("1"), advise(Range("1", "2")), []),
         (Range("1"), advise(Range("1"), versions=("2.5",)), ["2.5"]),
+        (Range("1"), advise(Range("1", "2"), versions=("1.5",)), ["1.5"]),
         (EVERYTHING, advise(Range("1", "2")), []),
+        (EVERYTHING, advise(Range("1", "2"), versions=("1.5",)), ["1.5"]),
     ],
 )
 def test_a_changed_range_holds_only_what_is_new(offline, before, after, expected):

@@ -2,9 +2,18 @@
 
 import tomllib
 
+import pytest
+
+from keelmirror.cluster.operations import operating
+from keelmirror.webhooks.settings import Webhook
 from tests.incident.test_webhook import receiving
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
+
+
+def ends(cluster, file):
+    live = tomllib.loads(file)["token"]
+    eventually(lambda: cluster.get("authority-0", "/v1/whoami", live)[0] == 401)
 
 
 def test_it_withdraws_a_token_of_that_name_that_it_never_knew(make_cluster, tmp_path):
@@ -15,8 +24,7 @@ def test_it_withdraws_a_token_of_that_name_that_it_never_knew(make_cluster, tmp_
     token(cluster, "issue", "ci", "--scope", "revoke", "--out", second := tmp_path / "second.toml")
     record.write_bytes(older)
     token(cluster, "withdraw", "ci")
-    live = tomllib.loads(second.read_text())["token"]
-    eventually(lambda: cluster.get("authority-0", "/v1/whoami", live)[0] == 401)
+    ends(cluster, second.read_text())
 
 
 def test_its_interrupted_change_undoes_no_later_one(make_cluster):
@@ -41,3 +49,84 @@ def test_its_new_key_opens_a_later_webhook(make_cluster):
         cluster.restart("authority-0")
         cluster.revoke(f"sha256:{'3' * 64}")
         eventually(lambda: "3" * 64 in str(receiver.messages()), 120)
+
+
+def test_it_withdraws_a_token_whose_name_it_never_knew(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    token(cluster, "issue", "ci", "--scope", "revoke", "--out", file := tmp_path / "ci.toml")
+    record.write_bytes(older)
+    token(cluster, "withdraw", "ci")
+    ends(cluster, file.read_text())
+
+
+def test_it_withdraws_the_token_of_a_mirror_that_was_added_again(make_cluster):
+    cluster = make_cluster(mirrors=2)
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    admin(cluster, "remove-mirror", "mirror-1")
+    admin(cluster, "add-mirror", "mirror-1")
+    file = cluster.deployment.node_file("mirror-1").read_text()
+    cluster.stop("mirror-1")
+    record.write_bytes(older)
+    admin(cluster, "remove-mirror", "mirror-1")
+    ends(cluster, file)
+
+
+def pending(cluster, change):
+    """The record as a backup would have it, if made while a change was on its way."""
+    seen = []
+    with operating(cluster.folder, None, 120) as operator:
+        finish = operator.finish
+
+        def back_up_first(**options):
+            seen.append((cluster.folder / "deployment.json").read_bytes())
+            finish(**options)
+
+        operator.finish = back_up_first
+        change(operator)
+    return seen[0]
+
+
+@pytest.mark.parametrize("undone", [True, False])
+def test_its_interrupted_addition_stands_unless_it_was_undone(make_cluster, undone):
+    def add(name):
+        hook = Webhook(cluster.spare_url(), "secret", since=0)
+        return pending(cluster, lambda it: it.set_webhooks(it.record.webhooks | {name: hook}))
+
+    cluster = make_cluster(mirrors=1)
+    older = add("vendor")
+    if undone:
+        cluster.keel("webhook", "remove", "vendor", "--dir", cluster.folder)
+    add("later")
+    (cluster.folder / "deployment.json").write_bytes(older)
+    said = admin(cluster, "resume", code=int(undone))
+    assert ("the interrupted change is dropped" in said.stderr) == undone
+    add("last")
+    assert set(cluster.deployment.record.webhooks) == {"later", "last", *["vendor"] * (not undone)}
+
+
+def test_its_interrupted_change_lists_no_removed_mirror_again(make_cluster):
+    cluster = make_cluster(mirrors=1)
+    cluster.pause("authority-0")
+    admin(cluster, "add-mirror", "gone", "--timeout", "1", code=1)
+    cluster.resume("authority-0")
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    admin(cluster, "remove-mirror", "gone", "--timeout", "120")
+    record.write_bytes(older)
+    assert "the interrupted change is dropped" in admin(cluster, "resume", code=1).stderr
+    assert "gone" not in [it["name"] for it in cluster.status()["nodes"]]
+
+
+def test_its_interrupted_change_drops_no_later_signer(make_cluster):
+    cluster = make_cluster(mirrors=1, signers=1)
+    cluster.pause("authority-0")
+    admin(cluster, "add-signer", "first", "--timeout", "1", code=1)
+    cluster.resume("authority-0")
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    admin(cluster, "add-signer", "later", "--timeout", "120")
+    newest = record.read_bytes()
+    record.write_bytes(older)
+    try:
+        assert "later signers" in admin(cluster, "resume", code=1).stderr
+    finally:
+        record.write_bytes(newest)

@@ -167,6 +167,12 @@ def test_a_mirror_at_a_replicas_address_has_no_vote(make_cluster):
     assert not asyncio.run(current(config, 60)).replicas
 
 
+def test_a_signer_at_a_replicas_address_has_no_vote(make_cluster):
+    cluster = make_cluster(mirrors=1, signers=1)
+    config = replace(cluster.admin_config, authorities=cluster.admin_config.signers)
+    assert config.authorities and not asyncio.run(current(config, 60)).replicas
+
+
 def test_an_old_list_of_the_replicas_only_says_whom_to_ask_first(make_cluster):
     """A mirror can replay one to an agent, which then writes as this does."""
     cluster = make_cluster(authorities=3, mirrors=1)

@@ -4,6 +4,7 @@ from hashlib import sha256
 
 import pytest
 
+from keelmirror.intake.digests import FILES_A_TURN
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
 from tests.support.upstream import Said, advisory
@@ -113,3 +114,16 @@ def test_a_false_hash_gives_way_after_an_outage(make_site, stop, status):
             "sha256:" + site.keel("review", SOUND, "--json").json["holds"][0]["target"][7:],
         )
     site.becomes(SOUND, "allowed")
+
+
+def test_a_deleted_file_delays_the_check_of_no_other(make_site):
+    """If the pause doubled after each turn, the last of these would wait for over 8 minutes."""
+    site, versions = make_site(feed="/feed.json"), [f"1.{n}" for n in range(11 * FILES_A_TURN)]
+    for version in versions:
+        listed = site.upstream.add_python("sound", version)
+        data = site.upstream.files["/files/" + listed["filename"]]
+        site.upstream.add_file("junk", f"junk-{version}-py3-none-any.whl", data)
+    assert site.listing("sound") and site.listing("junk")
+    del site.upstream.pypi["junk"]["junk-1.0-py3-none-any.whl"]
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "junk", versions)]
+    eventually(lambda: not site.listing("sound"), 300)

@@ -1,6 +1,9 @@
 """A file from before a replica's move, on replicas of 0.3.0, which tell a writer of no move."""
 
+import shutil
 import tomllib
+
+import pytest
 
 from keelmirror.wire.messages import encode
 from keelmirror.wire.replicas import REPLICAS
@@ -47,3 +50,26 @@ def test_tokens_are_not_sent_again_to_a_leader_of_that_release(tmp_path_factory,
     with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_3_0), mirrors=1) as site:
         token(site.new, "withdraw", "client")
         assert "upgrade the replicas" in admin(site.new, "resend", code=1).stderr
+
+
+@pytest.mark.parametrize("command", ["withdraw", "resend"])
+def test_a_withdrawal_that_the_catalog_lacks_is_sent_again(
+    tmp_path_factory, tmp_path, releases, command
+):
+    with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_3_0), mirrors=1) as site:
+        token(site.old, "issue", "ci", "--scope", "revoke", "--out", file := tmp_path / "ci.toml")
+        live = tomllib.loads(file.read_text())["token"]
+        site.old.stop("authority-0")
+        shutil.copytree(site.old.data("authority-0"), older := tmp_path / "older")
+        site.old.up()
+        token(site.old, "withdraw", "ci")
+        site.old.cut_power("authority-0")
+        site.old.wipe("authority-0", "mirror-0")  # a mirror that saw more would raise the alarm
+        shutil.copytree(older, site.old.data("authority-0"))
+        site.old.up()
+        assert site.old.get("authority-0", "/v1/whoami", live)[0] == 200
+        if command == "resend":
+            admin(site.new, "resend", code=1)
+        else:
+            token(site.new, "withdraw", "ci")
+        eventually(lambda: site.old.get("authority-0", "/v1/whoami", live)[0] == 401)

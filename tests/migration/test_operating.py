@@ -22,8 +22,8 @@ def test_roots_and_webhooks_can_change_after_a_restore_from_before_a_new_key(
         admin(old, "rotate-key", A)
         old.wipe(A, M)
         new.keel("restore", tmp_path / "backup", *config, f"--without={M}")
-        new.keel("up", "--dir", new.folder, code=None)
-        admin(new, "resend", "--timeout", "60", code=None)
+        new.start(A, M, wait=False)  # they serve only once the authority has the new root
+        admin(new, "resend", "--timeout", "120", code=None)
         admin(new, "renew-root", "--timeout", "60")
         new.revoke(f"sha256:{'4' * 64}")
         eventually(lambda: "4" * 64 in str(receiver.messages()), 120)

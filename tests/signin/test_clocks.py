@@ -41,6 +41,14 @@ def test_a_machine_whose_clock_is_ahead_uses_its_sign_in(company, tmp_path):
     company.keel("publish", wheel(tmp_path, "colors"))
 
 
+def test_a_sign_in_lasts_when_a_slow_clock_is_put_right(company, tmp_path):
+    clock = WrongClock(company.cluster, "slow", -7200)
+    company.cluster.prefixes[company.home / "keel"] = company.cluster.prefixes["slow"]
+    company.job()
+    clock.set(0)
+    company.keel("publish", wheel(tmp_path, "colors", "7.0"))
+
+
 def test_a_logout_ends_earlier_sign_ins_too(company):
     tokens = [company.job() and saved_token(company) for _ in range(2)]
     becomes(company, tokens[0], 200)

@@ -1,6 +1,6 @@
 """Telling what a person has overruled of an advisory from what its record has come to name."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import cache
 from typing import Any
 
@@ -12,9 +12,16 @@ MAX_COMPARISONS = 100_000  # beyond which only what is unchanged stays overruled
 
 
 def split(
-    ended: Hold, versions: tuple[str, ...], ranges: tuple[Range, ...], order: Order
+    ended: Hold,
+    versions: tuple[str, ...],
+    ranges: tuple[Range, ...],
+    order: Order,
+    held: Container[str],
 ) -> tuple[Scope, Scope]:
-    """What an ended hold had of these, and the rest. Whatever is in doubt belongs to the rest."""
+    """What an ended hold had of these, and the rest. Whatever is in doubt belongs to the rest.
+
+    So does a version that is `held` already: the range may have got its end only with that.
+    """
     shown = {*ended.versions, *ended.ranges}
     if not shown and EVERYTHING in ranges:  # format 2 did not keep the versions
         return (versions, ranges), ((), ())
@@ -27,7 +34,7 @@ def split(
         old_ranges += [inside for inside, _ in parts if inside]
         new_ranges = [it for _, outside in parts for it in outside]
         if span.end:  # in a range without an end, a version may be newer than the decision
-            new_versions = [it for it in new_versions if not _has(span, it, order)]
+            new_versions = [it for it in new_versions if it in held or not _has(span, it, order)]
     rest = set(new_versions)
     old = tuple(it for it in versions if it not in rest), tuple(dict.fromkeys(old_ranges))
     return old, (tuple(new_versions), tuple(new_ranges))

@@ -64,7 +64,8 @@ def login(
                 )
             else:
                 grant = await asker.by_browser(_open)
-        return Login(1, asker.token, grant.expires + asker.ahead, replicas, config.intakes), grant
+        ends = grant.expires + max(asker.ahead, 0)  # a slow clock may be put right before that
+        return Login(1, asker.token, ends, replicas, config.intakes), grant
 
     saved, grant = run_with_client(sign_in, timeout)
     names = [*grant.names, *(f"{it}*" for it in grant.prefixes)]

@@ -75,9 +75,10 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
     """
     deployment = Deployment(folder)
     known = {grant.name for grant in deployment.record.grants.values() if grant.scopes}
-    if not yes and (name in known or name.startswith(LOGIN_KINDS)):
+    on_terminal = sys.stdin and sys.stdin.isatty()  # the authority may know more names
+    if not yes and (on_terminal or name in known or name.startswith(LOGIN_KINDS)):
         note(_told(name, asyncio.run(last_days_use(deployment.client_config(admin=True), name))))
-        if sys.stdin and sys.stdin.isatty():
+        if on_terminal:
             confirm("Withdraw it?", "nothing was withdrawn")
     with operating(folder, None, timeout) as operator:
         operator.withdraw_token(name)

@@ -28,6 +28,7 @@ from keelmirror.wire.http import Caller, clock_ahead
 from keelmirror.wire.members import ROSTER, Roster, RosterAsk, SignedRoster
 from keelmirror.wire.messages import decode
 from keelmirror.wire.replicas import REPLICAS, ReplicaList
+from keelmirror.wire.writes import LEADER
 
 RETRY_SECONDS = 0.1
 REFRESH_SECONDS = 1
@@ -206,9 +207,11 @@ class Poll:
                 said = decode(await read_whole(reply, ANSWER_BYTES, self._patience), ReplicaList)
                 self._behind = max(self._behind, -clock_ahead(reply.headers.get("date")))
         except HttpError as error:
-            if error.status == 404:
-                return Roster()
-            raise
+            if error.status != 404:
+                raise
+            if not await self._could_lead(url):
+                raise BadAnswer("it is no replica") from None
+            return Roster()  # of a release that has no list
         if not said.key:
             raise BadAnswer("it is no replica")  # such as a mirror at one's former address
         listed = {name: at for at, name in said.peers}
@@ -216,6 +219,14 @@ class Poll:
             return Roster()
         replicas = (it for it in self._config.authorities if it.name in listed)
         return Roster(moves={it.name: (it.url, listed[it.name]) for it in replicas})
+
+    async def _could_lead(self, url: str) -> bool:
+        """One of any release says whether it leads. A signer or an intake node does not."""
+        try:
+            await self._caller.read(url, LEADER, patience=self._patience)
+        except HttpError as error:
+            return error.status != 404
+        return True
 
     async def _ask_mirror(self, url: str) -> None:
         from keelmirror.node.proved_settings import proved_settings  # seldom needed

@@ -50,7 +50,7 @@ from keelmirror.wire.messages import Status
 from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, SignOut
 
 STOCK_POLLS = 10
-_RULES = SIGN_IN_SETTING, SECOND_PERSON_SETTING
+_REPLACED_WHOLE = SIGN_IN_SETTING, SECOND_PERSON_SETTING, SIGNERS_SETTING, MOVES_SETTING
 _TOO_OLD: dict[str, bytes] = {}
 
 
@@ -127,6 +127,7 @@ class Operator:
 
     def remove_mirror(self, name: str) -> None:
         self._commit([*self._remove(name, "mirror"), self._listed("mirror", MIRRORS_SETTING)])
+        self._withdraw_remaining(f"node:{name}")
 
     def add_signers(self, nodes: Sequence[Node]) -> list[Node]:
         added, topology = [node.checked() for node in nodes], self.record.topology
@@ -211,25 +212,27 @@ class Operator:
         if name.startswith(LOGIN_KINDS):
             self._send([SignOut(name=name)])
             return
-        if name not in {grant.name for grant in self.record.grants.values()}:
-            raise KeelError(f"no token is named {name!r}: see `keel token list`")
         if name in self.record.tokens:
             # `finish` withdraws the old one afterwards, so that a token can always write.
             self._commit([self._issue(name, roles.get(name, name))])
         elif ops := self._withdraw(name):
             self._commit(ops)
-        if ops := self._withdraw_unknown(name):
-            self._commit(ops)
+        self._withdraw_remaining(name)
+        if name not in {grant.name for grant in self.record.grants.values()}:
+            raise KeelError(f"no token is named {name!r}: see `keel token list`")
 
-    def _withdraw_unknown(self, name: str) -> list[Set]:
-        """Tokens of that name which a later copy of the folder has issued."""
-        saved = asyncio.run(self._settings(if_unknown={}, path=TOKENS))
-        grants = {it: msgspec.json.decode(saved[it], type=Grant) for it in saved}
-        return [
-            self._grant(identity, Grant(name, ()))
-            for identity, grant in grants.items()
-            if grant.name == name and grant.scopes and identity not in self.record.grants
-        ]
+    def _withdraw_remaining(self, name: str) -> None:
+        """Those that a later copy of the folder has issued, or that a restore has revived."""
+        saved = asyncio.run(self._settings(if_unknown=_TOO_OLD, path=TOKENS))
+        if saved is _TOO_OLD:  # it does not say which it has, so all known ones are sent again
+            live = {it for it, grant in self.record.grants.items() if grant.name == name}
+        else:
+            grants = {it: msgspec.json.decode(saved[it], type=Grant) for it in saved}
+            live = {it for it, grant in grants.items() if grant.name == name and grant.scopes}
+        if name in self.record.tokens:
+            live.discard(token_id(self.record.tokens[name]))
+        if live:
+            self._commit([self._grant(it, Grant(name, ())) for it in sorted(live)])
 
     def set_sign_in(self, policy: SignInPolicy) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SIGN_IN_SETTING, msgspec.json.encode(policy))])
@@ -263,14 +266,15 @@ class Operator:
 
     def _end_change(self, first_try: bool) -> None:
         try:
-            if not first_try and any(op.name in _RULES for op in self.record.unsent):
+            whole = {op.name for op in self.record.unsent}.intersection(_REPLACED_WHOLE)
+            if whole and not first_try:
                 theirs = asyncio.run(self._settings(if_unknown={}))
-                if names := overtaken(self.record.unsent, theirs):
+                if names := whole.intersection(overtaken(self.record.unsent, theirs)):
                     raise Rejected(f"the authority has a later {', '.join(names)} than this folder")
             if not first_try:
                 self._check_replacements()
             if any(map(is_list, self.record.unsent)):
-                merge_lists(self.deployment, asyncio.run(self._settings(if_unknown={})))
+                merge_lists(self.deployment, asyncio.run(self._settings(if_unknown={})), first_try)
             self._send(self.record.unsent)
         except Rejected as error:
             # A token that has since been refused says nothing about the fate of an earlier try.
@@ -308,14 +312,16 @@ class Operator:
         roots = [op for op in self.record.sent if op.group == TUF_SETTINGS]
         if roots:  # together, since the replicas' keys of all but the last may be gone
             self._send(roots)
-        if asyncio.run(self._settings(if_unknown=_TOO_OLD)) is _TOO_OLD:
-            raise Rejected(
-                "the leader runs 0.3.0 or earlier, which would revive a withdrawn token, so"
-                " only the roots were sent\nnext: upgrade the replicas, and run this again"
-            )
         tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
-        for start in range(0, len(tokens), ENTRY_FILES):  # the leader keeps any withdrawal
+        if too_old := asyncio.run(self._settings(if_unknown=_TOO_OLD)) is _TOO_OLD:
+            tokens = [op for op in tokens if not msgspec.json.decode(op.value, type=Grant).scopes]
+        for start in range(0, len(tokens), ENTRY_FILES):  # a later leader keeps any withdrawal
             self._send(tokens[start : start + ENTRY_FILES])
+        if too_old:
+            raise Rejected(
+                "the leader runs 0.3.0 or earlier, which would revive a withdrawn token, so only"
+                " roots and withdrawals were sent\nnext: upgrade the replicas, and run this again"
+            )
         if not (others := [op for op in self.record.sent if op.group == CLUSTER_SETTINGS]):
             return []
         ops, kept = due(others, asyncio.run(self._settings()))

@@ -93,7 +93,8 @@ class DigestLearner:
         return retry.when < time.monotonic() or retry.version != self._waiting[project]
 
     async def _attempt(self, project: Target) -> None:
-        version, pause = self._waiting[project], self._retries.pop(project, _Retry()).pause
+        version, retry = self._waiting[project], self._retries.pop(project, _Retry())
+        pause = (retry if retry.version == version else _Retry()).pause
         try:
             if await self._learn(project, _lacks_digest) and self._waiting[project] == version:
                 del self._waiting[project]
@@ -125,23 +126,28 @@ class DigestLearner:
             failure = error
         remotes = list(filter(is_lacking, remotes))
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
+        remotes.sort(key=lambda it: it.filename in lacking and bool(lacking[it.filename].digest))
         disputed = {name: it for name, it in lacking.items() if it.disputed}
         for remote in remotes[FILES_A_TURN:]:
             disputed.pop(remote.filename, None)
+        learned = False
         for remote in remotes[:FILES_A_TURN]:
             try:
                 entry = await _hashed(registry, remote, remote.filename in disputed)
                 old = disputed.pop(remote.filename, None)
                 await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})
+                learned = True
                 if old and old.state is State.REVOKED and old.digest not in (b"", entry.digest):
                     self._alert_of_false_hash(old)
             except KeelError as error:
                 failure = error
         if stated := [_as_stated(it) for it in disputed.values() if not it.digest]:
             await self._save(registry, stated, {})
+        if len(remotes) > FILES_A_TURN and (learned or stated):
+            return False  # the rest does not wait for the files that failed
         if failure or disputed:  # a file that is not listed now may be again
             raise failure or KeelError(f"upstream does not list {min(disputed)}")
-        return len(remotes) <= FILES_A_TURN
+        return True
 
     def _alert_of_false_hash(self, file: Entry) -> None:
         name, bytes_ = Target.of(file), Target(digest=file.digest)

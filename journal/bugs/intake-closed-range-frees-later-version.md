@@ -1,0 +1,11 @@
+# intake-closed-range-frees-later-version
+
+- **Found by:** an independent tester of the fixes to writes, sign-in and the operator's commands
+- **How it showed:** A record with an open range was overruled. It then listed a new version and got an end. That
+  version was held, and installed again once the record was next modified.
+- **Cause:** The fix of intake-narrowing-undoes-overruling narrows the ended hold to the new range. The next application
+  saw a range with an end, in which a listed version counts as overruled.
+- **Fix:** A version that the advisory holds by name stays held. In 10,000 random histories of four changes, in four
+  ecosystems, no second application then changed what was held.
+- **Test:** tests/authority/test_overruling.py::test_a_changed_range_holds_only_what_is_new
+- **Cost:** None known.
