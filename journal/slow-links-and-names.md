@@ -21,7 +21,9 @@ A liar that sends just over 1 KiB a second, with no good mirror in reach, can no
 ## What each retry costs a fleet
 
 - **Busy mirrors.** Asking all of them before a refusal would be 120 handshakes from each of 40,000 machines, at the worst moment. An overloaded mirror that is alive
-  answers within 8 s, if only with 503, and one such answer keeps the old ration. Only total silence widens it, to 12 mirrors in the timeout, all marked as late.
+  answers within 8 s, if only with 503, and one such answer keeps the old ration. Only total silence widens it, to about 7 mirrors in the timeout, all marked as late.
+  It was 12 at first, on top of those whose hints came too late. `test_waiting_for_an_overloaded_fleet_opens_few_connections`, which allows 20, then failed on a busy
+  machine. Twelve copies of it on one core tried 18 to 29 mirrors, 9 to 12 without any widening, and 13 or 14 now that all busy ones that were tried count.
 - **A slow owner** (since [replaced](slow-and-partial-reach.md#a-trickle-may-be-the-link)). The retry is a mirror's, once for each file. Small files go to one more source and no further, since each source sends everything, and the slow link may be the asker's own.
   Large files go on from their last byte, and the fastest of the slow sources then gets the rest.
   Going by the pace alone took tiny files on a busy machine for a trickle: in one run the replica sent 915 blobs for 200, though the load alone may explain that. So the rest must also look like taking over 15 s.

@@ -25,7 +25,7 @@ FIRST_PLACES = 4  # may be asked at once, and after them one more each second
 # An answer this soon shows that its mirror is not overloaded. One that is behind waits a second.
 PROMPT = 1.5
 BUSY_SECONDS = 10  # before one more overloaded mirror is tried
-SILENT_BUSY_SHARE = 1 / 15  # of the timeout, for the same, once it is late and none has answered
+SILENT_BUSY_SHARE = 1 / 7  # of the timeout, for the same, once it is late and none has answered
 TRIES_OF_A_STEP = 4  # whose bytes put the timeout off
 SURVEY_SHARE = 0.3  # of the timeout without progress, after which all mirrors are asked for hints
 LATE_SHARE = 0.4  # and after which all places are tried
@@ -199,7 +199,8 @@ class Race:
         # Waiting costs a busy mirror nothing, but a connection to another does.
         waiting = {attempt.place for attempt in self._running.values()}
         waiting.update(place for place, error in self._results.items() if _retry_after(error))
-        if len(survey.busy & waiting) <= self._busy_turns(now):
+        turns = (now - self._started) // BUSY_SECONDS
+        if len(survey.busy & waiting) <= turns or self._is_one_more_due(now, turns):
             spared.difference_update([place for place in untried if place in survey.busy][:1])
         self._untried = [place for place in untried if place not in spared]
         self._spared = [place for place in untried if place in spared]
@@ -208,13 +209,16 @@ class Race:
         # An attempt that is known to be in vain is no reason to wait with the next.
         self._wanted |= known and all(it.place in self._futile for it in self._running.values())
 
-    def _busy_turns(self, now: float) -> float:
-        """One that is overloaded but alive answers within its 8 s, if only to say so."""
-        turns = (now - self._started) // BUSY_SECONDS
+    def _is_one_more_due(self, now: float, turns: float) -> bool:
+        """One that is overloaded but alive answers within its 8 s, if only to say so.
+
+        All busy ones that were ever tried count, also those whose hint came too late to spare them.
+        """
         if self._answers() or any(attempt.stream for attempt in self._running.values()):
-            return turns
+            return False
         late = now - self._progressed - LATE_SHARE * self._timeout
-        return turns + max(0, late // (SILENT_BUSY_SHARE * self._timeout))
+        tried = len(self._survey.busy.intersection(self._tries))
+        return late > 0 and tried <= turns + late // (SILENT_BUSY_SHARE * self._timeout)
 
     def _spent(self, now: float) -> bool:
         running = [
