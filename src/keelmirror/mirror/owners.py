@@ -58,7 +58,7 @@ class Owners:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._setting: bytes | None = None
-        self.feeder = ""  # the peer that brought the newest beat, while that is recent
+        self.feeder = ""  # the peer that brought the newest beat, while cut off
         self._arrange(config.mirrors)
 
     def follow(self, view: View) -> None:

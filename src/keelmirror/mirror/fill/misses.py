@@ -78,6 +78,7 @@ class SmallMisses:
         # A direct request never joins one that may be waiting for the very peer that sent it.
         self._waiting: dict[bool, dict[bytes, list[Inbox]]] = {False: {}, True: {}}
         self._lanes: dict[tuple[Source, bool], RequestQueues] = {}
+        self._trial: asyncio.Task[None] | None = None
 
     async def fetch(self, digests: list[bytes], direct: bool) -> AsyncGenerator[list[Arrival]]:
         inbox: Inbox = asyncio.Queue()
@@ -112,9 +113,12 @@ class SmallMisses:
             lanes = self._lanes_to(source, first=not step)
             work = self._tasks.start(lanes.order(digests, pending, lambda got: end(got, got)))
             watch = partial(self._neighbours.until_stalled, source.url, work, lambda: len(left()))
-            while await watch(lambda: self._neighbours.received[source.url]):
-                if rival := self._neighbours.rival_of(source.url):
-                    self._tasks.start(self._try(rival, left()[::-1], lambda got: end(got, got)))
+            while await watch(None if step else lambda: self._neighbours.received[source.url]):
+                # One at a time, since each takes a connection beside the lanes.
+                is_free = not self._trial or self._trial.done()
+                if is_free and (rival := self._neighbours.rival_of(source.url)):
+                    trial = self._try(rival, left()[::-1], lambda got: end(got, got))
+                    self._trial = self._tasks.start(trial)
                     await watch(None)
                     break
             # After a stall the next owner goes straight to a replica, or it would stall there too.

@@ -249,7 +249,9 @@ class Follower:
         return asyncio.get_running_loop().time() - self._last_beat
 
     def _got(self, url: str, beat: Beat) -> None:
-        self._ranks.feeder = "" if url in self._ranks.replicas else url
+        # Only if the replicas are out of reach: in an overload, the relays would get all requests.
+        cut_off = asyncio.get_running_loop().time() - max(self._heard) > self._patience
+        self._ranks.feeder = url if cut_off and url not in self._ranks.replicas else ""
         self._last_beat = asyncio.get_running_loop().time()
         self._on_beat(beat)
 
