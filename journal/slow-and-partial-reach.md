@@ -24,7 +24,7 @@ A busy machine could do the same, so the test now runs on simulated time.
 
 A hop count for bytes and the time would fan out: four last resorts at each of three hops, from every mirror, in every outage. But a mirror that has fresh beats
 knows one peer that is nearer to the replicas: the one that brought its newest. That peer had the beat earlier, so these steps form no circle. No message changes,
-and a mirror of 0.3.0 merely ends the chain. Four periods after the last beat nothing is passed on.
+and a mirror of 0.3.0 merely ends the chain. It is used only while neither the mirror nor its relays reach a replica, and for four periods after the last beat.
 
 Feeds still try silent sources for 7.5 s each. Probes already ran beside them twice a second, so they were widened instead.
 
@@ -38,6 +38,34 @@ Feeds still try silent sources for 7.5 s each. Probes already ran beside them tw
   It now corrects that note by the monotonic clock.
 
 The last two were found by reading, and shown only in `tests/agent/test_clock_steps.py`.
+
+## Recovery after an outage of 110 s
+
+`python -m bench generate steady DIR --seconds 190 --versions 5000 --clients 600 --mirrors 120 --files-per-s 300 --publishes-per-s 0.2 --revocations-per-s 0.05 --faults none`,
+with three of five replicas killed from 20 to 130 s, and replayed with `--no-probe`. Everything ran on six cores of a shared machine, without TLS.
+The nodes alone took about 70% of those cores, and the harness called itself saturated in every run. The rows are in the order of the runs.
+
+| Code | Writes are saved again after, s | Installs that failed, of those begun from 10 s after that | Their median wait, s | Mirrors' CPU, s |
+|---|---|---|---|---|
+| 0.3.0 | 3.6 | 0 of 103 | 0.15 | 566 |
+| `4648146`, before this entry's fixes | 6.5 | 0 of 97 | 0.16 | 597 |
+| `0ef2774`, with them | 24.7 | 27 of 46 | 134 | 1,502 |
+| 0.3.0 | 1.7 | 0 of 106 | 0.11 | 494 |
+| `0ef2774` | 2.7 | 0 of 104 | 0.19 | 796 |
+| With both limited, as below | 4.3 | 20 of 101 | 34 | 804 |
+
+**With 120 mirrors on six cores, the new code did worse.** Both runs of `0ef2774` overloaded the cores while their empty caches filled, as the outage began,
+and the first never came out of it. We suspected the feeding peer and the trials, and limited both. The last run then got through the start and the outage, and was
+overloaded from 28 s after the replicas' return. The cause was not found. Other work ran on the machine, and differed between runs.
+
+To give both the same noise, 0.3.0 and the last code then ran side by side, once, with 36 mirrors, 300 clients and 200 files a second each, for 165 s:
+
+| Code | Writes again after, s | Failed installs | Median wait, s | Mirrors' CPU, s |
+|---|---|---|---|---|
+| 0.3.0 | 2.2 | 0 of 20 | 0.10 | 160 |
+| The last | 4.2 | 0 of 16 | 0.10 | 187 |
+
+With cores to spare both recover. Mirrors take 17% more CPU, which may be what tips the crowded runs, and was not traced. The run needs repeating on more machines.
 
 ## Still open
 
