@@ -55,8 +55,12 @@ it never knew. One that has no webhooks does not seal later ones for a new key, 
 | **Note the stores that were added later, and ask the leader only if no other stays** | One more file in the folder |
 
 The leader calls a store filled once it has audited it and copied what it lacked. What only another store's outage prevents does not
-count, or a store that is lost for good could never be dropped. Adding is never refused, so there is always a way back. Left open: a first
-store counts as filled even if it has been down for long, which matters only with three or more.
+count, or a store that is lost for good could never be dropped. Adding is never refused, so there is always a way back.
+
+That still trusted the folder. An older copy, or a first store of three that had been down, left 10 of 10 later files unavailable.
+Now the replicas are always asked. The leader must confirm a store that stays if the change drops one that works, or one that the folder
+does not know. Asking that for every drop was rejected by reading: a store that refuses writes and lacks files keeps all others from
+counting as filled, and could then never be replaced. Left open: with all replicas down, or on 0.3.0, only the folder is asked.
 
 An older copy of the folder could also add a mirror at a listed mirror's address, since only names were compared. That is now rejected.
 

@@ -1,6 +1,7 @@
 """Setting stores up, moving a cluster to them, and backups."""
 
 import tomllib
+from types import SimpleNamespace
 
 import pytest
 import tomli_w
@@ -79,6 +80,45 @@ def test_the_last_store_with_the_files_stays_until_another_has_them(server, clus
     set_stores(second, third)
     eventually(lambda: set_stores(third, fourth, code=None).returncode == 0, 180)
     assert all(third.read(item.entry.digest) == item.content for item in ITEMS)
+
+
+@pytest.mark.parametrize("had_stores", [False, True])
+def test_an_older_folder_drops_no_stores_that_it_never_knew(
+    server, make_cluster, tmp_path, had_stores
+):
+    def set_stores(*buckets, code=0):
+        return admin(cluster, "set-stores", stores_file(tmp_path, buckets), code=code)
+
+    first, second, third, fourth, fifth = buckets_on([server] * 5)
+    cluster = make_cluster(mirrors=1, max_age=18)
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    if had_stores:
+        set_stores(first, second)
+        older = record.read_bytes()
+        settled(cluster)
+        set_stores(second, third)
+        settled(cluster)
+    set_stores(third, fourth)
+    publish(cluster, ITEMS)
+    offloaded(cluster, ITEMS)
+    settled(cluster)
+    record.write_bytes(older)
+    (cluster.folder / "new-stores.json").unlink(missing_ok=True)
+    assert "region-2, region-3" in set_stores(first, second, code=1).stderr
+    set_stores(fourth, fifth)
+    for item in ITEMS:
+        arrives(fifth, item)
+
+
+def test_a_first_store_that_has_missed_files_does_not_stay_alone(server, cluster_with, tmp_path):
+    first, second, third, fourth = buckets_on([server] * 4)
+    shut = SimpleNamespace(table=first.table | {"secret-key": "wrong"})
+    cluster = cluster_with([shut, second, third])
+    publish(cluster, ITEMS)
+    offloaded(cluster, ITEMS)
+    refused = admin(cluster, "set-stores", stores_file(tmp_path, [first, fourth]), code=1)
+    assert "has every file yet" in refused.stderr
+    admin(cluster, "set-stores", stores_file(tmp_path, [second, third]))
 
 
 def test_a_replica_that_does_not_know_of_the_stores_yet_gets_every_file(server, cluster_with):
@@ -217,8 +257,8 @@ def test_a_stores_certificate_is_checked(make_cluster, tmp_path):
 @pytest.mark.parametrize("with_stores", [False, True])
 def test_deploy_gives_stores_to_replicas_or_says_what_a_region_would_cost(tmp_path, with_stores):
     nodes = [
-        {"role": role, "name": role, "url": f"https://{role}.example.com", "region": region}
-        for role, region in (("authority", "eu"), ("mirror", "us"))
+        {"role": role, "name": role, "url": f"https://127.0.0.1:{port}", "region": region}
+        for role, port, region in (("authority", 9, "eu"), ("mirror", 10, "us"))
     ]
     topology = tmp_path / "topology.toml"
     topology.write_text(tomli_w.dumps({"node": nodes, "store": tables() * with_stores}))

@@ -1,6 +1,7 @@
 """Keeping, through any change of the object stores, one that has the files."""
 
 import asyncio
+import time
 from pathlib import Path
 from typing import Literal
 
@@ -14,6 +15,7 @@ from keelmirror.wire.messages import Status
 
 NEW_STORES = "new-stores.json"
 ASK_SECONDS = 10
+AUDIT_SECONDS = 60
 Stores = tuple[StoreConfig, ...]
 
 
@@ -25,27 +27,35 @@ class _NewStores(msgspec.Struct):
 def check_change(folder: Path, admin: ClientConfig, old: Stores, new: Stores) -> None:
     """Raises if the files could be in no store that stays. Notes the stores that are added.
 
-    The first stores count as filled, since the replicas keep what those lack.
+    The folder may be an older copy, and a store may have missed files in an outage. So the folder
+    alone decides only about stores that it knows and that the leader, if any, cannot use.
     """
     before, after = ({it.place_id for it in stores} for stores in (old, new))
     unfilled = _read(path := folder / NEW_STORES)
-    if not before or before == after:
-        return
-    if not before & after:
-        raise KeelError(
-            "the files are only in the present stores: keep one of them, until"
-            " `keel status` says that the new ones are up to date"
+    replicas, leader = _ask(admin)
+    used = {place: name for it in replicas for place, name in _names(it).items()}
+    doubted = before - after and before & after <= unfilled
+    if doubted or used.keys() - before - after or _usable(leader) - after:
+        if not (filled := _filled(admin, leader, after)):
+            raise KeelError(_why_not(used or {it.place_id: it.name for it in old}, after))
+        unfilled -= filled
+    # The first stores count as filled, since the replicas keep what those lack.
+    added = {place for known in (before, set(used)) if known for place in after - known}
+    if added or path.exists():
+        replace_file(path, msgspec.json.encode(_NewStores(1, unfilled | added)))
+
+
+def _why_not(present: dict[str, str], after: set[str]) -> str:
+    if not (staying := ", ".join(name for place, name in present.items() if place in after)):
+        return (
+            f"the files are only in the present stores ({', '.join(present.values())}): keep one"
+            " of them, until `keel status` says that the new ones are up to date"
         )
-    if before - after and before & after <= unfilled:
-        unfilled -= _filled(admin)
-        if before & after <= unfilled:
-            staying = ", ".join(it.name for it in old if it.place_id in after)
-            raise KeelError(
-                f"no leader confirms that {staying} has every file yet, so nothing was changed"
-                "\nnext: run this again once `keel status` says that the stores are up to date."
-                " Stores can be added meanwhile"
-            )
-    replace_file(path, msgspec.json.encode(_NewStores(1, unfilled | (after - before))))
+    return (
+        f"no leader confirms that {staying} has every file yet, so nothing was changed"
+        "\nnext: run this again once `keel status` says that the stores are up to date."
+        " Stores can be added meanwhile"
+    )
 
 
 def _read(path: Path) -> set[str]:
@@ -57,8 +67,29 @@ def _read(path: Path) -> set[str]:
         raise KeelError(f"{path}: {error}") from None
 
 
-def _filled(admin: ClientConfig) -> set[str]:
+def _ask(admin: ClientConfig) -> tuple[list[Status], Status | None]:
+    """The replicas that answer, and their leader."""
     urls = [peer.url for peer in admin.authorities]
     known = [it for it in asyncio.run(ask_all(admin, urls, ASK_SECONDS)) if isinstance(it, Status)]
     leader = leader_of(known, len(urls))
-    return {place for it in known if it.name == leader for place in it.filled}
+    return known, next((it for it in known if it.name == leader), None)
+
+
+def _names(replica: Status) -> dict[str, str]:
+    """By place. A replica of 0.3.0 names no places."""
+    return dict(zip(replica.places, replica.stores, strict=False))
+
+
+def _usable(leader: Status | None) -> set[str]:
+    return {at for at, name in _names(leader).items() if leader.stores[name]} if leader else set()
+
+
+def _filled(admin: ClientConfig, leader: Status | None, places: set[str]) -> set[str]:
+    """Those that have every file. It waits a while for the audit that follows each election."""
+    deadline = time.monotonic() + AUDIT_SECONDS
+    while leader and _usable(leader) & places and time.monotonic() < deadline:
+        if filled := places.intersection(leader.filled):
+            return filled
+        time.sleep(0.5)
+        leader = _ask(admin)[1]
+    return set()
