@@ -101,6 +101,10 @@ of the catalog, until it was saved.
 ## When an overruled range changes
 
 Ranges were compared for equality, so a narrower one counted as new. Each new range is now cut by the overruled ones, and only the
-rest is held. Doubt holds: a bound that cannot be compared, a record that comes to name every version, and a version that is newly listed in a range
-without an end, which may be a release from after the decision. No range can start just after a version, so the inclusive end of an
+rest is held. Doubt holds: a bound that cannot be compared, a record that comes to name every version, and a version that is newly listed,
+which may be a release from after the decision. No range can start just after a version, so the inclusive end of an
 overruled range is held again if the range grows past it.
+
+At first a version that was newly listed inside an overruled range with an end stayed free. That failed twice, since the ended hold
+narrows with its record, and so cannot tell an end that the person saw from a later one. Keeping the open range would free what a range
+grows back over, and noting the difference takes a new field in every hold. So every newly listed version is held, as in 0.3.0.

@@ -11,3 +11,5 @@
   Moves have no test.
 - **Cost:** If another copy of the folder has changed that list meanwhile, a change that was never saved must be started
   again. A leader of 0.3.0 tells no dates, so it still gets the change.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

@@ -8,3 +8,5 @@
 - **Fix:** Such a node has a vote only if it has `/v1/leader`, as a replica of every release does.
 - **Test:** tests/cluster/test_write_tokens.py::test_a_signer_at_a_replicas_address_has_no_vote
 - **Cost:** One more request to a replica from before 0.3.0.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

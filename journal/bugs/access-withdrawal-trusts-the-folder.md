@@ -13,3 +13,5 @@
   ::test_it_withdraws_the_token_of_a_mirror_that_was_added_again;
   tests/migration/test_moved_replica.py::test_a_withdrawal_that_the_catalog_lacks_is_sent_again
 - **Cost:** It takes a leader to say that no token has some name.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  `remove-mirror` from an older folder ended the token of a mirror that had been added again. Nothing was found.

@@ -13,3 +13,6 @@
   without the fix: the first needs its field, and the old code won the race in the one run of the second. A script of six
   such starts failed before the fix and passes with it.
 - **Cost:** One more field in a message. 0.3.0 ignores it, so its replicas can still win the race.
+- **Attempt to break it:** An independent tester killed all three replicas 12 times under revocations, during a
+  rolling upgrade from 0.3.0. Each time only the leader kept its marker, and every other time it lost its disk. No
+  false alarm came, and all three served again.

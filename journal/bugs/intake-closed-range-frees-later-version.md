@@ -7,5 +7,8 @@
   saw a range with an end, in which a listed version counts as overruled.
 - **Fix:** A version that the advisory holds by name stays held. In 10,000 random histories of four changes, in four
   ecosystems, no second application then changed what was held.
+  That rule has since given way to a wider one, which holds every newly listed version.
 - **Test:** tests/authority/test_overruling.py::test_a_changed_range_holds_only_what_is_new
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester made the two edits of the record one after the other, and found
+  [intake-range-closed-first-frees-later-version](intake-range-closed-first-frees-later-version.md).

@@ -10,3 +10,5 @@
 - **Test:** tests/intake/test_import_again.py::test_a_tag_leaves_a_version_that_the_old_registry_has_unpublished
 - **Cost:** A tag that was set here can move up. It still stays on an unpublished version if the old registry's tag goes
   down.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

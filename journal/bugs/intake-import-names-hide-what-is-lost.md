@@ -10,3 +10,5 @@
 - **Test:** tests/intake/test_import_again.py::test_with_names_what_is_lost_of_those_projects_is_named and
   ::test_links_and_other_archives_are_named_and_by_products_are_not
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

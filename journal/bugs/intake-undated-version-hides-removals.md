@@ -9,3 +9,5 @@
   saved, and makes a first listing unavailable rather than short.
 - **Test:** tests/intake/test_addressed.py::test_a_version_that_cannot_be_dated_hides_no_removal
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

@@ -11,3 +11,5 @@
 - **Test:** tests/intake/test_stated_digests.py::test_a_deleted_file_delays_the_check_of_no_other. The order and the
   fresh start have no test of their own.
 - **Cost:** A few more requests for a deleted file whenever another of its project is stopped.
+- **Attempt to break it:** An independent tester ran the reproduction, which passes, and read the change.
+  Nothing was found.

@@ -7,3 +7,4 @@
 - **Test:** `tests/origin/test_operating.py::test_the_last_store_with_the_files_stays_until_another_has_them`
 - **Cost:** A new file in the operator's folder. Dropping the last of the first stores takes a running leader of this release.
 - **Attempt to break it:** An independent tester only read the change, and found nothing.
+  Another used an older folder, and three stores, and found [store-old-folder-drops-the-only-copies](store-old-folder-drops-the-only-copies.md).

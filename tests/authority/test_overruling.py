@@ -29,7 +29,7 @@ def held(offline):
         (Range("1", "2"), advise(Range("1.0.0", "1.2", True), Range("1.5", "2")), []),
         (Range("1", "2"), advise(Range("1", "2", True)), ["2"]),
         (Range("1", "2"), advise(Range("", "3")), ["0.5", "2", "2.5"]),
-        (Range("1", "2"), advise(versions=("1.2", "2")), ["2"]),
+        (Range("1", "2"), advise(versions=("1.2", "2")), ["1.2", "2"]),
         (Range("1", "2"), advise(EVERYTHING), VERSIONS),
         (Range("1"), advise(Range("1", "2")), []),
         (Range("1"), advise(Range("1"), versions=("2.5",)), ["2.5"]),
@@ -43,6 +43,14 @@ def test_a_changed_range_holds_only_what_is_new(offline, before, after, expected
     offline.write(overrule(PROJECT), after)
     assert held(offline) == expected
     assert not offline.write(after).leaves
+
+
+@pytest.mark.parametrize("ranges", [(), (Range("1", "2"),)])
+def test_a_version_that_is_listed_after_the_range_got_its_end_is_held(offline, ranges):
+    offline.write(*(Take(add("a", it).entry) for it in VERSIONS), advise(Range("1")))
+    offline.write(overrule(PROJECT), advise(Range("1", "2")))
+    offline.write(advise(*ranges, versions=("1.5",)))
+    assert held(offline) == ["1.5"]
 
 
 def test_no_change_of_ranges_frees_what_was_not_overruled():

@@ -1,6 +1,6 @@
 """Telling what a person has overruled of an advisory from what its record has come to name."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from functools import cache
 from typing import Any
 
@@ -12,15 +12,11 @@ MAX_COMPARISONS = 100_000  # beyond which only what is unchanged stays overruled
 
 
 def split(
-    ended: Hold,
-    versions: tuple[str, ...],
-    ranges: tuple[Range, ...],
-    order: Order,
-    held: Container[str],
+    ended: Hold, versions: tuple[str, ...], ranges: tuple[Range, ...], order: Order
 ) -> tuple[Scope, Scope]:
     """What an ended hold had of these, and the rest. Whatever is in doubt belongs to the rest.
 
-    So does a version that is `held` already: the range may have got its end only with that.
+    So does a newly listed version: a range around it may have got its end after the decision.
     """
     shown = {*ended.versions, *ended.ranges}
     if not shown and EVERYTHING in ranges:  # format 2 did not keep the versions
@@ -28,20 +24,13 @@ def split(
     old_ranges = [it for it in ranges if it in shown]
     new_ranges = [it for it in ranges if it not in shown]
     new_versions = [it for it in versions if it not in shown]
-    order, cost = cache(order), len(ended.ranges) * (len(new_ranges) + len(new_versions))
+    order, cost = cache(order), len(ended.ranges) * len(new_ranges)
     for span in ended.ranges if cost <= MAX_COMPARISONS else ():
         parts = [_cut(it, span, order) for it in new_ranges]
         old_ranges += [inside for inside, _ in parts if inside]
         new_ranges = [it for _, outside in parts for it in outside]
-        if span.end:  # in a range without an end, a version may be newer than the decision
-            new_versions = [it for it in new_versions if it in held or not _has(span, it, order)]
-    rest = set(new_versions)
-    old = tuple(it for it in versions if it not in rest), tuple(dict.fromkeys(old_ranges))
+    old = tuple(it for it in versions if it in shown), tuple(dict.fromkeys(old_ranges))
     return old, (tuple(new_versions), tuple(new_ranges))
-
-
-def _has(span: Range, version: str, order: Order) -> bool:
-    return bool(version) and not _cut(Range(version, version, True), span, order)[1]
 
 
 def _cut(new: Range, old: Range, order: Order) -> tuple[Range | None, list[Range]]:

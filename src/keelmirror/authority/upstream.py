@@ -218,10 +218,9 @@ def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:
     claimed = op.reserved or not (project.upstream or any(not hold.claimed for hold in old))
     versions, ranges = op.versions, (EVERYTHING,) if EVERYTHING in op.ranges else op.ranges
     order = ecosystem(project.ecosystem).version_order
-    held = {version for hold in active(old) for version in hold.versions}
     for hold in old:
         if hold.status is HoldStatus.ENDED:
-            still, (versions, ranges) = overruling.split(hold, versions, ranges, order, held)
+            still, (versions, ranges) = overruling.split(hold, versions, ranges, order)
             if any(still):
                 new.append(replace(hold, versions=still[0], ranges=still[1], claimed=claimed))
     if versions or ranges:
