@@ -49,6 +49,15 @@ next leased file. It is vetted a second time there. An interactive shell that is
   Without a lockfile both had always been open. The first is now refused as `NO_PROXY` is. For the second, refusing every own cache would
   have broken CI jobs that keep one, so that cache's index is read, as `keel check` reads it.
 
+## What a second tester found
+
+- **The same gaps in other words.** pnpm 10 has a `no-proxy` beside npm's `noproxy`, and three more commands resolve by a cache of their own.
+  A variable could outrank `no-proxy` in .npmrc but not in pnpm-workspace.yaml, and npm warns of each variable that it does not know. So it is refused.
+- **Both new guards refused valid work.** One read a tool's `--proxy` as the installer's. The other judged a whole cache, although a current
+  lockfile binds npm as `npm ci` does. The files' dates cannot tell that after a checkout, so the graph of `keel install` is asked.
+- **False leads.** A plain `pnpm dlx` seemed to run a revoked program, but an earlier case on that machine had put it in the cache past the agent.
+  Yarn's Plug'n'Play cannot come to point at the temporary cache of a full home, since keel gives it a cache in the project.
+
 ## What it does not cover
 
 - **run-library-path-hides-script-default stays open.** `${LD_LIBRARY_PATH:-DIR}` no longer gives DIR. `LD_PRELOAD` and `LD_AUDIT` would

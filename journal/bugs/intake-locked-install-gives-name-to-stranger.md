@@ -5,3 +5,4 @@
 - **Fix:** `keel run` asks for the move before it fetches ahead, and intake looks at the move first. See [the design](../vouching-for-namesakes.md#a-lockfile-moves-a-name-too).
 - **Test:** tests/intake/test_other_indexes.py::test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream. The second within intake has no test of its own.
 - **Cost:** an install from a lockfile first learns the upstreams, and proves the releases that it locks at a named one. Not measured.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

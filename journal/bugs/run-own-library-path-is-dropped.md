@@ -5,3 +5,4 @@
 - **Fix:** only that folder is taken out. See [the design](../pausing-at-the-loader.md).
 - **Test:** tests/installers/test_js_hooks.py::test_a_command_that_gets_the_users_own_settings_keeps_the_scripts_libraries
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

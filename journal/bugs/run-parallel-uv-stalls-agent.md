@@ -5,3 +5,4 @@
 - **Fix:** uv, Node and Python do not get that library when the agent starts them. See [the design](../pausing-at-the-loader.md).
 - **Test:** tests/installers/test_python_leftovers.py::test_the_uv_that_the_agent_asks_does_not_wait_for_the_agent. It looks at uv's environment; the stall itself was shown by a script.
 - **Cost:** none known.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

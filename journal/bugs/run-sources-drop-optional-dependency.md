@@ -5,3 +5,4 @@
 - **Fix:** it is refused only if pnpm's arguments, variables or files speak of a trust policy, or of a hook or plugin that could set one.
 - **Test:** tests/intake/test_sources_without_pages.py::test_a_pnpm_without_a_trust_policy_gets_its_optional_dependency_from_a_source
 - **Cost:** those files are read once for each connection that asks for the full form; not measured. With a trust policy, pnpm 10 still leaves such a dependency out.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -5,3 +5,4 @@
 - **Fix:** these two commands get it by `UV_CONFIG_FILE`. The others keep the option, since the variable would reach the programs that they run.
 - **Test:** tests/installers/test_uv_proxy.py::test_a_written_list_names_the_command_as_it_was_typed
 - **Cost:** the header lacks the user's own `--config-file`, if that file names a proxy.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

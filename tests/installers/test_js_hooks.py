@@ -14,6 +14,7 @@ from tests.support.paths import REASON
 from tests.support.pythons import BIN
 
 HEAP = "NODE_OPTIONS=--max-old-space-size=4096"
+SAYS = "#!/usr/bin/env node\nconsole.log('it ran', ...process.argv.slice(2))"
 
 
 @pytest.fixture
@@ -89,7 +90,10 @@ def test_one_without_the_preloaded_script_runs_and_removes_past_a_stopped_lockfi
         ("npm", "npm_config_noproxy=127.0.0.1 npm install"),
         ("npm", "npm exec --noproxy 127.0.0.1 -y NAME"),
         ("npm", "npm --proxy http://127.0.0.1:9 install --fetch-retries=0"),
+        ("npm", "npx --fetch-retries 0 --noproxy 127.0.0.1 -y NAME"),
         ("pnpm10", "npm_config_noproxy=127.0.0.1 pnpm install"),
+        ("pnpm10", "npm_config_no_proxy=127.0.0.1 pnpm dlx NAME"),
+        ("pnpm10", "pnpm --config.noproxy=127.0.0.1 dlx NAME"),
     ],
     indirect=["js"],
 )
@@ -122,6 +126,72 @@ def test_an_npm_without_the_preloaded_script_takes_nothing_stopped_from_its_own_
     result = past_the_shim(js, line, code=None)
     assert "ended 0" not in result.stdout and REASON in result.stderr
     assert not (js.project / "node_modules").exists()
+
+
+@pytest.mark.parametrize("js", ["pnpm10"], indirect=True)
+@pytest.mark.parametrize(
+    ("file", "setting"), [(".npmrc", "no-proxy="), ("pnpm-workspace.yaml", "noProxy: ")]
+)
+def test_a_pnpm_without_the_preloaded_script_is_judged_by_its_files_exemptions(js, file, setting):
+    js.publish()
+    js.write(file, f"{setting}127.0.0.1\n")
+    assert (
+        "own no-proxy" in past_the_shim(js, line := f"{HEAP} pnpm add {js.name}", code=None).stderr
+    )
+    js.write(file, f"{setting}.example\n")
+    assert "ended 0" in past_the_shim(js, line).stdout and js.versions() == {"1.0.0"}
+
+
+@pytest.mark.parametrize(
+    ("js", "line"),
+    [("npm", "npx -y"), ("pnpm10", "pnpm"), ("pnpm10", "pnpm dlx"), ("pnpm", "pnpm dlx")],
+    indirect=["js"],
+)
+def test_a_programs_own_proxy_option_is_not_taken_for_the_installers(js, line):
+    js.publish(bin=js.name, files={"cli.js": SAYS})
+    js.trial.run(*js.add, js.name)
+    result = past_the_shim(js, f"{HEAP} {line} {js.name} --proxy http://127.0.0.1:9")
+    assert "it ran --proxy" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("js", "line"),
+    [
+        ("npm", "npx -y --cache=~/own --prefer-offline create-NAME"),
+        ("npm", "npm create -y --cache .npm --prefer-offline NAME"),
+        ("pnpm10", "npm_config_cache_dir=$PWD/.cache pnpm dlx create-NAME"),
+        ("pnpm10", "pnpm add --store-dir .store --cache-dir .cache --prefer-offline create-NAME"),
+        ("yarn1", "yarn add --cache-folder .cache --prefer-offline create-NAME"),
+    ],
+    indirect=["js"],
+)
+def test_one_without_the_preloaded_script_resolves_nothing_stopped_by_its_own_cache(js, line):
+    js.publish()
+    js.publish(name := f"create-{js.name}", bin=name, files={"cli.js": SAYS})
+    js.trial.victim, line = f"pkg:npm/{name}@1.0.0", line.replace("NAME", js.name)
+    assert "ended 0" in past_the_shim(js, f"{HEAP} {line}").stdout
+    js.start_afresh()
+    js.trial.run(*js.add, js.name)
+    js.trial.revoke()
+    result = past_the_shim(js, f"{HEAP} {line}", code=None)
+    assert "ended 0" not in result.stdout and "it ran" not in result.stdout
+    assert REASON in result.stderr
+
+
+@pytest.mark.parametrize("js", ["npm"], indirect=True)
+def test_an_npm_whose_lockfile_is_current_may_have_a_stopped_package_in_its_own_cache(js):
+    js.publish()
+    js.publish(good := f"{js.name}-good")
+    js.manifest({good: "1.0.0"})
+    line = f"{HEAP} npm install --cache .npm --prefer-offline"
+    assert "ended 0" in past_the_shim(js, f"{line}; {line} --no-save {js.name}").stdout
+    js.delete("node_modules")
+    js.trial.revoke()
+    assert "ended 0" in past_the_shim(js, line).stdout and js.versions(good) == {"1.0.0"}
+    for other in (f"{line} --no-package-lock", f"npm_config_package_lock=false {line}"):
+        assert "npm's cache" in past_the_shim(js, other, code=None).stderr
+    js.manifest({good: "1.0.0", js.name: "1.0.0"})
+    assert "npm's cache" in past_the_shim(js, line, code=None).stderr and not js.versions()
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)

@@ -243,6 +243,10 @@ class Installer(ABC):
         """Whether it leaves all downloads to other processes, which are vetted in turn."""
         return False
 
+    def own_arguments(self, call: Invocation) -> Sequence[str]:
+        """Without those that are surely meant for a program that it runs."""
+        return call.arguments
+
     def exemptions(self, call: Invocation) -> dict[str, str]:
         """A paused call's settings that lead past the agent, each with its hosts as in NO_PROXY."""
         return {it: call.env[it] for it in ("no_proxy", "NO_PROXY") if call.env.get(it)}

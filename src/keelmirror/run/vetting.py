@@ -135,13 +135,14 @@ class CommandVetter:
                 if call.env.get(spelling) not in values:
                     return spelling
         hosts = [f"{it}:443" for it in PUBLIC_REGISTRIES]
-        for name, exempt in installer.exemptions(call).items():
+        itself = call._replace(arguments=installer.own_arguments(call))
+        for name, exempt in installer.exemptions(itself).items():
             sources = (*hosts, *map(authority, named_sources(call)))
             if any(is_exempt(it, exempt) for it in sources):
                 return name
         # An installer passes keel's own options on when it starts itself again.
-        options = [] if lenient else installer.options_to_drop(call)
-        words, harmless = Words(call.arguments, options), set[str]().union(*wanted.values())
+        options = [] if lenient else installer.options_to_drop(itself)
+        words, harmless = Words(itself.arguments, options), set[str]().union(*wanted.values())
         for option in options:
             for value in words.values(option):
                 if harmless.isdisjoint([value, os.path.dirname(os.path.normpath(value))]):

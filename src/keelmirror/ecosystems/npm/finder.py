@@ -103,7 +103,7 @@ class NpmFinder(Finder):
             return InstallFolder(_bun_cache_entry)
         if re.fullmatch(r"v\d+", name) and "files" in entries and _is_hashed(path / "files"):
             is_pnpms = name == "v3" or not entries.isdisjoint(("index", "index.db"))
-            return InstallFolder(_pnpm_store, (), _HASHED) if is_pnpms else None
+            return InstallFolder(pnpm_store, (), _HASHED) if is_pnpms else None
         return None
 
     def package(self, real: Path) -> Reader | None:
@@ -148,7 +148,7 @@ def npm_cache(folder: Path) -> Reading:
     yield _holding(folder, releases, f"delete {folder}, which is npm's cache")
 
 
-def _pnpm_store(folder: Path) -> Reading:
+def pnpm_store(folder: Path) -> Reading:
     releases: list[Target | None] = []
     if (database := folder / "index.db").is_file():
         releases += _pnpm_database(database)

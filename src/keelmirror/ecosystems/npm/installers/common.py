@@ -5,7 +5,7 @@ import os
 import re
 import sys
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -40,6 +40,7 @@ _PROXY_SETTINGS = (
     "YARN_HTTPS_PROXY",
 )
 PROXY_OPTIONS = ("--proxy", "--https-proxy", "--noproxy")
+_SWITCHES = ("-y", "--yes", "--no", "--no-install", "-q", "--quiet", "-s", "--silent")
 MORE_CAS, CA_FILE = "NODE_EXTRA_CA_CERTS", "npm_config_cafile"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?[^/@:]+)(?:@(.*))?")
 _FOLDER = re.compile(r"(?:@?[^@:]+@)?(?:file:|link:|portal:|(?=[./~]|[^@].*/))(?P<path>.+)")
@@ -85,14 +86,14 @@ class JsInstaller(Installer):
         return bool(self.cache_query) and tuple(call.arguments[:2]) == self.cache_query
 
     def is_hooked(self, call: Invocation) -> bool:
-        return _is_node(call) and str(PRELOAD) in call.env.get("NODE_OPTIONS", "")
+        return is_node(call) and str(PRELOAD) in call.env.get("NODE_OPTIONS", "")
 
     def exemptions(self, call: Invocation) -> dict[str, str]:
         found, words = super().exemptions(call), Words(call.arguments, PROXY_OPTIONS)
         agent = call.env.get("http_proxy")
-        for option in PROXY_OPTIONS if _is_node(call) else ():
-            variables = spellings(call.env, f"npm_config_{option[2:].replace('-', '_')}")
-            values = {it: call.env[it] for it in variables}
+        for option in PROXY_OPTIONS if is_node(call) else ():
+            names = spellings(call.env, f"npm_config_{option[2:].replace('-', '_')}")
+            values = {it: call.env[it] for it in names}
             for name, value in (values | {option: ",".join(words.values(option))}).items():
                 if option == "--noproxy":
                     found[name] = value.replace(NO_HOST, "")
@@ -101,7 +102,7 @@ class JsInstaller(Installer):
         return {name: hosts for name, hosts in found.items() if hosts}
 
     def may_keep_cache(self, call: Invocation) -> bool:
-        return _is_node(call)
+        return is_node(call)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         # The preloaded script marks its requests, and those that it lets by are for other things.
@@ -133,7 +134,26 @@ class JsInstaller(Installer):
         return plan
 
 
-def _is_node(call: Invocation) -> bool:
+def before_program(arguments: Sequence[str], end: int) -> Sequence[str]:
+    """Up to a program's name at `end`. All of them, if that word may be an option's value."""
+    last = "".join(arguments[:end][-1:])
+    may_take_it = last.startswith("-") and "=" not in last and last not in _SWITCHES
+    return arguments if may_take_it else arguments[:end]
+
+
+def own_folders(call: Invocation, access: AgentAccess, names: Iterable[str | Path]) -> list[Path]:
+    """Those of a paused call's folders that no stop reaches. It expands `~` itself."""
+    home = call.env.get("HOME", "/")
+    folders = (call.cwd / re.sub(r"^~(?=/)", lambda _: home, str(it)) for it in names)
+    return [it for it in folders if not it.is_relative_to(access.folder)]
+
+
+def variables(call: Invocation, name: str) -> list[str]:
+    """Its values, under every spelling."""
+    return [call.env[it] for it in spellings(call.env, name)]
+
+
+def is_node(call: Invocation) -> bool:
     return call.program.name.startswith("node")
 
 
@@ -237,7 +257,7 @@ def judge_project(
         return locks
     plan.left_is_new = command in _REMOVES
     plan.left = partial(trees.installed, project.members, time.time() if plan.left_is_new else 0)
-    if call.paused and _is_node(call) and not is_cache_vetted:  # no stop may reach that cache
+    if call.paused and is_node(call) and not is_cache_vetted:  # no stop may reach that cache
         plan.check += [holding for holding, _ in found] or trees.installed(project.members)
         plan.check += holdings.local_files(project.tarballs())
         return locks

@@ -30,11 +30,14 @@ from keelmirror.ecosystems.npm.installers.common import (
     CA_FILE,
     PROXY_OPTIONS,
     JsInstaller,
+    before_program,
     judge_project,
     leaves_out,
     named,
     named_release,
+    own_folders,
     preloaded,
+    variables,
 )
 from keelmirror.ecosystems.npm.project import NpmProject
 from keelmirror.ecosystems.pins import Holding
@@ -62,6 +65,10 @@ _PUBLISHES = (
     "whoami",
     "ping",
 )
+_KEEP_THE_LOCK = {  # options that have no bearing on what is resolved
+    *("--cache", "--prefix", "-C", "--prefer-offline", "--offline", "--omit", "--include"),
+    *("--ignore-scripts", "--no-audit", "--no-fund", "--no-progress", "--loglevel", "--silent"),
+}
 _INFORMS = ("view", "info", "show", "v", "outdated", "search", "cache", "pack", "diff", "version")
 
 
@@ -129,6 +136,11 @@ class NpmCli(JsInstaller):
         may_install = not {*_CLEAN, *_ADDS, *_REPAIRS}.isdisjoint(words[1:])
         return bool(re.fullmatch(self.passive, f"npm {words[0]}")) and not may_install
 
+    def own_arguments(self, call: Invocation) -> Sequence[str]:
+        if not call.name.startswith("npx"):
+            return call.arguments
+        return before_program(call.arguments, Words(call.arguments, (*_VALUED, "-p"), 1).end)
+
     def exemptions(self, call: Invocation) -> dict[str, str]:
         command = "".join(Words(call.arguments, _VALUED).plain[:1])
         publishes = command in _PUBLISHES and not call.name.startswith("npx")
@@ -155,7 +167,9 @@ class NpmCli(JsInstaller):
         if command in ("exec", "x", "init", "create"):
             specs = words.values("--package", "-p") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd / prefix, specs)]
-            if not all(_runs_what_is_here(call.cwd / prefix, it) for it in specs):
+            # `npm create NAME` runs another package, create-NAME.
+            is_here = (_runs_what_is_here(call.cwd / prefix, it) for it in specs)
+            if not all(it and command in ("exec", "x") for it in is_here):
                 plan.check += _in_own_cache(call, words, access)
             plan.offline = {"npm_config_offline": "true"}
             return plan
@@ -163,8 +177,9 @@ class NpmCli(JsInstaller):
             plan.check += named(call.cwd, specs)
         if command in _INFORMS:
             return plan
-        if command not in _CLEAN:  # which takes only what is locked
-            plan.check += _in_own_cache(call, words, access)
+        kept = [] if command in _CLEAN else _in_own_cache(call, words, access)
+        if kept and not (command in _ADDS and not specs and _takes_only_locked(call, words)):
+            plan.check += kept
         if words.has("-g", "--global") or words.value("--location") == "global":
             folders = [it / "lib" for it in _global_prefixes(call, prefix, self.source_files)]
             plan.left, plan.left_is_new = partial(trees.installed, folders, time.time()), True
@@ -231,18 +246,26 @@ def _in_own_cache(call: Invocation, words: Words, access: AgentAccess) -> list[H
     """A paused npm keeps that cache, and may resolve by it without asking the agent."""
     if not call.paused or _is_unknown(call) or _uses_vetted_cache(call, words, access):
         return []
-    names = words.values("--cache")
-    names = names or [call.env[it] for it in spellings(call.env, "npm_config_cache")]
-    caches = [call.cwd / it for it in names] or [
+    caches: Sequence[str | Path] = words.values("--cache") or variables(call, "npm_config_cache")
+    caches = caches or [
         *configured(NpmCli.source_files, "cache", call.env, call.cwd),
         Path(call.env.get("HOME", "/"), ".npm"),
     ]
     found: list[Holding] = []
-    for cache in caches:
+    for cache in own_folders(call, access, caches):
         if os.path.isdir(cache / "_cacache/index-v5"):
             found += (it for it in npm_cache(cache / "_cacache") if isinstance(it, Holding))
         found += trees.installed(cache.glob("_npx/*"))
     return found
+
+
+def _takes_only_locked(call: Invocation, words: Words) -> bool:
+    """As `npm ci` always does."""
+    from keelmirror.ecosystems.layout import InstallRequest
+    from keelmirror.ecosystems.npm.layout.npm_tree import takes_only_locked
+
+    request = InstallRequest(_project(call, words.value("--prefix", "-C")).root, call.env, Path())
+    return set(words.names()) <= _KEEP_THE_LOCK and takes_only_locked(request)
 
 
 def _runs_what_is_here(folder: Path, spec: str) -> bool:

@@ -22,18 +22,24 @@ from keelmirror.ecosystems.installer import (
     spelled_once,
 )
 from keelmirror.ecosystems.npm import holdings
+from keelmirror.ecosystems.npm.finder import pnpm_store
 from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
+    before_program,
+    is_node,
     judge_project,
     leaves_out,
     may_leave_out,
     named,
+    own_folders,
     project_at,
+    variables,
 )
 from keelmirror.ecosystems.npm.installers.pnpm_policies import exclude_unlisted
+from keelmirror.ecosystems.npm.project import PNPM_WORKSPACE
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.ecosystems.settings_files import texts
+from keelmirror.ecosystems.settings_files import configured, stated, texts
 from keelmirror.ecosystems.targets import Target
 
 _OURS = tuple(
@@ -61,6 +67,7 @@ _INSTALLS = (
 )
 _REPAIRS = ("update", "up", "upgrade", "remove", "rm", "uninstall", "un", "uni", "audit", "import")
 _FROM_THE_LOCK = ("install", "i", "ci", "clean-install", "ic", "install-clean")
+_DOWNLOADS = (*_INSTALLS, *_REPAIRS, "dlx", "create", "store")
 _RUNS = ("run", "exec", "test", "start")
 _RECURSIVE = ("recursive", "multi", "m")
 _COMMANDS = (*_INSTALLS, *_REPAIRS, *_RUNS, *_RECURSIVE, "dlx", "create", "store", "publish")
@@ -70,6 +77,7 @@ _COPYING = "clone-or-copy"  # through a hard link, an edit would reach the store
 # Each connection costs the agent a TLS handshake, and pnpm would open about a hundred.
 _CONCURRENCY, _CONNECTIONS = "pnpm_config_network_concurrency", "16"
 _CACHE = re.compile(r"sto(r(e(di?)?)?)?|cachedi?")
+_NO_PROXY = re.compile(r"no-?proxy$", re.I)
 # The setting, or what may set it out of sight.
 _TRUST_POLICY = re.compile(
     r"trust[-_]?pol|configDependencies|updateConfig|pnpmfile|userconfig", re.I
@@ -139,11 +147,31 @@ class Pnpm(JsInstaller):
         first = Words(call.arguments, _VALUED, commands=_COMMANDS, stop_at=1).plain[:1]
         return "".join(first) in _RUNS and not call.name.startswith(("pnpx", "pnx"))
 
-    def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+    def own_arguments(self, call: Invocation) -> Sequence[str]:
+        return before_program(call.arguments, self._read(call)[2].end)
+
+    def exemptions(self, call: Invocation) -> dict[str, str]:
+        """pnpm 10 has more settings than npm, and its workspace's outrank the variables."""
+        found = super().exemptions(call)
+        if not is_node(call) or self._read(call)[0] not in _DOWNLOADS:
+            return found
+        words = Words(call.arguments, (*_VALUED, "--config.noproxy"))
+        start = (call.cwd / words.value("--dir", "-C", "--prefix")).resolve()
+        hosts = variables(call, "npm_config_no_proxy")
+        hosts += (
+            it for name in words.names() if _NO_PROXY.search(name) for it in words.values(name)
+        )
+        hosts += (it for _, it in stated(self.source_files, "no-proxy", call.env, start))
+        hosts += (it for _, it in stated([PNPM_WORKSPACE], "no[pP]roxy", call.env, start))
+        return found | {"no-proxy": ",".join(hosts)} if any(hosts) else found
+
+    def _read(self, call: Invocation) -> tuple[str, list[str], Words]:
+        """The command, its plain words, and all that is not for a program which it runs."""
         dlx = call.name.startswith(("pnpx", "pnx"))
-        ours = self.options_to_drop(call)
         commands = () if dlx else _COMMANDS
-        read = partial(Words, call.arguments, (*_VALUED, *ours), commands=commands)
+        read = partial(
+            Words, call.arguments, (*_VALUED, *self.options_to_drop(call)), commands=commands
+        )
         words = read(stop_at=1)
         command = "dlx" if dlx else "".join(words.plain[:1])
         if command in _RECURSIVE:
@@ -153,6 +181,28 @@ class Pnpm(JsInstaller):
         elif command in ("dlx", "create") and not dlx:
             words = read(stop_at=2)
         specs = words.plain if dlx else words.plain[1 + (words.plain[:1] != [command]) :]
+        return command, specs, words
+
+    def _in_own_caches(self, call: Invocation, words: Words, access: AgentAccess) -> list[Holding]:
+        """With listings of its own, a paused pnpm 10 may resolve without asking the agent."""
+        if not (call.paused and is_node(call)):
+            return []
+
+        def folders(kind: str, *more: Path) -> list[Path]:
+            keys = f"{kind}-dir|{kind}Dir"
+            options = [it for it in words.names() if re.search(keys, it)]
+            names = *words.values(*options), *variables(call, f"npm_config_{kind}_dir")
+            files = configured(self.source_files, keys, call.env, call.cwd)
+            return own_folders(call, access, (*names, *files, *more))
+
+        caches = folders("cache", user_folder(call.env, "XDG_CACHE_HOME", ".cache") / "pnpm")
+        found = trees.installed(tool for it in caches for tool in it.glob("dlx/*/pkg"))
+        for store in (index.parent for it in folders("store") for index in it.glob("v*/index")):
+            found += (it for it in pnpm_store(store) if isinstance(it, Holding)) if caches else ()
+        return found
+
+    def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+        ours, (command, specs, words) = self.options_to_drop(call), self._read(call)
         store = call.env["pnpm_config_store_dir"]
         # pnpm 10 takes them only from its arguments.
         options = [f"--config.store-dir={store}", f"--config.cache-dir={cache / 'pnpm-cache'}"]
@@ -165,6 +215,8 @@ class Pnpm(JsInstaller):
         start = words.value("--dir", "-C", "--prefix")
         if command in ("dlx", "create", "add", "install", "i", "store"):
             plan.check += named(call.cwd / start, [*specs, *words.values("--package")])
+        if command in ("dlx", "create", "add"):
+            plan.check += self._in_own_caches(call, words, access)
         if words.has("-g", "--global"):
             data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
             home = Path(call.env.get("PNPM_HOME") or data / "pnpm")
@@ -220,6 +272,7 @@ class Pnpm(JsInstaller):
         if plan.prefetch and not (plan.wants or repairs):  # the agent fetches all of it ahead
             plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
         if (words.has("--no-lockfile") or not locks) and not repairs:  # it restores from there
+            plan.check += self._in_own_caches(call, words, access) if not plan.offline else []
             plan.check.append(holdings.installed(project.root / "node_modules"))
         return plan
 

@@ -27,7 +27,9 @@ from keelmirror.ecosystems.npm.installers.common import (
     judge_project,
     may_leave_out,
     named,
+    own_folders,
     project_at,
+    variables,
 )
 from keelmirror.ecosystems.npm.project import settings
 from keelmirror.ecosystems.pins import read_text
@@ -44,6 +46,7 @@ _OTHERS = (
     *("dlx", "create", "global", "info", "cache", "import", "patch", "workspaces?"),
     *("version", "pack", "init", "constraints", "licenses", "search"),  # they may install too
 )
+_OFFLINE = re.compile(r"[-_.]offline$", re.I)
 _RC_LINE = re.compile(r"""^[ \t]*+"?([\w.-]++)"?[ \t=:]++(.*)""", re.M)
 
 
@@ -144,6 +147,14 @@ class Yarn(JsInstaller):
         if command in ("add", "global", "dlx", "create", "up", "upgrade"):
             specs = words.values("--package", "-p") or specs[:1] if command == "dlx" else specs
             plan.check += named(call.cwd / words.value("--cwd"), specs)
+        settings_named = *words.names(), *call.env, *(key for _, key, _ in classic)
+        resolves = command in ("add", "global", "create") or not os.path.exists(lockfile)
+        if call.paused and resolves and any(map(_OFFLINE.search, settings_named)):
+            # A paused Yarn 1 keeps its own cache, and then resolves by it.
+            kept = *words.values(*_CACHE_OPTIONS), *variables(call, "YARN_CACHE_FOLDER")
+            in_files = (at / it for at, key, it in classic if key.endswith("cache-folder"))
+            for folder in own_folders(call, access, (*kept, *in_files)):
+                plan.check += trees.installed(folder.glob("v*/npm-*"))
         if installs or command in _REPAIRS:
             repairs = command in _REPAIRS or words.value("--mode") == "update-lockfile"
             frozen = words.has("--frozen-lockfile", "--immutable")

@@ -34,14 +34,17 @@ from keelmirror.ecosystems.npm.layout.npm_plan import (
 )
 from keelmirror.ecosystems.npm.layout.plans import kept_plan
 from keelmirror.ecosystems.npm.layout.project import (
+    NPM_LOCKS,
     JsProject,
     NotUnderstood,
     check_defaults,
+    read_text,
     table,
     whole_install,
     why_installer_runs,
 )
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
+from keelmirror.errors import KeelError
 
 HIDDEN_LOCKFILE = "node_modules/.package-lock.json"
 _DEFAULTS: dict[str, Any] = {
@@ -209,6 +212,21 @@ class NpmLayout(Layout):
             msgspec.json.encode(head | {"lockfileVersion": 3, "requires": True})
         )
         return b'%b,\n  "packages": %b\n}\n' % (start[:-2], msgspec.json.encode(packages))
+
+
+def takes_only_locked(request: InstallRequest) -> bool:
+    """Whether a plain `npm install` would surely resolve nothing anew."""
+    shrinkwrap, lockfile = (request.folder / it for it in NPM_LOCKS)
+    if shrinkwrap.exists() or not lockfile.is_file():
+        return False
+    try:
+        settings = (project := JsProject(request, request.folder)).npm_settings()
+        check_defaults(settings, _DEFAULTS | {"package-lock": True, "shrinkwrap": True})
+        _check_project(project)
+        NpmPlanner(project, settings, lockfile.name, read_text(lockfile))
+    except (NotUnderstood, KeelError):
+        return False
+    return True
 
 
 def _modules_of(folder: str) -> str:
