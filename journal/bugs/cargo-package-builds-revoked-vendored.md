@@ -6,3 +6,7 @@
 - **Fix:** A `cargo package` or `cargo publish` that builds has all local crates judged. See [the design](../valid-builds.md).
 - **Test:** tests/cargo/test_unusual_work.py::test_a_package_takes_no_stopped_crate_in_place_of_a_path (its first form, with a patch, and the tester's script were seen to fail)
 - **Cost:** Any stopped crate in the vendored folder refuses those two commands.
+- **Attempt to break it:** An independent tester packaged by an alias, by Cargo's path and with its own home, from a
+  vendored folder and from a warm cache. The revoked build script never ran. They found
+  [cargo-package-list-is-refused](cargo-package-list-is-refused.md). With its own home, a stopped crate in that home's
+  cache also refuses a package that does not need it.

@@ -6,3 +6,5 @@
 - **Fix:** A stopped version's retractions are ignored if they leave no version. See [the design](../valid-builds.md).
 - **Test:** tests/golang/test_go_command.py::test_a_stopped_version_cannot_retract_all_the_others
 - **Cost:** In that case `@latest` is a retracted version.
+- **Attempt to break it:** An independent tester left only a pre-release, a pseudo-version, a revoked version or an
+  older one unretracted. The valid version and `@latest` ran each time, and the revoked one was refused.

@@ -7,3 +7,5 @@
 - **Fix:** They keep it.
 - **Test:** tests/intake/test_check_files.py::test_the_digest_is_learnt_for_other_lockfiles_with_a_hash
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester tried aliases, a quoted hash, two hashes, CRLF and a stated address.
+  The revoked tarball was found each time.

@@ -6,3 +6,5 @@
 - **Fix:** A jar that has jars in it is read as an archive too, also in Gradle's cache.
 - **Test:** tests/ecosystems/test_layers.py::test_the_jars_inside_a_repositorys_jar_count
 - **Cost:** Each jar's list of members is read twice. Not measured.
+- **Attempt to break it:** An independent tester tried deeper jars, damaged inner ones and a real repository of 1,405
+  packages, and found [report-check-passes-zip-in-repositorys-jar](report-check-passes-zip-in-repositorys-jar.md).

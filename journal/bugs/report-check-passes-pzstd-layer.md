@@ -6,3 +6,5 @@
 - **Fix:** That number counts as Zstandard too.
 - **Test:** tests/ecosystems/test_layers.py::test_zstandard_is_told_by_what_is_in_it
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester tried two other skippable frames, and found
+  [report-check-passes-other-skippable-frame](report-check-passes-other-skippable-frame.md).

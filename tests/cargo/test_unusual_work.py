@@ -113,6 +113,8 @@ def test_a_package_takes_no_stopped_crate_in_place_of_a_path(site, trial, name, 
     trial.run("cargo", "check")
     site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
     trial.run("sh", "-c", f"{program} check && {program} package --no-verify")
+    trial.run("sh", "-c", f"{program} package --list && {program} package -l")
+    trial.run("sh", "-c", f"{program} publish --help")
     result = trial.run("sh", "-c", f"{program} package", code=None)
     assert result.returncode and REASON in result.stderr and not witness.exists()
 

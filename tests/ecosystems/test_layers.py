@@ -136,7 +136,9 @@ def test_very_deep_folders_are_unread_and_hide_nothing(tmp_path, by_links):
     assert found(survey) == [PY] and "folders deep" in survey.unread[0].cause
 
 
-@pytest.mark.parametrize("start", [b"", b"P*M\x18\4\0\0\0size"], ids=["zstd", "pzstd"])
+@pytest.mark.parametrize(
+    "start", [b"", b"P*M\x18\4\0\0\0size", b"_*M\x18\0\0\0\0"], ids=["zstd", "pzstd", "other"]
+)
 @pytest.mark.parametrize("name", ["log.zst", "log.zstd", "layer.tar.zst", "data.zarr/c/0/0"])
 def test_zstandard_is_told_by_what_is_in_it(tmp_path, name, start):
     plain = layer(tmp_path / "plain", ("requirements.txt", tarfile.REGTYPE, "bad==1.0"))
@@ -158,3 +160,12 @@ def test_the_jars_inside_a_repositorys_jar_count(tmp_path, place):
     pom = "<project><groupId>a</groupId><artifactId>app</artifactId></project>"
     survey = search([write(tmp_path, {f"{place}/app-1.0.war": WAR, f"{place}/app-1.0.pom": pom})])
     assert {JAVA, "pkg:maven/a/app@1.0"} <= set(found(survey)) and not survey.unread
+
+
+@pytest.mark.parametrize("place", ["m2/a/app/1.0", "files-2.1/a/app/1.0/0123"])
+def test_any_archive_inside_a_repositorys_jar_counts(tmp_path, place):
+    pom = "<project><groupId>a</groupId><artifactId>app</artifactId></project>"
+    inside = {"a.ZIP": WAR, "b.tgz": tar_bytes({"package/package.json": PACKAGE}), "c.zip": "data"}
+    files = {f"{place}/app-1.0.jar": zip_bytes(inside), f"{place}/app-1.0.pom": pom}
+    survey = search([write(tmp_path, files)])
+    assert {JAVA, JS, "pkg:maven/a/app@1.0"} <= set(found(survey)) and not survey.unread

@@ -118,3 +118,43 @@ def test_a_list_is_read_inside_a_signed_envelope(tmp_path):
         files = {"any": "\n".join(map(json.dumps, documents)), "requirements.txt": ""}
         survey = search([write(tmp_path / str(at), files)])
         assert (found(survey), survey.unread) == (listed, [])
+
+
+BOM = {"bomFormat": "CycloneDX", "components": [{"purl": JS}]}
+TAGS = f"SPDXVersion: SPDX-2.3\nPackageName: bad\nExternalRef: PACKAGE-MANAGER purl {JS}\n"
+BUNDLE = {"mediaType": "application/vnd.dev.sigstore.bundle.v0.3+json"}
+
+
+def checked(folder, text):
+    survey = search([write(folder, {"any": text, "requirements.txt": ""})])
+    return found(survey), bool(survey.unread)
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        [BOM],
+        [envelope({}), envelope(BOM)],
+        {"attestations": [{"bundle": BUNDLE | {"dsseEnvelope": envelope(BOM)}}]},
+        envelope({"Data": json.dumps(BOM)}),
+        envelope(TAGS),
+    ],
+    ids=["array", "envelopes", "bundles", "JSON as text", "tags as text"],
+)
+def test_a_list_is_read_in_an_array_and_as_a_predicates_text(tmp_path, document):
+    assert checked(tmp_path, json.dumps(document)) == ([JS], False)
+
+
+def test_sound_files_about_attestations_are_not_unread(tmp_path):
+    other, listing = (json.dumps(envelope(it), indent=2) for it in ({"Data": "{x"}, BOM))
+    for at, (text, expected) in enumerate(
+        (
+            (f"{json.dumps(BUNDLE)}\n" * 2, ([], False)),
+            (f"{other}\n{other}\n", ([], False)),
+            ('{"pushed": "application/vnd.in-toto+json"}\ndone\n', ([], False)),
+            ('[tool]\nkey = "purl"\n', ([], False)),
+            (f"{other}\n{listing}\n", ([JS], False)),
+            (f"{other}\n{listing[:-9]}", ([], True)),
+        )
+    ):
+        assert checked(tmp_path / str(at), text) == expected, at

@@ -62,6 +62,7 @@ def test_a_gradle_whose_script_sets_all_its_variables_is_refused(trial):
         f"{own} GRADLE_USER_HOME=$PWD/home {GRADLE} gather",
         f"{own} bash {start} -g home gather",
         f"{own} bash -eo pipefail +O extglob {start} -g home gather",
+        f"{own} bash -oo errexit pipefail {start} -g home gather",
         f"JAVA_OPTS= GRADLE_OPTS=-Dgradle.user.home=home sh -e {start} gather",
     ):
         result = trial.run("sh", "-c", script, code=None)

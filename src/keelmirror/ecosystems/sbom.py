@@ -10,7 +10,7 @@ from xml.etree.ElementTree import Element
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.documents import parse_xml, yaml_documents
-from keelmirror.ecosystems.finder import ListEntry
+from keelmirror.ecosystems.finder import START, ListEntry
 from keelmirror.ecosystems.pins import (
     Holding,
     Pin,
@@ -25,16 +25,19 @@ from keelmirror.errors import KeelError
 
 # Keys come in any order, so the start of a large document may show only those of an entry.
 _START = re.compile(
-    rb'\A\s*+\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
+    rb'\A\s*+(\[\s*+)?\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
     rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+'
     # An envelope, by its type or by how a statement starts in base64.
-    rb'|application/vnd\.(in-toto\+json|dev\.sigstore\.bundle)[^"]*+|eyJfdHlwZSI[^"]*+)("|\Z)'
+    rb'|payloadType"\s*+:\s*+"application/vnd\.in-toto\+json|eyJfdHlwZSI[^"]*+'
+    rb'|application/vnd\.dev\.sigstore\.bundle[^"]*+)("|\Z)'
     rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf|<SPDXID>|<spdxVersion>)"
     rb"|^(SPDXVersion|spdxVersion|SPDXID): ",
     re.DOTALL | re.MULTILINE,
 )
 _OTHER_FORM = "keel does not read SPDX 3 or RDF: convert it to SPDX 2 or CycloneDX"
 _STATEMENT = "application/vnd.in-toto+json"
+_BUNDLE = "application/vnd.dev.sigstore.bundle"
+_NOT_SPACE = re.compile(r"\S")
 _SHA256 = re.compile(r"[0-9a-fA-F]{64}")
 
 
@@ -78,7 +81,8 @@ def _entries(text: str) -> list[ListEntry] | None:
         return _of_xml(parse_xml(text))
     if re.search(r"^SPDXVersion: ", text, re.MULTILINE):
         return list(_of_tags(text))
-    document = _parse_json(text) if text.startswith("{") else [*yaml_documents(text), {}][0]
+    is_json = text.startswith(("{", "["))
+    document = _parse_json(text) if is_json else [*yaml_documents(text), {}][0]
     if "spdx.org" in str(document.get("@context")):
         raise KeelError(_OTHER_FORM)
     if "artifacts" in document and "descriptor" in document:
@@ -88,18 +92,24 @@ def _entries(text: str) -> list[ListEntry] | None:
 
 
 def _parse_json(text: str) -> Any:
-    """Attestations may come one to a line."""
+    """Attestations may come in an array, or one after another."""
     try:
-        return json.loads(text)
+        return document if isinstance(document := json.loads(text), dict) else {"": document}
     except ValueError:
-        if _STATEMENT not in text:
+        if _STATEMENT not in text and _BUNDLE not in text:
             raise
-    return dict(enumerate(map(json.loads, filter(str.strip, text.split("\n")))))
+    documents, at = [], 0
+    while following := _NOT_SPACE.search(text, at):
+        document, at = json.JSONDecoder().raw_decode(text, following.start())
+        documents.append(document)
+    return {"": documents}
 
 
 def _lists_in(value: Any, depth: int = 0) -> Iterator[list[ListEntry]]:
     """Exports and attestations wrap a list, or one for each platform, in objects of their own."""
-    if not isinstance(value, dict) or depth > 3:
+    if isinstance(value, list):
+        yield from (it for each in value if isinstance(each, dict) for it in _lists_in(each, depth))
+    if not isinstance(value, dict) or depth > 4:
         return
     if value.get("payloadType") == _STATEMENT:  # DSSE, which allows both alphabets of base64
         yield from _lists_in(json.loads(b64decode(f"{value.get('payload', 'e30')}==", "-_")))
@@ -109,8 +119,11 @@ def _lists_in(value: Any, depth: int = 0) -> Iterator[list[ListEntry]]:
     elif isinstance(value.get("spdxVersion"), str):
         yield [entry for it in value.get("packages", ()) for entry in _of_package(it)]
     else:
-        for inner in value.values():
-            yield from _lists_in(inner, depth + 1)
+        for key, inner in value.items():
+            if key not in ("predicate", "Data") or not isinstance(inner, str):
+                yield from _lists_in(inner, depth + 1)
+            elif may_be_sbom(inner[:START].encode()):  # cosign keeps the signed file as text
+                yield from filter(None, [_entries(inner.lstrip())])
 
 
 def _components(components: list[Any]) -> Iterator[ListEntry]:

@@ -23,7 +23,8 @@ from keelmirror.errors import KeelError
 PACKAGE_ZIPS = tuple(it for kind in ECOSYSTEMS.values() for it in kind.zip_suffixes)
 _EXTENDED = b"LKxgX"  # long names and pax headers, which tarfile reads whole
 _STEP = 1 << 20
-_ZSTANDARD = b"\x28\xb5\x2f\xfd", b"\x50\x2a\x4d\x18"  # pzstd starts with a skippable frame
+# It may start with a skippable frame, as from pzstd. Those have sixteen magic numbers.
+_ZSTANDARD = b"\x28\xb5\x2f\xfd", *(b"%c\x2a\x4d\x18" % it for it in range(0x50, 0x60))
 Opener = Callable[..., Any]
 _COMPRESSED: dict[bytes, Opener] = {
     b"\x1f\x8b": gzip.open,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.finder import Finder, InstallFolder, ListEntry
 from keelmirror.ecosystems.maven.archive import release_in
-from keelmirror.ecosystems.maven.holdings import JarReader, at_hand, holds_jars, local_file
+from keelmirror.ecosystems.maven.holdings import JarReader, at_hand, holds_archives, local_file
 from keelmirror.ecosystems.maven.lockfiles import VERIFICATION, read_lockfile, read_verification
 from keelmirror.ecosystems.maven.paths import file_named, release_of, tail_of
 from keelmirror.ecosystems.maven.pom import Dependency
@@ -94,14 +94,14 @@ class MavenFinder(Finder):
         return None
 
     def folder(self, path: Path, name: str, entries: set[str]) -> InstallFolder | None:
-        """A jar with jars in it is left to be read as an archive too."""
+        """A jar with archives in it is left to be read as an archive too."""
         parts = path.absolute().parts
         if parts[-4:-3] == (_GRADLE_CACHE,):
-            nesting = {it.parent.name for it in path.glob("*/*") if holds_jars(it)}
+            nesting = {it.parent.name for it in path.glob("*/*") if holds_archives(it)}
             return InstallFolder(_read_cached, (), entries - nesting)
         if len(parts) > 2 and any(_is_pom_of(parts[-2], it) for it in entries):
             own = [it for it in entries if _is_artifact(Path(*parts, it))]
-            plain = [it for it in own if not holds_jars(path / it)]
+            plain = [it for it in own if not holds_archives(path / it)]
             return InstallFolder(_read_version, (), plain) if own else None
         return None
 

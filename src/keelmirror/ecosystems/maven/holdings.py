@@ -11,6 +11,7 @@ from hashlib import sha256
 from io import BytesIO
 from pathlib import Path
 
+from keelmirror.ecosystems.contents import SUFFIXES
 from keelmirror.ecosystems.finder import ArchiveReader
 from keelmirror.ecosystems.maven import MAVEN
 from keelmirror.ecosystems.maven.paths import file_at, release_of, stem_of
@@ -38,10 +39,10 @@ def _stated_in(jar: Path | BytesIO) -> list[Target]:
     return []  # its digest still counts
 
 
-def holds_jars(path: Path) -> bool:
+def holds_archives(path: Path) -> bool:
     if path.name.endswith(MAVEN.zip_suffixes) and os.path.isfile(path):
         with suppress(*_DAMAGE), zipfile.ZipFile(path) as archive:
-            return any(it.endswith(MAVEN.zip_suffixes) for it in archive.namelist())
+            return any(it.lower().endswith(SUFFIXES) for it in archive.namelist())
     return False
 
 

@@ -31,7 +31,8 @@ class Arguments(Words):
     @property
     def builds_package(self) -> bool:
         """Which is resolved anew, with the registry's crates in place of paths and patches."""
-        return self.command in ("package", "publish") and not self.has("--no-verify")
+        builds_nothing = {"--no-verify", "--list", "-l", "--help", "-h"} & {*self.all[: self.end]}
+        return self.command in ("package", "publish") and not builds_nothing
 
     @property
     def takes_crates(self) -> bool:

@@ -4,11 +4,10 @@ Java prints a line for each other variable that it takes options from. But Gradl
 which is also its wrapper's, runs `uname` before it starts Java. So that command has a shim.
 """
 
-import re
 import shlex
 import shutil
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from keelmirror.ecosystems.installer import (
@@ -24,7 +23,6 @@ from keelmirror.ecosystems.toolchain import HookQuestion
 
 QUESTION = "gradle-script"
 _SHIMS = "keel-shims"  # which are passed over in the search for a real program
-_VALUED = re.compile(r"[-+][A-Za-z]*[oO][A-Za-z]*|--(rcfile|init-file)")  # a shell's options
 _BODY = """case "$JAVA_OPTS $GRADLE_OPTS" in */{checkpoint}*) ;; *)
   if tr '\\0' '\\n' 2>/dev/null </proc/$PPID/cmdline | grep -Eq '(^|/)gradlew?$'; then
     xargs -0 {ask} </proc/$PPID/cmdline >/dev/null || {{ kill -KILL $PPID; exit 1; }}
@@ -52,8 +50,7 @@ def with_shim(env: Mapping[str, str], access: AgentAccess) -> Changes:
 def started_by(question: HookQuestion, mark: str) -> Invocation | None:
     """The words are a shell's command line. Gradle's script has the `mark` in its text."""
     words = question.words
-    plain = (at for at, it in enumerate(words) if at and not it.startswith(("-", "+")))
-    at = next((at for at in plain if not _VALUED.fullmatch(words[at - 1])), 0)
+    at = _script_in(words)
     program = question.cwd / words[at]
     with suppress(OSError, Unreadable):
         if at and mark.encode() in read_bytes(program):
@@ -62,3 +59,12 @@ def started_by(question: HookQuestion, mark: str) -> Invocation | None:
             place = question.cwd, question.env
             return Invocation(program.name, program, arguments, *place, paused=True)
     return None
+
+
+def _script_in(words: Sequence[str]) -> int:
+    """Its place after the shell's options and their values, or 0."""
+    at = 1
+    while at < len(words) and (word := words[at]).startswith(("-", "+")):
+        is_long = word.startswith("--")
+        at += 1 + (word in ("--rcfile", "--init-file") if is_long else word.lower().count("o"))
+    return at if at < len(words) else 0
