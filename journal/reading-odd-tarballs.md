@@ -39,13 +39,29 @@ block, and a file's content is skipped. A fixture that follows a link or a GNU l
 
 The first definition of plain was too wide, as a trial with real installers showed. npm 11, npm 12 and pnpm 10 took a pax size of `0.0` or of twenty zeros for 0, and pnpm 12 the latter, where the scan
 kept the header's size. npm reads a name on from a newline after its null byte, so a final slash there makes a folder. Neither is plain now, and a name also counts as read past its null byte.
-Nor are a pax path without a slash and GNU's sparse fields, though no installer in that trial, Bun included, was misled by them. A newline inside a pax path was not tried.
+Nor are a pax path without a slash and GNU's sparse fields, though no installer in that trial, Bun included, was misled by them.
 
 The tar is decompressed once into a temporary file. That replaced one more pass through the archive
 for each level of `file:` dependencies, and lets links and duplicates be looked up.
 
 On 346 real tarballs (53 MiB, four with bundles), the old and the new reader gave the same names,
 documents and bundles, in 1.09 s and 1.00 s of CPU (one run each).
+
+## Extended headers
+
+Finding every header is not enough, since installers also read a pax header or a long name differently. Each of these hid a bundle from the scan:
+
+| The bundle's path is | Unpacked by |
+|---|---|
+| in a pax record, after a newline | pnpm 10, Yarn 1 |
+| in a pax record, after a null byte | npm 11, pnpm 10, Yarn 1 |
+| in a long name, after a null byte and a newline | npm 11, pnpm 10, pnpm 12 |
+| in a record whose length has a plus sign | pnpm 10 |
+| in a record that follows another without a newline | Yarn 1 |
+| in a pax header whose size only the header before it states | pnpm 10 |
+
+Records are now read both by lines and by their lengths, and a name with each way of dropping a null byte. Refusing such headers would be shorter, but packages keep broken tars as fixtures.
+Sizes such as `+37` and `0x25` hid nothing in that trial, but left the bundle's `package.json` unread, so they count too. Yarn 4 was not tried.
 
 ## A bundled package that does not say what it is
 

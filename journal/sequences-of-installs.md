@@ -82,6 +82,11 @@ That much passed, but npm took 45 s. The agent had no room for the next leased f
 paused installer would have gone on unvetted. A link into shared memory was rejected, since after a reboot another user could supply a
 library under that name. Each checkpoint now has three spare files, which take turns.
 
+## Wheels from a folder of links
+
+pip notes no digest for these, so a revocation of the digest alone missed an installed one. Judging the folder's files, as for uv, was rejected: it passes once the wheel is taken out of the
+folder, which is what the refusal advises, and it refuses for a namesake that was never installed. The hook that marks pip's builds now notes the digest too. The package is still judged by its name as well, since a build may have added a local label.
+
 ## Imitation
 
 Handing over for every npm before 11 would have cost all users of Node 20 and 22 keel's own path. Only a lockfile in which something would be pruned goes to npm. Other differences of npm 10 were not searched for.

@@ -6,3 +6,4 @@
 - **Fix:** In a project with scripts or a build of its own, it waits only if the lockfile names a stop ([design](../sequences-of-installs.md#refusals)).
 - **Test:** `tests/install/test_unusual_projects.py::test_a_script_finds_the_new_environment_unless_its_lockfile_names_a_stop` and `::test_a_build_finds_node_modules_unless_its_lockfile_names_a_stop`
 - **Cost:** In such a project, another refusal by the installer comes after the other tree has changed, as in 0.3.0.
+- **Attempt to break it:** An independent tester read the change and ran the three cases again, which hold, and tried no others.

@@ -175,3 +175,45 @@ def test_json_that_only_javascript_takes_keeps_its_other_values():
     parsed = parse_json(f'{text}, "d": 7}}'.encode())
     assert (parsed["a"], parsed["b"], parsed["d"]) == ("\U0001f600 \ufffd", '["[', 7)
     assert json.dumps(parsed["c"]) == "[" * 99 + "null" + "]" * 99
+
+
+def record(key, value, sign=""):
+    rest = f" {key}={value}\n"
+    return f"{sign}{len(sign + rest) + 2:02}{rest}"
+
+
+def pax(text):
+    return member("header", text, type=tarfile.XHDTYPE)
+
+
+PATH, RENAMED = "/node_modules/inner/package.json", member("package/a", INNER)
+WHOLE = record("path", f"package{PATH}")
+UNSIZED = member("package/a") + INNER.encode().ljust(512, b"\0")
+EXTENDED = {
+    "newline": pax(record("path", f"x\ny{PATH}")) + RENAMED,
+    "null": pax(record("path", f"x\0y{PATH}")) + RENAMED,
+    "null-after-a-newline": pax(record("path", f"x\ny{PATH}\0z")) + RENAMED,
+    "long-name": member("long", f"x\0\ny{PATH}", type=tarfile.GNUTYPE_LONGNAME) + RENAMED,
+    "signed-length": pax(record("path", f"package{PATH}", "+")) + RENAMED,
+    "no-newline-between": pax(record("comment", "a").replace("\n", "b") + WHOLE) + RENAMED,
+    "size-of-a-header": pax(record("size", len(WHOLE)))
+    + pax("")
+    + WHOLE.encode().ljust(512, b"\0")
+    + RENAMED,
+    **{
+        f"size-{it}": pax(WHOLE + record("size", it)) + UNSIZED
+        for it in ("+37", "37x", "0x25", "3.7e1", "0" * 20 + "37")
+    },
+}
+
+
+@pytest.mark.parametrize("form", EXTENDED)
+def test_each_reading_of_an_extended_header_counts(tmp_path, form):
+    own = member("package/package.json", '{"name": "outer", "version": "1.0.0"}')
+    assert ("inner", "1.0.0") in describe(tmp_path, own + EXTENDED[form] + END).manifest.bundled
+
+
+@pytest.mark.parametrize("size", ["-1", "1e999", "nan", "9" * 80, "0x", ""])
+def test_a_size_that_is_no_length_hides_no_member(tmp_path, size):
+    data = OWN + pax(record("size", size)) + RENAMED + bundle() + END
+    assert ("inner", "1.0.0") in describe(tmp_path, data).manifest.bundled

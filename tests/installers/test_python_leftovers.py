@@ -287,3 +287,22 @@ def test_the_uv_that_the_agent_asks_does_not_wait_for_the_agent(py):
     py.trial.run(*py.install, wheel(py.trial.dist, "good"), env={"LD_LIBRARY_PATH": "/opt/own"})
     *asked, installing = (py.trial.user / "seen").read_text().split()
     assert set(asked) == {"/opt/own"} and installing.endswith(":/opt/own")
+
+
+@using("pip")
+def test_a_wheel_from_a_folder_of_links_is_judged_by_its_digest_once_installed(py):
+    (wheels := py.trial.dist / "links").mkdir()
+    own, install = wheel(wheels, py.name, "1.0.0"), (*py.install, "-f", wheels, py.name)
+    py.trial.run(*install)
+    py.trial.run(*install)
+    py.trial.victim = f"sha256:{sha256(own)}"
+    own.unlink()
+    py.trial.revoke()
+    assert py.trial.run(*install, code=3).stderr.count(REASON) == 1
+    wheel(wheels, py.name, "2.0.0")
+    py.trial.run(*py.install, "-f", wheels, f"{py.name}==2.0.0")
+    py.trial.run(*install)
+    py.trial.publish(wheels / own.name.replace("1.0.0", "2.0.0"))
+    py.trial.victim = f"pkg:pypi/{py.name}@2.0.0"
+    py.trial.revoke()
+    assert py.trial.run(*install, code=3).stderr.count(REASON) == 1

@@ -65,7 +65,9 @@ class Judge:
             if pin.release and not pin.digests:
                 refusal = refusal or carriers.get(pin.release)
             if refusal:
-                result[holding.path, pin] = Found(holding, pin, _explained(holding, pin, refusal))
+                # An installed package may be judged both with and without its digest.
+                key = pin._replace(digests=()) if pin.installed else pin
+                result[holding.path, key] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
 
     async def with_listed_versions(

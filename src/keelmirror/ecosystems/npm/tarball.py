@@ -19,6 +19,7 @@ from typing import IO, NamedTuple
 from keelmirror.ecosystems.archive_files import check_limits
 from keelmirror.ecosystems.manifest import CHUNK, MAX_METADATA
 from keelmirror.ecosystems.npm.document import inside
+from keelmirror.ecosystems.npm.tar_extensions import readings
 from keelmirror.errors import KeelError
 
 BLOCK = 512
@@ -30,7 +31,6 @@ _ZLIB = (b"\x78\x01", b"\x78\x9c", b"\x78\xda")
 _UNSUPPORTED = {b"\x28\xb5\x2f\xfd": "Zstandard", b"1AY&SY": "bzip2"}
 _CHECKSUM = re.compile(rb"[\s\0]{0,7}\+?[0-7]")
 _NUMBER = re.compile(rb"[\s\0]*\+?([0-7]*)")
-_PAX = re.compile(rb"(?:^|\n)\d+ (path|linkpath|size)=([^\n\0]*)")
 # Numbers in plain octal and no link's name. A high bit would make a later field a binary number.
 # Where others have the prefix, GNU's format has the map of a sparse file.
 _PLAIN = re.compile(
@@ -82,7 +82,7 @@ class _Extension(NamedTuple):
 
     end: int  # of that header
     key: str
-    value: bytes
+    value: str
     is_global: bool
     usual: bool  # any installer applies it
 
@@ -150,10 +150,14 @@ class Tarball:
                     end = member.offset + member.size
                     text = self.read(member, "a tar header")
                     is_agreed &= bool(_PLAIN_PAX.fullmatch(text)) and not pending
+                    # Some installers give a stated size to the next header, also an extended one.
+                    others = sorted({int(it.value) for it in pending if it.key == "size"})
+                    resized = (member._replace(size=it) for it in others if it <= MAX_METADATA)
+                    texts = [text, *(self.read(it, "a tar header") for it in resized)]
                     is_global = kind == tarfile.XGLTYPE[0]
                     pending += (
                         _Extension(end, *each, is_global, member.regular and not is_global)
-                        for each in _extensions(kind, text)
+                        for each in chain.from_iterable(readings(kind, it) for it in texts)
                     )
                     self.budget.spend(members=len(pending))
             else:
@@ -183,17 +187,16 @@ class Tarball:
         # Only some installers look whether the format has a prefix field.
         usual = [f"{prefix}/{name}"] if prefix else []
         usual += [name] if not prefix or header[257:265] != tarfile.POSIX_MAGIC else []
-        names = [*usual, *(_text(it.value) for it in stated if it.key == "path")]
+        names = [*usual, *(it.value for it in stated if it.key == "path")]
         names += _names_past_null(header)
-        usual = [_text(it.value) for it in stated if it.key == "path" and it.usual] or usual
-        texts = (it.value.strip() for it in stated if it.key == "size")
-        sizes = [member.size, *(int(it) for it in texts if it.isdigit() and len(it) < 20)]
+        usual = [it.value for it in stated if it.key == "path" and it.usual] or usual
+        sizes = [member.size, *(int(it.value) for it in stated if it.key == "size")]
         targets = {
             _text(header[157:257]),
-            *(_text(it.value) for it in stated if it.key == "linkpath"),
+            *(it.value for it in stated if it.key == "linkpath"),
         }
         if member.regular:
-            others = [_text(it.value) for it in stated if it.key == "path"]
+            others = [it.value for it in stated if it.key == "path"]
             spellings, mode = [*usual, *others], _number(header[100:108])
             self.headers.append(
                 TarHeader(kind, mode, member.offset, spellings, sizes, targets, self._ended)
@@ -310,12 +313,6 @@ def _number(field: bytes) -> int:
 
 def _text(field: bytes) -> str:
     return field.partition(b"\0")[0].decode("utf-8", "replace")
-
-
-def _extensions(kind: int, text: bytes) -> list[tuple[str, bytes]]:
-    if kind in b"LNK":
-        return [("linkpath" if kind == tarfile.GNUTYPE_LONGLINK[0] else "path", text)]
-    return [(key.decode(), value) for key, value in _PAX.findall(text) if value]
 
 
 def _paths(name: str) -> Iterator[str]:

@@ -30,6 +30,7 @@ INSTALLED = re.compile(
     r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?\.(dist-info|egg-info|egg)", re.IGNORECASE
 )
 _BUILD_MARKS = ("uv_build.json", "keel_build")  # on what uv, or a hooked pip, built from source
+_DIGEST_MARK = "keel_sha256"  # on what a hooked pip took from a folder of links
 _HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#?]+)""", re.IGNORECASE)
 
 
@@ -78,6 +79,9 @@ def installed(info: Path) -> tuple[Pin, ...]:
     except KeelError:  # such as the `~name` that an interrupted pip leaves
         return ()
     pin = Pin(release, digests, installed=True, tags=frozenset().union(*map(expand_tags, tags)))
+    with suppress(*READ_ERRORS):
+        if linked := digests_in(f"sha256:{read_bytes(info / _DIGEST_MARK).decode()}"):
+            return pin, pin._replace(digests=linked)
     is_other = fetched and fetched.release.prefix != release.prefix
     return (pin, pin._replace(release=fetched.release)) if fetched and is_other else (pin,)
 

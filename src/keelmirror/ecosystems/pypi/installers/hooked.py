@@ -19,6 +19,7 @@ _CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
 _PIP_BUILDS = r"/pip-ephem-wheel-cache-[a-z0-9_]{8}/|/run/caches/.*/pip/wheels/"
 _BUILT = "keel_build"  # as `holdings` reads it
+_DIGEST = "keel_sha256"  # likewise
 _NO_BUILDS = "KEEL_PIP_NO_BUILDS"  # which `keel install --ignore-scripts` sets
 
 
@@ -56,8 +57,7 @@ def hook(name: str) -> None:
     os.environ.clear()
     os.environ.update(answer["env"])
     if answer["watch"]:
-        _watch_archives(answer["env"])
-        _mark_builds()
+        _mark_origins(_watch_archives(answer["env"]))
         if os.environ.get(_NO_BUILDS):
             sys.addaudithook(_refuse_builds)
     return None
@@ -115,9 +115,24 @@ def _refuse_builds(event: str, arguments: tuple[Any, ...]) -> None:
         raise OSError("a dependency has to be built, which --ignore-scripts forbids")
 
 
-def _mark_builds() -> None:
-    """Mark what pip has built from source, as uv does. By its tags it could be a stopped wheel."""
+def _mark_origins(local: set[str]) -> None:
+    """Mark what pip has built from source, as uv does. By its tags it could be a stopped wheel.
+
+    Note the digest of a local wheel, which pip does not if it has found that in a folder of links.
+    """
+    import hashlib
     import re
+
+    def mark(info: str) -> tuple[str, str] | None:
+        if re.search(_PIP_BUILDS, wheel):
+            return _BUILT, ""
+        if os.path.abspath(wheel) not in local or os.path.exists(f"{info}/direct_url.json"):
+            return None
+        digest = hashlib.sha256()
+        with open(wheel, "rb") as file:
+            while chunk := file.read(1 << 20):
+                digest.update(chunk)
+        return _DIGEST, digest.hexdigest()
 
     wheel = ""  # the last that was opened is the one that is being installed
 
@@ -126,19 +141,24 @@ def _mark_builds() -> None:
         if event == "open" and str(arguments[0]).endswith(".whl"):
             if not arguments[2] & os.O_ACCMODE:
                 wheel = str(arguments[0])
-        elif event == "os.rename" and re.search(_PIP_BUILDS, wheel):
+        elif event == "os.rename" and wheel:
             # pip writes a RECORD last, and under another name.
             info, name = os.path.split(os.fsdecode(arguments[1]))
             is_staged = os.path.dirname(os.fsdecode(arguments[0])) == info
-            if name == "RECORD" and info.endswith(".dist-info") and is_staged:
-                with open(arguments[0], "a") as record, open(f"{info}/{_BUILT}", "w"):
-                    record.write(f"{os.path.basename(info)}/{_BUILT},,\r\n")
+            is_record = name == "RECORD" and info.endswith(".dist-info") and is_staged
+            if is_record and (made := mark(info)):
+                with open(arguments[0], "a") as record, open(f"{info}/{made[0]}", "w") as file:
+                    file.write(made[1])
+                    record.write(f"{os.path.basename(info)}/{made[0]},,\r\n")
 
     sys.addaudithook(audit)
 
 
-def _watch_archives(env: dict[str, str]) -> None:
-    """Ask about each local archive as the installer opens it, whatever led it there."""
+def _watch_archives(env: dict[str, str]) -> set[str]:
+    """Ask about each local archive as the installer opens it, whatever led it there.
+
+    Gives the set to which it adds those that are clear.
+    """
     import re
 
     caches, cleared = os.path.join(launcher.home_of(env), launcher.FOLDER, ""), set()
@@ -163,3 +183,4 @@ def _watch_archives(env: dict[str, str]) -> None:
         cleared.add(path)
 
     sys.addaudithook(audit)
+    return cleared
