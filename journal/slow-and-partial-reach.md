@@ -65,7 +65,17 @@ To give both the same noise, 0.3.0 and the last code then ran side by side, once
 | 0.3.0 | 2.2 | 0 of 20 | 0.10 | 160 |
 | The last | 4.2 | 0 of 16 | 0.10 | 187 |
 
-With cores to spare both recover. Mirrors take 17% more CPU, which may be what tips the crowded runs, and was not traced. The run needs repeating on more machines.
+With cores to spare both recover. Mirrors take 17% more CPU, which may be what tips the crowded runs, and was not traced.
+
+The run with 120 mirrors was then repeated with eleven cores for each, side by side and once, while the machine was quiet:
+
+| Code | Writes again after, s | Refused, of 106 | Median wait, s | Mirrors' CPU for a file, ms |
+|---|---|---|---|---|
+| 0.3.0 | 1.1 | 8 | 0.089 | 9.3 |
+| `81958b2` | 1.4 | 8 | 0.083 | 11.7 |
+
+The same eight installs were refused as unlisted in both, and neither run broke a promise. So with enough cores the recovery is no worse. At this
+light load most of a mirror's CPU is spent on other things than files, and it is a quarter more than before. That is still untraced.
 
 ## Still open
 
