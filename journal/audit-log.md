@@ -27,7 +27,8 @@ renamed. It holds at most 256 keys, since any leaf can turn up as the neighbour 
 of absence. Only changed leaves are noted, so a write that is sent again after a failover is logged
 once, and one that changes nothing still makes no version.
 
-The price: mirrors carry the log, and any token that reads can read it.
+The price: mirrors carry the log, and any token that reads could read it, until [format 2](format-2.md#the-audit-log-was-in-the-proofs)
+made it need the scope `audit`.
 
 ## Measured
 

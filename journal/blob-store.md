@@ -40,7 +40,8 @@ first write to a new store costs 2.2 ms in all; until then a store does not crea
 - Python cannot map beyond the end of a file, and each map holds a descriptor. Full-size sparse packs
   would need one map each, but a plain copy of the folder would fill in the holes. Packs double instead.
 - Erasing overwrites a record with zeros, which every map sees at once. Cutting the file could kill
-  a reader with SIGBUS. The space returns when the pack is evicted, so on a replica it does not.
+  a reader with SIGBUS. At first the space returned only when the pack was evicted, so on a replica it did not. Whole
+  pages of zeros are now given back to the file system.
 - Eviction drops whole packs from two queues, as S3-FIFO does. One queue with a second chance would be
   shorter, but a sweep of twice the budget would empty it. This was reasoned, not measured.
 

@@ -44,14 +44,21 @@ alone, and so is `node_modules` without a lockfile. Asking intake for every unli
 the names of other registries' private packages upstream, so it was not done. Installing such a
 tarball is still refused.
 
+A later fix lists them after all, unless their locked address is at another registry. Two kinds were then still judged by name alone:
+
+- **Below the minimum age.** Intake does not list such a version, so it looked like a private package. Calling every version that stays
+  unlisted unread would fail each project with a private package. But intake says why it does not bring a version, so the check
+  asks once more for what its project's listing lacks, and calls it unread if the reason is the minimum age. The reason is told by two words of
+  its text. A field of its own would have changed what intake signs, and clients of 0.3.0 would have rejected every such answer.
+- **Locked by Yarn 4,** whose checksum is of its own zip, and which records no address. Fetching by the name seemed to give private names
+  away. But pnpm's lockfile has no address either, and its names were already sent. Both installers take the address from their
+  settings, so the check now reads those: `.npmrc`, `.yarnrc.yml` and `pnpm-workspace.yaml` beside the lockfile, and the scopes in the user's.
+  The user's default registry does not count, since it is often a caching proxy, and nothing would then be checked.
+
+Our first version of the second question had intake fetch a private package's namesake: a verdict calls a version that is listed and not
+yet admitted "unlisted" too. An existing test caught it, and the check now looks for the entry itself.
+
 ## Not covered
 
-A tarball that intake has never fetched is judged by its name alone in two more cases, so a revocation of its digest, or of
-something that it bundles, is missed (report-check-passes-tarball-it-cannot-fetch):
-
-- It is below the minimum age. Intake then does not list it, and the check cannot tell that from a private package.
-- Yarn 4 has locked it. That lockfile has neither the tarball's hash nor its address. Fetching by the name alone would admit the public
-  namesake of a private package, and give the name to that upstream.
-
-pnpm's lockfile has no addresses either, so intake asks upstream about its unlisted names, unless they are reserved. Zstandard data
-with a window over 128 MiB (`--long=31`) is unread, since reading it could take 2 GiB of memory.
+A version that no upstream has any more, and that intake never fetched, cannot be tied to a SHA-256 by anyone here. It is judged by its name.
+Zstandard data with a window over 128 MiB (`--long=31`) is unread, since reading it could take 2 GiB of memory.

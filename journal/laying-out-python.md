@@ -49,8 +49,9 @@ new one costs speed and not a wrong tree. Whether requirements are closed shows 
 so that fallback comes after the download. At first a dependency could also be met by what was installed. That
 was dropped, since the install would have relied on a package that it had not judged.
 
-Known differences: pip takes `1.0+local` for `==1.0`, and avoids a release's yanked files if it has others. A kill between
-removing an old `.dist-info` and removing its files leaves those files, which no later run knows of.
+Two differences were known then, and have been mended since. pip takes `1.0+local` for `==1.0`, and avoids a release's yanked files
+if it has others ([below](#yanks-and-local-versions)). And a kill between removing an old `.dist-info` and removing its files left
+those files, which no later run knew of ([what may stay in a tree](what-may-stay-in-a-tree.md)).
 
 ## Speed
 

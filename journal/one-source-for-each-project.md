@@ -51,7 +51,8 @@ removal of every public package. So further upstreams have names, and the unname
 earlier catalogs had. The authority refuses one source's file while another's are there, so two
 intake nodes with different settings cannot mix them.
 
-## Not done
+## Left out at first
 
-A file asked for by its URL, with no listing and no hash, is served by its name. Comparing it would
-need a second download for every installer whose lockfile the agent cannot read.
+A file asked for by its URL, with no listing and no hash, was served by its name, since comparing it seemed to
+need a second download for every installer whose lockfile the agent cannot read. It is now
+[compared like a listing](../spec/intake.md#other-indexes).

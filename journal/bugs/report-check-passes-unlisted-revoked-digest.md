@@ -10,5 +10,5 @@
 - **Cost:** The first check of a project that was locked without keel has intake fetch its tarballs, and exits 1 if it
   cannot.
 - **Attempt to break it:** An independent tester tried the lockfiles of pnpm, Yarn and Bun, private names and a minimum
-  age, and found [report-check-ignores-hash-in-lockfile](report-check-ignores-hash-in-lockfile.md) and [two cases that
-  are not covered](../check-all-clears.md#not-covered).
+  age, and found [report-check-ignores-hash-in-lockfile](report-check-ignores-hash-in-lockfile.md) and [two more
+  cases](report-check-passes-tarball-it-cannot-fetch.md).

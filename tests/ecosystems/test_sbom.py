@@ -102,6 +102,11 @@ def envelope(predicate, encode=b64encode):
     return {"payload": payload, "payloadType": "application/vnd.in-toto+json", "signatures": []}
 
 
+def bare(document, kind="application/vnd.cyclonedx+json"):
+    """An envelope without in-toto's statement."""
+    return {"payload": b64encode(json.dumps(document).encode()).decode(), "payloadType": kind}
+
+
 def test_a_list_is_read_inside_a_signed_envelope(tmp_path):
     bom, other = {"bomFormat": "CycloneDX", "components": [{"purl": JS}]}, envelope({"built": 1})
     bundle = {"mediaType": "application/vnd.dev.sigstore.bundle.v0.3+json", "proof": "x" * 5000}
@@ -112,6 +117,9 @@ def test_a_list_is_read_inside_a_signed_envelope(tmp_path):
             ([bundle | {"dsseEnvelope": envelope(bom)}], [JS]),
             ([other, envelope(bom)], [JS]),
             ([other, other], []),
+            ([bare(bom)], [JS]),
+            ([bare(bom | {"x": "y" * 20_000})], [JS]),
+            ([bare({"x": "y" * 20_000}, "application/json")], []),
             ([bundle], []),
         )
     ):

@@ -3,6 +3,7 @@
 import json
 import zipfile
 from base64 import b64encode
+from datetime import UTC, datetime
 from hashlib import sha256
 from urllib.request import urlopen
 
@@ -75,9 +76,9 @@ def test_a_locked_tarball_that_nobody_has_fetched_is_not_called_clean(site, tmp_
     assert "bad@1.0.1" in site.keel("check", tmp_path / "app", code=code).stderr
 
 
-def locked(site, folder, name, **changes):
+def locked(site, folder, name, uploaded="2020-01-02T03:04:05Z", **changes):
     """A project that was locked without keel. Returns the SHA-256 of upstream's tarball."""
-    site.upstream.add_npm(name, "1.0.1")
+    site.upstream.add_npm(name, "1.0.1", uploaded=uploaded)
     with urlopen(f"{site.upstream.url}/npm/{name}") as answer:
         dist = json.load(answer)["versions"]["1.0.1"]["dist"]
     package = {"version": "1.0.1", "integrity": dist["integrity"], "resolved": dist["tarball"]}
@@ -121,3 +122,50 @@ def test_the_digest_is_learnt_for_other_lockfiles_with_a_hash(site, tmp_path, ki
         "bun.lock": json.dumps({"lockfileVersion": 1, "packages": {name: entry}}),
     }
     site.keel("check", write(tmp_path / "app", {kind: texts[kind]}), code=3)
+
+
+def berry(name):
+    return (
+        f'__metadata:\n  version: 8\n  cacheKey: 10c0\n\n"{name}@npm:1.0.1":\n  version: 1.0.1\n'
+        f'  resolution: "{name}@npm:1.0.1"\n  checksum: 10c0/{"a" * 128}\n  linkType: hard\n'
+    )
+
+
+def test_the_digest_is_learnt_for_a_lockfile_without_the_tarballs_hash(site, tmp_path):
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path, 'bad')}")
+    locked(site, tmp_path, "sound")
+    site.keel("check", write(tmp_path / "bad", {"yarn.lock": berry("bad")}), code=3)
+    site.keel("check", write(tmp_path / "sound", {"yarn.lock": berry("sound")}))
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {".yarnrc.yml": "npmScopes:\n  team:\n    npmRegistryServer: https://npm.team.test\n"},
+        {".yarnrc.yml": "npmRegistryServer: https://npm.team.test\n"},
+        {".npmrc": "@team:registry=https://npm.team.test\n"},
+        {"pnpm-workspace.yaml": "registries:\n  '@team': https://npm.team.test\n"},
+    ],
+)
+def test_a_name_that_the_project_takes_from_another_registry_is_not_sent_upstream(
+    site, tmp_path, files
+):
+    asked = []
+    site.upstream.twists[".*own.*"] = lambda said: asked.append(said) or said
+    pnpm = "lockfileVersion: '9.0'\npackages:\n  '@team/own@1.0.1':\n"
+    pnpm += f"    resolution: {{integrity: sha512-{b64encode(bytes(64)).decode()}}}\n"
+    locks = {"yarn.lock": berry("@team/own"), "pnpm-lock.yaml": pnpm}
+    site.keel("check", write(tmp_path / "app", files | locks))
+    assert not asked
+
+
+@pytest.mark.parametrize("has_older", [False, True])
+def test_a_locked_tarball_below_the_minimum_age_is_not_called_clean(make_site, tmp_path, has_older):
+    site = make_site(refresh=3600, min_age=86400)
+    if has_older:
+        site.upstream.add_npm("young", "1.0.0")
+    locked(site, tmp_path / "app", "young", uploaded=datetime.now(UTC).isoformat())
+    said = site.keel("check", tmp_path / "app", code=1).stderr
+    assert "the minimum age keeps intake from fetching pkg:npm/young@1.0.1" in said
+    locked(site, tmp_path / "old", "old")
+    site.keel("check", tmp_path / "old")

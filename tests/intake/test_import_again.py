@@ -39,7 +39,8 @@ def test_links_and_other_archives_are_named_and_by_products_are_not(shared_clust
     (folder / "older-1.0.tar.bz2").write_bytes(bz2.compress(tar))
     for name in ("index.html", "README", f"{plain.name}.asc", f"{plain.name}.metadata"):
         (folder / name).write_text("text")
-    (folder / "LICENSE-MIT").write_text("text")
+    for name in ("LICENSE-MIT", "LICENSE-2.0", "LICENSE-APACHE-2.0", "NOTICE"):
+        (folder / name).write_text("text")
     (folder / "license_tools-1.0.egg").write_text("text")
     report = imported(shared_cluster, folder, code=1)
     named = sorted(it.partition(": ")[0].removeprefix(f"{folder}/") for it in report["problems"])

@@ -1,6 +1,6 @@
 """Which of the packages in lockfiles, environments and local archives are revoked or held."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -18,6 +18,8 @@ from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
 
 _REMEMBERED = 100_000
+_UNFETCHED = "intake could not fetch {}"
+_TOO_YOUNG = "the minimum age keeps intake from fetching {}"
 
 
 class Found(NamedTuple):
@@ -98,7 +100,7 @@ class Judge:
         return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
 
     async def learn_digests(self, holdings: Sequence[Holding]) -> list[Unread]:
-        """Has intake fetch the files that are locked by another hash than SHA-256.
+        """Has intake fetch the files that are locked without their SHA-256.
 
         Until then, a stop of their bytes is not tied to their names. Gives those still unknown.
         """
@@ -106,21 +108,21 @@ class Judge:
             (it.path, pin, pin.release)
             for it in holdings
             for pin in it.pins
-            if pin.integrity and pin.release and pin.release.version
+            if (pin.integrity or pin.unhashed) and pin.release and pin.release.version
         ]
         pins = {pin: release for _, pin, release in locked}
-        failed = await self._list_projects(pins)
+        causes = await self._list_projects(pins)
         if unknown := await self._without_digest(pins):
             await self._client.list_upstream(list(set(unknown.values())), again=())
         lacking = await self._without_digest(unknown)
         return [
-            Unread(path, f"intake could not fetch {release}, so its SHA-256 was not checked")
-            for path, pin, release in locked
-            if pin in lacking or release in failed
+            Unread(path, f"{causes.get(it, _UNFETCHED).format(it)}, so its SHA-256 was not checked")
+            for path, pin, it in locked
+            if pin in lacking or it in causes
         ]
 
-    async def _list_projects(self, pins: Mapping[Pin, Target]) -> set[Target]:
-        """Has intake list the projects of unlisted releases. Gives those for which it could not.
+    async def _list_projects(self, pins: Mapping[Pin, Target]) -> dict[Target, str]:
+        """Has intake list the projects of unlisted releases. Says why, where it could not.
 
         A name that is locked at some other registry may be private, and is not sent upstream.
         """
@@ -129,7 +131,7 @@ class Judge:
         if not (
             unlisted := {releases[it.position] for it in refusals if it.cause is Cause.UNLISTED}
         ):
-            return set()
+            return {}
         hosts = {_host(it.url) for it in await self._client.upstream.proved_addresses()}
         asked = {
             release
@@ -140,9 +142,24 @@ class Judge:
             )
         }
         if not (wholes := list({it.whole for it in asked})):
-            return set()
-        failed = (await self._client.list_upstream(wholes, again=wholes)).troubles
-        return {it for it in asked if it.whole in failed}
+            return {}
+        listings = [await self._client.list_upstream(wholes, again=wholes)]
+        if left := await self._without_entry(
+            it for it in asked if it.whole in listings[0].upstream
+        ):
+            listings.append(await self._client.list_upstream(left, again=()))  # which says why
+        causes = {it: _UNFETCHED for each in listings for it in each.troubles}
+        causes |= {it: _TOO_YOUNG for each in listings for it in each.too_young}
+        return {it: cause for it in asked if (cause := causes.get(it) or causes.get(it.whole))}
+
+    async def _without_entry(self, releases: Iterable[Target]) -> list[Target]:
+        asked = list(releases)
+        found = await self._client.lookup(asked) if asked else []
+        return [
+            release
+            for release, leaves in zip(asked, found, strict=True)
+            if not any(type(it) is Entry and release.names(it) for it in leaves)
+        ]
 
     async def _without_digest(self, pins: Mapping[Pin, Target]) -> dict[Pin, Target]:
         """Not those whose hash shows that the listed file is only their namesake."""

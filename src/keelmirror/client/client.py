@@ -30,6 +30,7 @@ from keelmirror.trust.clock import SYSTEM, Clock
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Setting, setting_key
 from keelmirror.verify.verdict import allowed_files
+from keelmirror.wire.wants import MIN_AGE
 
 PROMPT_SECONDS = 3.0  # well within what installers wait for an answer
 LEARNING_SECONDS = 1.0
@@ -44,6 +45,7 @@ class Beginning(NamedTuple):
 class Listed(NamedTuple):
     troubles: dict[Target, str]  # why intake could not list a project
     upstream: set[Target]  # the projects that are taken from an upstream
+    too_young: set[Target]  # what upstream has, and a minimum age keeps out
 
 
 class Client:
@@ -302,7 +304,8 @@ class Client:
             for leaf in lookup.leaves(at)
             if type(leaf) is Project and project.concerns(leaf) and leaf.upstream
         }
-        return Listed({projects[no.position]: no.reason for no in failed}, upstream)
+        young = {projects[no.position] for no in lookup.misses.values() if MIN_AGE in no.reason}
+        return Listed({projects[no.position]: no.reason for no in failed}, upstream, young)
 
     async def prefetch(
         self, targets: Sequence[Target], *, large: bool = True, downloads: Downloads | None = None

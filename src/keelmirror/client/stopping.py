@@ -150,6 +150,7 @@ async def _list(
 
     try:
         async with Client(config, home, timeout=timeout) as client:
-            return await client.list_upstream(list(projects), again)
+            listed = await client.list_upstream(list(projects), again)
+            return listed.troubles, listed.upstream
     except Refused as error:
         return dict.fromkeys(projects, error.refusals[0].reason), set()

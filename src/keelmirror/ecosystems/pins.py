@@ -53,6 +53,7 @@ class Pin(NamedTuple):
     tags: frozenset[str] = frozenset()
     local: bool = False  # its bytes are at hand, whether or not the catalog lists them
     integrity: str = ""  # a lockfile's other hashes of its file, as Subresource Integrity
+    unhashed: bool = False  # a lockfile has it downloaded, and states no hash of the file
 
 
 class Holding(NamedTuple):

@@ -27,15 +27,15 @@ from keelmirror.errors import KeelError
 _START = re.compile(
     rb'\A\s*+(\[\s*+)?\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
     rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+'
-    # An envelope, by its type or by how a statement starts in base64.
-    rb'|payloadType"\s*+:\s*+"application/vnd\.in-toto\+json|eyJfdHlwZSI[^"]*+'
+    # An envelope, by the key of its type or by how JSON starts in base64.
+    rb'|payloadType|payload"\s*+:\s*+"e[wy][\w+/=-]{2000}[^"]*+|eyJfdHlwZSI[^"]*+'
     rb'|application/vnd\.dev\.sigstore\.bundle[^"]*+)("|\Z)'
     rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf|<SPDXID>|<spdxVersion>)"
     rb"|^(SPDXVersion|spdxVersion|SPDXID): ",
     re.DOTALL | re.MULTILINE,
 )
 _OTHER_FORM = "keel does not read SPDX 3 or RDF: convert it to SPDX 2 or CycloneDX"
-_STATEMENT = "application/vnd.in-toto+json"
+_PAYLOADS = re.compile(r"in-toto|cyclonedx|spdx", re.IGNORECASE)  # in an envelope's media type
 _BUNDLE = "application/vnd.dev.sigstore.bundle"
 _NOT_SPACE = re.compile(r"\S")
 _SHA256 = re.compile(r"[0-9a-fA-F]{64}")
@@ -96,7 +96,7 @@ def _parse_json(text: str) -> Any:
     try:
         return document if isinstance(document := json.loads(text), dict) else {"": document}
     except ValueError:
-        if _STATEMENT not in text and _BUNDLE not in text:
+        if '"payloadType"' not in text and _BUNDLE not in text:
             raise
     documents, at = [], 0
     while following := _NOT_SPACE.search(text, at):
@@ -111,8 +111,10 @@ def _lists_in(value: Any, depth: int = 0) -> Iterator[list[ListEntry]]:
         yield from (it for each in value if isinstance(each, dict) for it in _lists_in(each, depth))
     if not isinstance(value, dict) or depth > 4:
         return
-    if value.get("payloadType") == _STATEMENT:  # DSSE, which allows both alphabets of base64
-        yield from _lists_in(json.loads(b64decode(f"{value.get('payload', 'e30')}==", "-_")))
+    if isinstance(kind := value.get("payloadType"), str) and _PAYLOADS.search(kind):
+        payload = b64decode(f"{value.get('payload', 'e30')}==", "-_")  # DSSE allows both alphabets
+        if (entries := _entries(_decode(payload).lstrip())) is not None:
+            yield entries
     elif isinstance(value.get("bomFormat"), str):
         own = value.get("metadata", {}).get("component")
         yield list(_components([*value.get("components", ()), *filter(None, [own])]))

@@ -12,7 +12,7 @@ from keelmirror.ecosystems.targets import Target
 
 # Checksums, signatures, pages and notes, which a registry keeps beside its packages.
 _BY_PRODUCT = re.compile(
-    r"(README|LICEN[CS]E|[A-Z\d]+SUMS)([-_.][A-Z]+)*"
+    r"(README|LICEN[CS]E|COPYING|NOTICE|[A-Z\d]+SUMS)([-_.][A-Z]+)*([-_.]\d+)*"
     r"|.*\.(md5|sha\d+|asc|sig|sigstore|attestation|provenance|metadata|html?|json|txt|md)",
     re.IGNORECASE,
 )

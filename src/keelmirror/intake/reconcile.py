@@ -16,6 +16,7 @@ from keelmirror.errors import KeelError
 from keelmirror.intake.memory import Memory
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
+from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
 
@@ -82,12 +83,12 @@ class Reconciler:
     def barred(self, remote: Remote) -> str:
         """Why a file is not to be taken, if it is not."""
         if self.config.min_age and not remote.published:
-            return "a minimum age is set, and its upstream gives no time of upload"
+            return f"a {MIN_AGE} is set, and its upstream gives no time of upload"
         if (
             self.config.min_age
             and (left := remote.published + self.config.min_age - time.time()) > 0
         ):
-            return f"it is below the minimum age for another {left / 3600:.1f} hours"
+            return f"it is below the {MIN_AGE} for another {left / 3600:.1f} hours"
         return ""
 
     def listing(

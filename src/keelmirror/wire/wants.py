@@ -16,6 +16,8 @@ DIGESTS = "/v1/digests"  # Want of listed files, to intake; nothing, once it has
 REVIEW = "/v1/review"  # GET; Review. A POST of a Permit dismisses the alerts as well
 PERMIT = "/v1/permit"  # GET, of a replica; Permit
 
+MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out
+
 ANSWER_FRAMES = {WORKING: 0, OUTCOME: 4 << 20, frames.END: 0}
 Why = Annotated[str, msgspec.Meta(max_length=1000)]
 

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,12 +13,14 @@ from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.documents import yaml_documents
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.document import text_map
+from keelmirror.ecosystems.npm.layout.project import read_npmrc
 from keelmirror.ecosystems.npm.lockfiles import Lock, PinCollector
 from keelmirror.ecosystems.npm.pnpm_lock import NAME_AT
 from keelmirror.ecosystems.npm.project import NpmProject, parse_manifest, settings
 from keelmirror.ecosystems.npm.specs import SOURCE_TREE, aliased, local_tarball
 from keelmirror.ecosystems.npm.workspaces import is_linked, workspace_versions
 from keelmirror.ecosystems.pins import (
+    READ_ERRORS,
     Holding,
     Pin,
     Reader,
@@ -36,7 +39,7 @@ _MAX_KEY = 600
 
 def _lockfile(kind: str, path: Path) -> Reading:
     holding, lock = holdings.locked(path, kind)
-    yield holding
+    yield holding._replace(pins=tuple(_with_origins(holding, kind, lock)))
     yield from (Unread(path, cause) for cause in lock.unknown)
     for local in lock.files:
         if os.path.lexists(file := path.parent / local.folder / local.path):
@@ -50,6 +53,40 @@ def _lockfile(kind: str, path: Path) -> Reading:
 
 
 LOCKFILES: dict[str, Reader] = {kind: partial(_lockfile, kind) for kind in holdings.LOCKFILES}
+
+
+def _with_origins(holding: Holding, kind: str, lock: Lock) -> Iterator[Pin]:
+    """Says where the entries without an address come from, and which have no hash of their file."""
+    registries, downloads = _registries(holding.path.parent), set(lock.downloads)
+    for at, pin in enumerate(holding.pins):
+        if pin.release and at < len(lock.pins):  # the others are local files
+            scope = pin.release.project.rpartition("/")[0]
+            registry = registries.get(scope) or registries.get("")
+            pin = pin._replace(
+                urls=pin.urls or ((registry,) if registry else ()),
+                unhashed=not pin.integrity and (kind == "yarn.lock" or pin.release in downloads),
+            )
+        yield pin
+
+
+def _registries(project: Path) -> dict[str, str]:
+    """By scope, and the project's own default under "". The user's default may be any proxy."""
+    found: dict[str, object] = {}
+    for folder in (Path(os.path.expanduser("~")), project):
+        found.pop("", None)
+        with suppress(*READ_ERRORS):
+            for key, url in read_npmrc(folder / ".npmrc", os.environ).items():
+                if named := re.fullmatch(r"(?:(@[^:]+):)?registry", key):
+                    found[named[1] or ""] = url
+        yarn, pnpm = settings(folder / ".yarnrc.yml"), settings(folder / "pnpm-workspace.yaml")
+        scopes = yarn.get("npmScopes")
+        tables = {f"@{k}": v for k, v in scopes.items()} if isinstance(scopes, dict) else {}
+        for scope, table in (tables | {"": yarn}).items():
+            if url := text_map(table).get("npmRegistryServer"):
+                found[scope] = url
+        for scope, url in text_map(pnpm.get("registries")).items():
+            found["" if scope == "default" else scope] = url
+    return {scope: url for scope, url in found.items() if isinstance(url, str)}
 
 
 def _lost(path: Path, kind: str, lock: Lock) -> set[str]:
