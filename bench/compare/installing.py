@@ -71,6 +71,7 @@ class Way(NamedTuple):
     project: str  # the installer whose project it installs, and whose tree it must make
     command: Command
     stops_agent: bool = False
+    runs_scripts: bool = False
 
     @property
     def is_peer(self) -> bool:
@@ -169,7 +170,8 @@ class Machines:
         done = subprocess.run(way.command, cwd=project, env=env, capture_output=True, text=True)
         seconds, after = time.perf_counter() - began, resource.getrusage(resource.RUSAGE_CHILDREN)
         os.sched_setaffinity(0, own)
-        if done.returncode or "keel: " in done.stderr:  # as when it falls back to the installer
+        falls_back = "keel: " in done.stderr and not way.runs_scripts
+        if done.returncode or falls_back:
             raise KeelError(f"{shlex.join(map(str, way.command))}: {done.stderr[-2000:]}")
         if not way.is_peer and (name == "cold" or way.stops_agent):
             time.sleep(AGENT_SECONDS)
@@ -194,6 +196,7 @@ class Machines:
 @click.option("--tls", is_flag=True)
 @click.option("--wrapped", is_flag=True, help="Time the installer under `keel run` too.")
 @click.option("--no-agent", is_flag=True, help="Time warm installs without an agent too.")
+@click.option("--scripts", is_flag=True, help="Let the packages' install scripts run.")
 @click.option("--keep-tree", is_flag=True, help="Leave the cold install's tree for the warm one.")
 @click.option("--other", type=click.Path(exists=True, resolve_path=True), help="Another `keel`.")
 @click.option("--settle/--no-settle", default=True, help="Let the disk rest before each install.")
@@ -214,6 +217,7 @@ def install(
     tls: bool,
     wrapped: bool,
     no_agent: bool,
+    scripts: bool,
     keep_tree: bool,
     other: str | None,
     settle: bool,
@@ -256,6 +260,13 @@ def install(
             click.echo("\n".join(f"export {name}={it}" for name, it in variables.items()))
             signal.pause()
         ways = [way for name in names for way in _ways(name, wrapped, no_agent, other)]
+        if scripts:
+            ways = [
+                way._replace(
+                    command=[it for it in way.command if it != _SCRIPTS], runs_scripts=True
+                )
+                for way in ways
+            ]
         machines = Machines(
             projects, folder, set(available[-cores:]), settle, keep_tree, env, keel_env, registry
         )
@@ -276,6 +287,8 @@ def _ways(
         yield ours._replace(name="other", command=[other, *ours.command[1:]])
     if wrapped:
         yield Way(name, "keel run", name, [KEEL, "run", "--", *peer.command])
+    if wrapped and other:
+        yield Way(name, "other, run", name, [other, "run", "--", *peer.command])
 
 
 def _report(times: dict[tuple[str, str], Sequence[Times]]) -> None:
