@@ -148,7 +148,9 @@ def test_what_a_git_dependency_bundles_is_judged_and_taken_out(js):
 @using("npm")
 def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_ends(js):
     js.publish(), js.publish(good := f"{js.name}-good")
-    script = ["sh", "-c", f'env -i HOME="$HOME" PATH="{js.trial.env["PATH"]}" npm install']
+    # By its own name it could be refused before it installs.
+    (js.trial.folder / "bin/installer").symlink_to("npm")
+    script = ["sh", "-c", f'env -i HOME="$HOME" PATH="{js.trial.env["PATH"]}" installer install']
     js.manifest({js.name: "1.0.0", good: "1.0.0"})
     js.trial.run(*script)
     js.trial.revoke()

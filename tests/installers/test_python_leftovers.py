@@ -238,7 +238,7 @@ def test_a_tox_without_the_hook_is_told_to_pass_on_what_makes_uv_wait(py):
 def test_what_a_script_installs_with_a_cleared_environment_is_taken_out_when_it_ends(py):
     archive, good = py.bad_wheel(), wheel(py.trial.dist, "good")
     py.trial.revoke()
-    script = f"env -i {BIN}/uv pip install -n {archive} {good}; uv --version"
+    script = f"env -i {unnoticed_uv(py)} pip install -n {archive} {good}; uv --version"
     result = py.trial.run("sh", "-c", script, code=3)
     assert REASON in result.stderr and py.has("good")
     assert not list(py.venv.rglob(f"{py.name}*"))
@@ -259,13 +259,19 @@ def test_pips_own_build_of_an_allowed_sdist_is_not_taken_for_a_revoked_wheel(py,
     assert REASON in py.trial.run(*py.install, py.name, code=3).stderr
 
 
+def unnoticed_uv(py):
+    """By its own name it would be refused before it installs."""
+    (link := py.trial.folder / "bin/installer").symlink_to(BIN / "uv")
+    return link
+
+
 def test_a_file_that_a_valid_package_shares_stays_when_a_stopped_one_is_taken_out(py):
     files = {"space/__init__.py": "", "space/both.py": "sound"}
     good = wheel(py.trial.dist, "good", files=files)
     archive = py.bad_wheel(files=files | {"space/both.py": "stopped"})
     py.trial.run(*py.install, good)
     py.trial.revoke()
-    py.trial.run("sh", "-c", f"env -i {BIN}/uv pip install -n {archive}", code=3)
+    py.trial.run("sh", "-c", f"env -i {unnoticed_uv(py)} pip install -n {archive}", code=3)
     assert os.listdir(py.site / "space") == ["__init__.py"] and not py.has()
 
 

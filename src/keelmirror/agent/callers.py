@@ -77,12 +77,12 @@ class Process:
         if not any(words[1:]):  # it has put its title there
             words = "".join(words[:1]).split()
         name, *arguments = words or [""]
-        if INTERPRETER.fullmatch(os.path.basename(name)):
+        if interpreter := name if INTERPRETER.fullmatch(os.path.basename(name)) else "":
             at = next((at for at, it in enumerate(arguments) if not it.startswith("-")), 0)
             name, *arguments = arguments[at:] or [name]
         program, cwd = ((self._folder / link).readlink() for link in ("exe", "cwd"))
         call = Invocation(os.path.basename(name), program, arguments, cwd, self.env, paused=True)
-        return call._replace(parent=self.parent)
+        return call._replace(parent=self.parent, interpreter=interpreter)
 
     @property
     def installer(self) -> Installer | None:

@@ -45,6 +45,8 @@ class Invocation(NamedTuple):
     input: str | None = None  # all of its standard input, once a plan has needed that
     paused: bool = False  # it has started, so a plan can no longer change its settings
     parent: int = 0  # the id of the process that has started a paused one
+    interpreter: str = ""  # the first word of a running one, if that is not `name`
+    cleared: bool = False  # it runs without the baseline, with its own registry and caches
 
 
 class NeedsInput(Exception):
@@ -146,6 +148,8 @@ class Installer(ABC):
     hooked = False  # it is vetted from inside, once it has started
     pauses = False  # it opens the checkpoint before it installs, as by reading all SSL_CERT_DIR
     started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
+    # Up to a dot, hyphen or version, the names by which it is noticed without keel's variables.
+    watched_as: tuple[str, ...] = ()
     takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     vetted_again = False  # at the checkpoint, also after its shim
     # A stop ends it if it has only asked for that project's listing, since its cache may have

@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,7 @@ from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.service import Service
 from keelmirror.config import config_path, load_client_config, passed_over
 from keelmirror.ecosystems.installer import (
+    AT_START,
     LAUNCHER,
     AgentAccess,
     Installer,
@@ -35,7 +37,7 @@ from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, er
 from keelmirror.run import environment, launcher
 from keelmirror.run.commands import Command, tell
 from keelmirror.run.guard import CacheWatcher
-from keelmirror.run.installers import INSTALLERS, TOOLCHAINS, installer_named
+from keelmirror.run.installers import INSTALLERS, INTERPRETER, TOOLCHAINS, WATCHED, installer_named
 from keelmirror.run.leftovers import Leftovers, require_clear
 from keelmirror.run.vetting import OFFLINE, CommandVetter
 
@@ -103,6 +105,10 @@ class Conversations:
                 return None
             if fields["how"] == "install":
                 return await self._install(fields, say, lambda: _message(reader))
+            if fields["how"] == "noticed":
+                with suppress(OSError):  # it has ended
+                    await self._vet_noticed(Process(fields["pid"]))
+                return say({})
             request = Request(**fields)
             if not self._agent.serves(control.asked_port(request.env)):
                 return None
@@ -178,12 +184,12 @@ class Conversations:
             return any(map(self._is_to_vet_at_start, running(_STARTED_AS)))
         return True
 
-    def _is_to_vet_at_start(self, pid: int) -> bool:
+    def _is_to_vet_at_start(self, pid: int, leased: bool = True) -> bool:
         with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
             installer, call = (process := Process(pid)).installer, process.call
             return bool(
                 installer
-                and str(self._access.at_start) in call.env.get("LD_LIBRARY_PATH", "")
+                and (str(self._access.at_start) in call.env.get("LD_LIBRARY_PATH", "")) == leased
                 and installer.is_vetted_at_start(call)
                 and not self._was_vetted_at_start(pid)
                 and not self._is_seen_to(process, installer)
@@ -199,10 +205,38 @@ class Conversations:
         is_shims = above and above.installer is installer and not installer.vetted_again
         return bool(is_shims) or installer.is_hooked(process.call)
 
-    async def paused_at_start(self, pid: int) -> bytes:
+    async def _vet_noticed(self, process: Process) -> None:
+        """A launcher has found it running without keel's variables, or without some of them."""
+        commands, call, installer = self._guard.commands, process.call, process.installer
+        above = [(it, it.call) for it in commands.above(process) if it.call]
+        if not (above and installer) or self._is_seen_to(process, installer):
+            return
+        if any(it.pid == os.getpid() for it in process.lineage):  # the agent is asking it something
+            return
+        outer, env, cwd = above[0][0], dict(above[0][1].env), str(call.cwd)
+        has_title = INTERPRETER.fullmatch(call.program.name) and not call.interpreter
+        command = Command(process, False, call=call, began=outer.began, since=outer.since)
+        if PROXY in call.env:
+            if not has_title and self._is_to_vet_at_start(process.pid, leased=False):
+                self._judge_when_ended(command, env, cwd)  # it may have been stopped too late
+                await self.paused_at_start(process.pid, leased=False)
+            return
+        own = {it: env[it] for it in ("HOME", launcher.ISOLATED) if it in env} | process.env
+        own = environment.baseline(own, self._access, self._guard.caches.link, call.cwd)
+        if not installer.installs(call := call._replace(env=own, paused=False, cleared=True)):
+            return
+        self._judge_when_ended(command, env, cwd)
+        try:
+            if not has_title:  # which has taken the place of its options
+                with (service := await self._service_for(env, cwd, "")).in_use():
+                    await self.vetter.vet_cleared(service, installer, call, command)
+        except KeelError as error:
+            commands.end(replace(command), error)  # a copy, which leaves its plan for afterwards
+
+    async def paused_at_start(self, pid: int, leased: bool = True) -> bytes:
         """As `paused`, for a program that the dynamic loader is still putting together."""
         with suppress(OSError):
-            if self._is_to_vet_at_start(pid):
+            if self._is_to_vet_at_start(pid, leased):
                 await self._vet_paused(pid)
                 vetted = (*self._vetted_at_start, Process(pid))
                 self._vetted_at_start = [it for it in vetted if it.alive]
@@ -246,15 +280,18 @@ class Conversations:
                 with (service := await self._service_for(env, cwd, "", command)).in_use():
                     await self.vetter.vet_paused(service, installer, command)
             if command.plan and command.plan.left:
-                judging = self.vetter.start(self._judge_paused(command, env, cwd))
-                for each in commands.above(process):
-                    each.below = [it for it in each.below if not it[1].done() or it[1].result()]
-                    each.below.append((process, judging))
+                self._judge_when_ended(command, env, cwd)
         except KeelError as error:
             commands.end(command, error)
         except Exception as error:
             commands.end(command, KeelError(f"cannot vet this installer: {error!r}"))
         return settings
+
+    def _judge_when_ended(self, command: Command, env: dict[str, str], cwd: str) -> None:
+        judging = self.vetter.start(self._judge_paused(command, env, cwd))
+        for each in self._guard.commands.above(command.process):
+            each.below = [it for it in each.below if not it[1].done() or it[1].result()]
+            each.below.append((command.process, judging))
 
     async def _judge_paused(
         self, command: Command, env: dict[str, str], cwd: str
@@ -371,6 +408,8 @@ class Conversations:
             "argv": [str(program), *command.started],
             "env": environment.changed(env, plan.env),
             "watch": plan.watch,
+            # The outermost launcher looks for installers whose environment lacks one of these.
+            "watched": None if COMMAND in request.env else [WATCHED, [f"{PROXY}=", AT_START]],
             "first": list(plan.first),
             "judged": bool(command.plan and command.plan.left),
         }

@@ -8,6 +8,7 @@ from keelmirror.ecosystems.installer import Installer
 
 TOOLCHAINS = {name: each.toolchain() for name, each in ECOSYSTEMS.items()}
 INSTALLERS = [installer for each in TOOLCHAINS.values() for installer in each.installers]
+WATCHED = [name for each in INSTALLERS for name in each.watched_as]
 PUBLIC_REGISTRIES = frozenset(host for each in ECOSYSTEMS.values() for host in each.public_hosts)
 
 

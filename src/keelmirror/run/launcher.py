@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from keelmirror.ecosystems.installer import WarmStarter
+    from keelmirror.run.descendants import DescendantWatcher
 else:  # their wrappers take milliseconds to build enums
     import _signal as signal
     import _socket as socket
@@ -230,7 +231,7 @@ def _take_input() -> str:
 
 def run(argv: list[str], how: str, start: Callable[[], None]) -> int:
     """Run a command as the agent says, and end as it does."""
-    env, ahead = _first_environment(), None
+    env, ahead, watcher = _first_environment(), None, None
 
     def start_ahead() -> None:
         nonlocal ahead
@@ -246,6 +247,7 @@ def run(argv: list[str], how: str, start: Callable[[], None]) -> int:
         launch = agent.answer
         tell(launch.get("lines", []))
         try:
+            watcher = _watch_descendants(launch.get("watched"), env)
             code = _wait_for(launch["program"], launch["argv"], launch["env"], agent, ahead)
         except OSError as error:
             raise CommandRefused(2, [f"keel: cannot run {argv[0]!r}: {error.strerror}"]) from None
@@ -255,7 +257,11 @@ def run(argv: list[str], how: str, start: Callable[[], None]) -> int:
     finally:
         if ahead:
             ahead.cancel()
+        if watcher:
+            watcher.stop()
     ending = agent.finish(code, start)
+    if watcher:
+        watcher.wait()
     tell(ending.get("lines", []))
     code = int(ending.get("exit", code))
     if code < 0:  # so that a calling shell knows that it was a signal
@@ -271,13 +277,27 @@ def _warm_start(argv: list[str], env: dict[str, str]) -> WarmStarter | None:
     ecosystems = os.path.join(os.path.dirname(os.path.dirname(__file__)), "ecosystems")
     for name in os.listdir(ecosystems) if "/" not in argv[0] else ():
         if os.path.exists(path := f"{ecosystems}/{name}/installers/{argv[0]}_warm_start.py"):
-            from importlib.machinery import SourceFileLoader
-
-            module = type(sys)("warm_start")
-            module.__file__ = path
-            SourceFileLoader(module.__name__, path).exec_module(module)
-            return module.WarmStart(argv, env)  # type: ignore[no-any-return]
+            return _load(path).WarmStart(argv, env)  # type: ignore[no-any-return]
     return None
+
+
+def _watch_descendants(watched: list[Any] | None, env: dict[str, str]) -> DescendantWatcher | None:
+    def vet(pid: int) -> None:
+        if (agent := Line()).connect(env):
+            agent.say({"how": "noticed", "format": FORMAT, "pid": pid})
+        agent.close()
+
+    path = os.path.join(os.path.dirname(__file__), "descendants.py")
+    return _load(path).DescendantWatcher(*watched, vet) if watched else None
+
+
+def _load(path: str) -> Any:
+    from importlib.machinery import SourceFileLoader
+
+    module = type(sys)(os.path.basename(path))
+    module.__file__ = path
+    SourceFileLoader(module.__name__, path).exec_module(module)
+    return module
 
 
 def _spawn(program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]) -> int:

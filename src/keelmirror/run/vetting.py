@@ -119,6 +119,20 @@ class CommandVetter:
         except NeedsInput:
             raise unsafe(f"this {call.name}", "its input comes from a pipe", way_out) from None
 
+    async def vet_cleared(
+        self, service: Service, installer: Installer, call: Invocation, command: Command
+    ) -> None:
+        """One that runs without the baseline. It is refused only for what it is sure to take."""
+        try:
+            folder = self._guard.caches.vetted / installer.ecosystem
+            command.plan = await asyncio.to_thread(installer.plan, call, self._access, folder)
+        except (KeelError, NeedsInput, OSError):  # then only what it leaves is judged
+            return
+        current = self.start(service.client.refresh(current=True))
+        if command.plan.offline is None or not await self._is_offline(service, current):
+            await current
+            await self._require_clear(service, command.plan)
+
     def _escape(self, installer: Installer, call: Invocation) -> str | None:
         """A setting that leads past the proxy or the vetted caches."""
         caches, lenient = self._guard.caches, installer.may_keep_cache(call)

@@ -39,7 +39,7 @@ _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the 
 
 
 class Bun(JsInstaller):
-    commands = ("bun", "bunx")
+    commands = watched_as = ("bun", "bunx")
     programs = r"bunx?"
     passive = ".*"  # Node never runs it
     started_as = ("bun",)

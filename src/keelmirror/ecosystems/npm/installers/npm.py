@@ -31,6 +31,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     PROXY_OPTIONS,
     JsInstaller,
     before_program,
+    is_node,
     judge_project,
     leaves_out,
     named,
@@ -73,7 +74,7 @@ _INFORMS = ("view", "info", "show", "v", "outdated", "search", "cache", "pack", 
 
 
 class NpmCli(JsInstaller):
-    commands = ("npm", "npx")
+    commands = watched_as = ("npm", "npx")
     programs = r"np[mx]((-cli)?\.js)?"
     passive = (
         r"npm\S* (|-v|--version|-h|--help|help|run|run-script|test|t|start|stop|restart|config|c"
@@ -231,7 +232,8 @@ def _global_prefixes(call: Invocation, prefix: str, files: Sequence[str]) -> lis
     named += (call.env[it] for it in spellings(call.env, "npm_config_prefix"))
     found = [call.cwd / it for it in named if it]
     found += configured(files, "prefix", call.env, call.cwd)
-    if node := call.env.get("KEEL_JS_NODE") or shutil.which("node", path=call.env.get("PATH")):
+    node = call.program if is_node(call) else call.env.get("KEEL_JS_NODE")
+    if node := node or shutil.which("node", path=call.env.get("PATH")):
         found.append(Path(node).resolve().parent.parent)
     return found
 

@@ -86,7 +86,7 @@ _STORE_LINE = re.compile(r"""^([ \t]*+"?storeDir"?: *)["']?.*/(v\d+)["']?(,?)$""
 
 
 class Pnpm(JsInstaller):
-    commands = ("pnpm", "pnpx", "pn", "pnx")
+    commands = watched_as = ("pnpm", "pnpx", "pn", "pnx")
     programs = r"pn|pnx|pnp[mx](\.[cm]?js)?"
     # `pnpm run` is not among them: it installs first, if node_modules is out of date.
     passive = r"pn(pm\S*)? (config|c|get|set|publish|login|logout|adduser|whoami|completion)"
@@ -221,14 +221,14 @@ class Pnpm(JsInstaller):
             data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
             home = Path(call.env.get("PNPM_HOME") or data / "pnpm")
             for state in home.glob("global/*/node_modules/.modules.yaml"):
-                name_store(state, store)
+                _name_store(call, state)
             if command in ("add", "install", "i", "update", "up", "upgrade"):
                 plan.left = lambda: trees.installed(home.glob("global/*"))
         if command in ("dlx", "create", "store", "help", "") or words.has("-g", "--global"):
             return plan
         project = project_at(call, words.value("--lockfile-dir") or start)
         for member in project.members:
-            name_store(member / "node_modules" / ".modules.yaml", store)
+            _name_store(call, member / "node_modules" / ".modules.yaml")
         # It hands over to that version, of which it keeps a copy outside its store.
         manager = project.manager()
         if manager and manager.project == "pnpm" and command != "self-update":
@@ -275,6 +275,11 @@ class Pnpm(JsInstaller):
             plan.check += self._in_own_caches(call, words, access) if not plan.offline else []
             plan.check.append(holdings.installed(project.root / "node_modules"))
         return plan
+
+
+def _name_store(call: Invocation, state: Path) -> None:
+    if not call.cleared:
+        name_store(state, call.env["pnpm_config_store_dir"])
 
 
 def name_store(state: Path, store: str) -> None:

@@ -51,7 +51,7 @@ _RC_LINE = re.compile(r"""^[ \t]*+"?([\w.-]++)"?[ \t=:]++(.*)""", re.M)
 
 
 class Yarn(JsInstaller):
-    commands = ("yarn", "yarnpkg")
+    commands = watched_as = ("yarn", "yarnpkg")
     programs = r"yarn(pkg)?(\.c?js)?|yarn-(\d.*|berry|sources)\.c?js"
     # Any other word is a script's name, or a command that only looks.
     passive = rf"\S+ (-v|--version|(?!({'|'.join((*_REPAIRS, *_INSTALLS, *_OTHERS))})$)\w[\w:-]*)"

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import shutil
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -19,7 +20,7 @@ from keelmirror.ecosystems.installer import (
     in_front,
     script,
 )
-from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive
+from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
 from keelmirror.ecosystems.pypi.installers import common, sites
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, local_path
 
@@ -60,6 +61,7 @@ _TRIPWIRE = common.Tripwire(
 class Pip(Installer):
     ecosystem = "pypi"
     commands = ("pip", "pip3")
+    watched_as = ("pip", "__pip")
     hooked = skips_indexes = True
     cache_keys = "cache[-_]dir"
     source_files = (
@@ -143,7 +145,7 @@ class Pip(Installer):
         )
         if command == "install" and not words.has("--dry-run"):
             plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
-        venv = next((it.parents[2] for it in call.sites if it.parents[2:]), None)
+        venv = next((it.parents[2] for it in _searched(call) if it.parents[2:]), None)
         plan.mend = partial(common.leaves_out, words, call.cwd, call.env, venv, wanted.holdings)
         if not words.has("--no-deps"):
             plan.prefetch += common.to_explore(wanted, installed)
@@ -190,4 +192,17 @@ def _sites(call: Invocation, words: Words) -> list[Path]:
     """Where pip will look for what is already satisfied, or leave what it finds."""
     if target := words.value("-t", "--target") or call.env.get("PIP_TARGET"):
         return [] if words.has("-U", "--upgrade") else [call.cwd / target]
-    return [] if words.has("-I", "--ignore-installed") else list(call.sites)
+    return [] if words.has("-I", "--ignore-installed") else _searched(call)
+
+
+def _searched(call: Invocation) -> list[Path]:
+    """A hook says where its Python finds packages. Otherwise they are the usual places."""
+    if not call.interpreter:
+        return list(call.sites)
+    python = shutil.which(call.interpreter, path=call.env.get("PATH")) or call.interpreter
+    if ((venv := (call.cwd / python).parent.parent) / "pyvenv.cfg").is_file():
+        return sites_of(venv)
+    user = call.env.get("PYTHONUSERBASE") or Path(call.env.get("HOME", "/"), ".local")
+    prefix, library = call.program.parent.parent, Path("lib", call.program.name)
+    debians = prefix / "local" / library / "dist-packages"
+    return [user / library / "site-packages", debians, prefix / library / "site-packages"]

@@ -69,7 +69,7 @@ runpy.run_path({script}, run_name="__main__")
 
 class Poetry(Installer):
     ecosystem = "pypi"
-    commands = ("poetry",)
+    commands = watched_as = ("poetry",)
     hooked = True
     cache_keys = "cache-dir"
     source_files = ("poetry.lock", "poetry.toml", "~/.config/pypoetry/config.toml")

@@ -61,7 +61,7 @@ _TRIPWIRE = common.Tripwire(
 
 class Uv(Installer):
     ecosystem = "pypi"
-    commands = ("uv", "uvx")
+    commands = watched_as = ("uv", "uvx")
     pauses = takes_any_cache = True
     own_options = ("--cache-dir", "--cert", "--link-mode")
     own_variables = ("UV_LINK_MODE",)

@@ -1,0 +1,158 @@
+"""Noticing the installers below a command that have lost keel's variables, as below `env -i`.
+
+No hook and no leased file reaches those. So an idle child of the launcher looks for them, and stops
+each until the agent has vetted it. Like the launcher, this file imports little.
+"""
+
+from __future__ import annotations
+
+import _thread
+import os
+import select
+import time
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    import signal
+    from collections.abc import Callable, Collection, Iterator
+else:
+    import _signal as signal
+
+# Native installers can be done in milliseconds. Loading one of these wakes the watcher at once.
+_LIBRARIES = ("libdl.so.2", "libuv.so.1", "libgcc_s.so.1")
+_IN_OPEN = 0x20
+_POLL_SECONDS = 0.05  # for Python's installers, which take several times as long to start
+_REST = 100  # times as long as a search took, for a command with very many processes or threads
+_INTERPRETERS = ("node", "nodejs", "python", "pypy")
+# These take no notice when a child stops. Others, such as su and sudo, would then stop themselves.
+_PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
+
+
+class DescendantWatcher:
+    def __init__(
+        self, names: Collection[str], guards: Collection[str], vet: Callable[[int], object]
+    ) -> None:
+        """`vet` gets the id of each program of these names whose environment lacks a guard."""
+        self._names, self._guards, self._vet = names, list(map(os.fsencode, guards)), vet
+        self._root = os.getpid()
+        loads, (ended, self._running) = _watch_libraries(), os.pipe()
+        self._pid = os.fork()
+        if not self._pid:
+            try:
+                signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - {signal.SIGTSTP})
+                for opened in set(map(int, os.listdir("/proc/self/fd"))) - {ended, *loads}:
+                    os.closerange(opened, opened + 1)
+                self._watch(ended, loads)
+            finally:
+                os._exit(0)
+        for opened in (ended, *loads):
+            os.close(opened)
+
+    def stop(self) -> None:
+        os.close(self._running)
+
+    def wait(self) -> None:
+        os.waitpid(self._pid, 0)
+
+    def _watch(self, ended: int, loads: list[int]) -> None:
+        seen: set[int] = set()
+        vetting: list[_thread.LockType] = []
+        pause = _POLL_SECONDS
+        while ended not in (ready := select.select([ended, *loads], [], [], pause)[0]):
+            for events in ready:
+                os.read(events, 1 << 16)
+            began, running = time.thread_time(), set()
+            for pid in _below(self._root):
+                running.add(pid)
+                try:
+                    if pid not in seen and self._is_unguarded(pid):
+                        seen.add(pid)
+                        vetting = [*(it for it in vetting if it.locked()), self._hold(pid)]
+                except OSError:  # it has ended, or is another user's
+                    pass
+            seen &= running
+            pause = max(_POLL_SECONDS, _REST * (time.thread_time() - began))
+        for lock in vetting:  # or one that outlives the command would stay stopped
+            lock.acquire()
+
+    def _is_unguarded(self, pid: int) -> bool:
+        name, *words = os.fsdecode(_read(f"{pid}/cmdline")).split("\0")
+        if _plain(name) in _INTERPRETERS:
+            name = next((it for it in words if not it.startswith("-")), "")
+        if _plain(name) not in self._names:
+            return False
+        env = _read(f"{pid}/environ")
+        return not all(it in env for it in self._guards)
+
+    def _may_stop(self, pid: int) -> bool:
+        """If not, it is vetted as it runs. A shell with job control would go on without it."""
+        parent = int(_read(f"{pid}/stat").rpartition(b")")[2].split()[1])
+        if os.getpgid(pid) != os.getpgid(parent) and os.getsid(pid) == os.getsid(parent):
+            return False
+        name = _plain(os.fsdecode(_read(f"{parent}/cmdline")).partition("\0")[0])
+        return name in _PATIENT or name in self._names
+
+    def _hold(self, pid: int) -> _thread.LockType:
+        """Gives a lock that is held until the process may go on."""
+
+        def vet() -> None:
+            try:
+                self._vet(pid)
+            finally:
+                go_on()
+
+        def go_on() -> None:
+            try:
+                os.kill(pid, signal.SIGCONT if stops else 0)
+            except OSError:  # it was refused
+                pass
+            finally:
+                lock.release()
+
+        if stops := self._may_stop(pid):
+            os.kill(pid, signal.SIGSTOP)
+        (lock := _thread.allocate_lock()).acquire()
+        try:
+            _thread.start_new_thread(vet, ())
+        except RuntimeError:  # out of threads
+            vet()
+        return lock
+
+
+def _plain(word: str) -> str:
+    """`/bin/npm-cli.js`, `pip3.12` and the title `npm install` go by their first letters."""
+    name = os.path.basename(word).partition(" ")[0].partition("-")[0].partition(".")[0]
+    return name.rstrip("0123456789")
+
+
+def _below(root: int) -> Iterator[int]:
+    pending = [root]
+    for parent in pending:
+        try:
+            for thread in os.listdir(f"/proc/{parent}/task"):
+                children = [*map(int, _read(f"{parent}/task/{thread}/children").split())]
+                yield from children
+                pending += children
+        except OSError:  # it has ended
+            pass
+
+
+def _read(path: str) -> bytes:
+    with open(f"/proc/{path}", "rb", buffering=0) as file:
+        return file.read()
+
+
+def _watch_libraries() -> list[int]:
+    """A descriptor that is readable once any program has loaded one, if the kernel has one left."""
+    try:
+        import ctypes
+    except ImportError:  # a Python that was built without it
+        return []
+    libc = ctypes.CDLL(None)
+    if (events := libc.inotify_init1(os.O_CLOEXEC)) < 0:
+        return []
+    mapped = (it.rpartition(b" ")[2] for it in _read("self/maps").splitlines() if b"/libc." in it)
+    for folder in set(map(os.path.dirname, mapped)):
+        for name in _LIBRARIES:
+            libc.inotify_add_watch(events, os.path.join(folder, os.fsencode(name)), _IN_OPEN)
+    return [events]

@@ -1,0 +1,112 @@
+"""Installers that have lost keel's variables, which `keel run` notices among its descendants."""
+
+import shutil
+import sys
+
+import pytest
+
+from tests.support.nodes import Js
+from tests.support.packages import wheel
+from tests.support.paths import REASON
+from tests.support.pythons import BIN, Python
+from tests.support.tools import JS_INSTALLERS
+
+# So that no test depends on how soon it is noticed, the program waits in the dynamic loader, for a
+# library from a pipe, until it has been ended or told to go on.
+HELD = """\
+import os, signal, subprocess, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+how, *command = sys.argv[1:]
+env = {name: os.environ[name] for name in ("HOME", "XDG_CONFIG_HOME") if name in os.environ}
+if how == "replaced":
+    env = {**os.environ, "NODE_OPTIONS": "", "LD_LIBRARY_PATH": "/opt/lib"}
+env |= {"LD_PRELOAD": "/dev/stdin", "PATH": os.environ["OWN_PATH"]}
+child = subprocess.Popen(command, env=env, stdin=subprocess.PIPE)
+while child.poll() is None:
+    status = open(f"/proc/{child.pid}/status").read()
+    if int(status.partition("ShdPnd:")[2].split()[0], 16) >> (signal.SIGCONT - 1) & 1:
+        break
+    time.sleep(0.01)
+child.communicate()
+print("ended", child.returncode)
+"""
+
+
+def held(trial, how, *command, **options):
+    (script := trial.folder / "held.py").write_text(HELD)
+    env = {"OWN_PATH": trial.env["PATH"]}
+    return trial.run(sys.executable, script, how, *command, env=env, cwd=trial.user, **options)
+
+
+def by_path(js):
+    folder = js.trial.folder / "bin"
+    program = folder / js.program
+    return [program] if js.installer in ("bun", "pnpm") else [folder / "node", program]
+
+
+def in_project(js):
+    option = {"npm": "--prefix", "pnpm": "--dir"}.get(js.program, "--cwd")
+    return [*by_path(js), "install", option, js.project]
+
+
+def javascript(trial, installer):
+    trial.victim = f"pkg:npm/{trial.name}@1.0.0"
+    return Js(trial, installer)
+
+
+@pytest.mark.parametrize("installer", ["uv", "pip"])
+def test_what_lands_in_an_environment_elsewhere_is_taken_out(trial, installer):
+    py = Python(trial, installer)
+    py.bad_wheel()
+    py.publish(wheel(trial.dist, parent := f"{py.name}app", dependencies=[py.name]))
+    own = [BIN / "uv", "pip", "install", "--python", py.python] if installer == "uv" else py.install
+    command = [*own, "--index-url", py.index(), parent]
+    assert "ended 0" in held(trial, "cleared", *command).stdout and py.has()
+    py.reset()
+    trial.revoke()
+    assert REASON in held(trial, "cleared", *command, code=3).stderr
+    assert py.has(parent) and not py.has()
+
+
+@pytest.mark.parametrize(
+    ("how", "installer"),
+    [
+        ("replaced", "npm"),
+        ("replaced", "bun"),
+        *(("cleared", it) for it in JS_INSTALLERS if it != "yarn4"),
+    ],
+)
+def test_a_stopped_local_tarball_is_refused_before_it_is_installed(trial, how, installer):
+    js = javascript(trial, installer)
+    shutil.copy(js.publish(), js.project / "local.tgz")
+    js.manifest({js.name: "file:local.tgz"})
+    assert "ended 0" in held(trial, how, *in_project(js)).stdout and js.versions() == {"1.0.0"}
+    js.clean()
+    trial.revoke()
+    result = held(trial, how, *in_project(js), code=None)
+    assert "ended -9" in result.stdout and REASON in result.stderr
+    assert not (js.project / "node_modules").exists()
+
+
+def test_a_pnpm_with_a_cleared_environment_keeps_its_own_store(trial):
+    js = javascript(trial, "pnpm10")
+    js.publish()
+    js.manifest({js.name: "1.0.0"})
+    for _ in range(2):
+        assert "ended 0" in held(trial, "cleared", *in_project(js)).stdout
+    assert str(trial.home) not in (js.project / "node_modules/.modules.yaml").read_text()
+
+
+@pytest.mark.parametrize("parent", ["bash -mc", "waits"])
+def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
+    """As su and sudo do, and a shell with job control."""
+    py = Python(trial, "pip")
+    line = f"env -i {py.python} -m pip install --no-index {wheel(trial.dist, 'good')}"
+    (trial.folder / "bin/waits").symlink_to(sys.executable)
+    waits = (
+        "import os, sys; print(os.waitpid(os.spawnlp(os.P_NOWAIT, *sys.argv[1:]), os.WUNTRACED)[1])"
+    )
+    command = ["waits", "-c", waits, "env", *line.split()]
+    if parent != "waits":
+        command = [*parent.split(), f"{line}; echo $?"]
+    assert trial.run(*command).stdout.splitlines()[-1] == "0" and py.has("good")
