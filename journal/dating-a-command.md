@@ -58,5 +58,13 @@ giving no clock. The writer refuses it any release, a revocation on an advisory'
 it would not follow. Looking at the holds first and releasing only where that is safe would race with the feed.
 
 The first release saves a stop of an unknown name without saying so. Such a leader is now sent a preview first, so a misspelt name exits 5.
-`keel review` still fails against it, and now says why. That release keeps what is in review at intake, which takes only a whole token that
-can revoke, and [intake is shown none](where-a-whole-token-goes.md). So authority-new-commands-fail-on-first-release is only half fixed.
+`keel review` at first went on failing, since that release's replicas list no holds:
+
+| Option | Against |
+|---|---|
+| Ask its intake, as its own command did | That takes a whole token that can revoke, and [intake is shown none](where-a-whole-token-goes.md) |
+| Copy a replica's catalog | That takes the scope `node`, which an operator's token lacks |
+| Read the flags of format 1 in the command | A second copy of the migration's rules |
+| **The log names what was ever held, a mirror proves those projects, and a copy of them is migrated** | It needs a mirror, and reads every hold in the log |
+
+Only the last was built. Its test compares six answers before and after the upgrade. Intake's alerts are reported as missing until then.

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from keelmirror.client.proved import leaves_under
 from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import (
     CA_FILE,
@@ -44,12 +45,14 @@ from keelmirror.trust.policy import LOGIN_KINDS, SIGN_IN_SETTING, SignInPolicy
 from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
+from keelmirror.verify.leaves import Setting, settings_prefix
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, seal
 from keelmirror.wire.messages import Status
 from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, SignOut
 
 STOCK_POLLS = 10
+PROOF_SECONDS = 10
 _REPLACED_WHOLE = SIGN_IN_SETTING, SECOND_PERSON_SETTING, SIGNERS_SETTING, MOVES_SETTING
 _TOO_OLD: dict[str, bytes] = {}
 
@@ -313,7 +316,7 @@ class Operator:
         if roots:  # together, since the replicas' keys of all but the last may be gone
             self._send(roots)
         tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
-        if too_old := asyncio.run(self._settings(if_unknown=_TOO_OLD)) is _TOO_OLD:
+        if too_old := asyncio.run(self._settings(if_unknown=_TOO_OLD, prove=False)) is _TOO_OLD:
             tokens = [op for op in tokens if not msgspec.json.decode(op.value, type=Grant).scopes]
         for start in range(0, len(tokens), ENTRY_FILES):  # a later leader keeps any withdrawal
             self._send(tokens[start : start + ENTRY_FILES])
@@ -330,10 +333,25 @@ class Operator:
         return kept
 
     async def _settings(
-        self, if_unknown: dict[str, bytes] | None = None, path: str = SETTINGS
+        self,
+        if_unknown: dict[str, bytes] | None = None,
+        path: str = SETTINGS,
+        *,
+        prove: bool = True,
     ) -> dict[str, bytes]:
+        """A leader of 0.3.0 does not tell them, so then a mirror is asked to prove them."""
         async with Writer(self.deployment.client_config(admin=True), self._timeout) as writer:
-            return await writer.ask_leader(path, dict[str, bytes], if_unknown)
+            told = await writer.ask_leader(path, dict[str, bytes], if_unknown)
+            if told is not if_unknown or not prove:
+                return told
+            version = (await writer.write([], preview=True)).version
+        group = TOKEN_SETTINGS if path == TOKENS else CLUSTER_SETTINGS
+        patience = min(self._timeout, PROOF_SECONDS)
+        try:
+            found = await leaves_under(writer.config, [settings_prefix(group)], version, patience)
+        except KeelError:  # a stolen token has to be withdrawn without any mirror too
+            return told
+        return {it.name: it.value for it in found if type(it) is Setting and it.group == group}
 
     def _commit(self, ops: Sequence[Set]) -> None:
         self.record.before = Deployment(self.deployment.folder).record

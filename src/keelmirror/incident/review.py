@@ -25,6 +25,10 @@ ALERT_SECONDS = 5  # a review does not wait longer for an intake node
 BUNDLERS_SECONDS = 3
 
 
+class NoListOfHolds(KeelError):
+    """The replicas run the first release."""
+
+
 class Stops(NamedTuple):
     version: int  # of the catalog. No page is from an older one
     findings: dict[Target | None, list[Finding]]  # by target, or under None if there is none
@@ -43,7 +47,7 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
         raise UsageError("this configuration names no authority: reviewing needs admin.toml")
     answers = await ask_all(config, [peer.url for peer in config.authorities], timeout)
     serving: dict[Peer, Status] = {}
-    trouble = ""
+    trouble, error_kind = "", KeelError
     for peer, answer in zip(config.authorities, answers, strict=True):
         if isinstance(answer, Status) and answer.serving:
             serving[peer] = answer
@@ -73,10 +77,11 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
                     ) from None
                 trouble = f"{peer.name}: {describe(error)}"
                 if isinstance(error, HttpError) and error.status == 404:
-                    trouble = f"{peer.name} is too old: upgrade it, or use its release's `keel`"
+                    trouble = f"{peer.name} is too old: upgrade it"
+                    error_kind = NoListOfHolds
     finally:
         await caller.close()
-    raise KeelError(f"no replica can show the holds ({trouble})")
+    raise error_kind(f"no replica can show the holds ({trouble})")
 
 
 async def read_current_stops(
