@@ -37,7 +37,7 @@ The profile was flat by then, so we looked for work to leave out. `keel publish`
 before it saves the first, so that a bad file stops all of them. An import does not need that:
 `Writer.load` uploads and saves straight away, and each batch is still checked whole. The price is
 that a rejected file leaves the earlier batches saved, and that a repeated import uploads its bytes
-again. `keel publish` keeps its first pass. The next quiet run took 268 s.
+again. `keel publish` keeps its first pass, and is now [one write](whole-publishes.md). The next quiet run took 268 s.
 
 ## Revocations
 

@@ -39,10 +39,30 @@ An account whose address changed could confirm itself. A grant now has a hash of
 would let the author confirm under a leader of 0.3.0, which compares names. So the hold keeps the name's hash, and a setting lists the accounts
 that have proposed under it. The daily count is kept for both. Sign-ins and proposals that 0.3.0 saved are still known by name alone.
 
-## Not fixed: a reading token learns who has signed in
+## A reading token learns who has signed in
 
 The plan was for mirrors to refuse to prove the group `logins`. That would hide nothing. A proof of absence shows a neighbouring
 leaf whole: in a catalog with one sign-in, we asked for 65,536 prefixes that were not the group's, and one answer had the person's
 name. None had the name in an audit event, since the tree holds only a salted hash of those. Refusing such neighbours would refuse
-honest questions about absent packages. So grants need a concealed kind of leaf too, which is a new format of the catalog that no mirror of
-0.3.0 could follow. That was not built, and access-reading-token-sees-who stays open.
+honest questions about absent packages. We concluded that grants need a concealed kind of leaf, and so a new format. That was wrong:
+the audit log's leaves are concealed already, and every node has them whole, so one of them can hold a secret.
+
+| Option | Against |
+|---|---|
+| A new kind of leaf | No mirror or client of 0.3.0 could follow |
+| Seal a name with a key that comes from its token | The leader could not end a person's tokens by name, and holds outlive tokens |
+| Seal it for the replicas' keys, as webhooks are | Mirrors record names too, and every new key would rewrite all sign-ins |
+| Point from each grant and hold to a line of the log | The daily count is looked up by name |
+| **One secret: the salt of a line that the log does not show** | Whoever has a mirror's disk has it, as they have the log |
+
+Only the last was built. A sign-in's name and account are sealed, padded to 128 bytes. A proposer and a daily count go by an HMAC of the
+hash that they had. Looking for the same mistake found a third place: the setting of a large revocation under way had its token's name in full.
+
+A leader of 0.3.0 would take two sealed names of one person for two people, and let them confirm their own revocation. So the secret is made only once the
+leader has heard from every replica that it is newer. Earlier sign-ins are sealed then. A person is recognised by the plain hash and under
+every secret, since a repair can join two histories that each made one. The secret is made only where there are rules for signing in, a second person or
+a large revocation of listed files. Making it for every large revocation failed a test that counts leaves.
+
+**Left:** leaves are never deleted, so counts and proposals from before the secret keep their plain hashes. A cluster that sets its first
+rules while a replica has been down since the leader's start has no secret until that one returns. A reader still sees how many are signed in, with which rights and until
+when, and the names of issued tokens.

@@ -60,6 +60,11 @@ agent and also holds a stolen key; and a replica that has missed a move and has 
 token to the addresses there until it has caught up. It cannot first wait for a majority's word: with one
 other replica down, its own vote is needed to make one.
 
+The usual case of that was reproduced and closed: a replica that starts now asks up to three mirrors for their proof of the moves before it calls a peer.
+It waits 1 s at most, since a majority must start without mirrors. One that was only cut off, or that no mirror answers, still shows its token.
+Signing each call instead would end that, but a peer of 0.3.0 takes only the token, so any address could ask for it. And a machine that was stolen before its
+replacement has been shown its peers' tokens all along.
+
 ## One node's word
 
 A refusal ends a write only when a majority gives it. `test_a_replica_that_does_not_know_a_new_token_yet_fails_no_write`

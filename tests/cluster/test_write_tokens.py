@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import sys
 from hashlib import sha256
 
 import pytest
@@ -231,6 +232,22 @@ def test_a_replica_without_peers_shows_a_mirror_no_whole_token(make_cluster):
     with stranger_at(cluster.url("mirror-0")) as shown:
         cluster.start("authority-0", wait=False)
         eventually(lambda: shown & {secret, auditing_token(secret)})
+        assert not whole(shown)
+
+
+def test_a_replica_that_was_down_during_a_move_asks_a_mirror_first(make_cluster):
+    cluster = make_cluster(authorities=5, mirrors=1)
+    stale, url = cluster.node_config(late := "authority-4"), cluster.url("authority-0")
+    cluster.stop(late)
+    admin(cluster, "replace-replica", "authority-0", "--url", cluster.spare_url())
+    version = status(cluster, cluster.leader())["version"]
+    eventually(lambda: status(cluster, "mirror-0")["version"] >= version)
+    cluster.configure(late, authorities=stale.authorities)
+    patient = "from keelmirror.authority import links; links.START_SECONDS = links.PATIENCE = 120"
+    run = "import runpy, sys; del sys.argv[:4]; runpy.run_module('keelmirror', None, '__main__')"
+    cluster.prefixes[late] = [sys.executable, "-c", f"{patient}; {run}"]
+    with stranger_at(url) as shown:
+        cluster.start(late)
         assert not whole(shown)
 
 

@@ -116,10 +116,11 @@ def _is_held_by_person(leaf: Leaf, version: int) -> bool:
     return any(hold.source is HoldSource.PERSON and hold.since == version for hold in holds)
 
 
-def record(plan: Overlay, event: AuditEvent) -> None:
+def record(plan: Overlay, event: AuditEvent) -> bytes:
     """Keyed by content, so that events spread over the buckets and two histories can be joined."""
     event = msgspec.structs.replace(event, salt=os.urandom(SALT_BYTES))
-    plan.put(sha256(b"act:" + encode_value(event)).digest()[:KEY_BYTES], event)
+    plan.put(key := sha256(b"act:" + encode_value(event)).digest()[:KEY_BYTES], event)
+    return key
 
 
 def _describe(step: Step | None) -> tuple[str, str] | None:

@@ -16,6 +16,8 @@ from keelmirror.authority.steps import Restate, Step, StopStep
 from keelmirror.authority.survey import PlainTarget
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import parse_target
+from keelmirror.node.private_names import opened, sealed, secrets_of
+from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
     KEY_BYTES,
     RELEASE_BYTES,
@@ -57,7 +59,7 @@ class Deferral:
         self._tombstones: list[list[tuple[bytes, bytes, int]]] = [[] for _ in range(256)]
         self._listed: list[list[tuple[bytes, int]]] = [[] for _ in range(256)]
         self._name = ""  # of its setting
-        self.finished = self._has_entries = False
+        self.finished = self.has_entries = False
 
     def add(self, targets: Iterable[PlainTarget]) -> None:
         """Of two that overlap, the second is left to the rules, and so overtakes the first."""
@@ -74,7 +76,7 @@ class Deferral:
                 by_key[file.tombstone] = target
                 tombstones[file.tombstone[1]].append((file.tombstone, file.digest, target.position))
             if key := target.files[0].key:
-                self._has_entries = True
+                self.has_entries = True
                 self._listed[key[0]].append((key[:2], target.position))
 
     def __contains__(self, position: int) -> bool:
@@ -106,9 +108,11 @@ class Deferral:
         """Add a part, after which the plan must take nothing else. Returns steps to take next."""
         steps = []
         if self.waiting and any(self._tombstones):
-            if self._has_entries and not self._name:
+            if self.has_entries and not self._name:
                 self._name = str(plan.version)
-                plan.put_setting(DEFERRALS, self._name, encode(who))
+                plan.put_setting(
+                    DEFERRALS, self._name, encode(sealed(plan.secrets, Grant(who, ())).name)
+                )
             self._save_tombstones(plan, log)
         elif self.waiting:
             steps = self._as_steps(self._save_pending(plan, log))
@@ -204,7 +208,8 @@ def interrupted(view: View) -> Iterator[tuple[str, list[Step]]]:
     for name, who in view.settings(DEFERRALS).items():
         if who:
             steps = map(Restate, view.tombstones(int(name) - 1))
-            yield decode(who, str), [*steps, Set(DEFERRALS, name, b"")]
+            grant = opened(secrets_of(view), Grant(decode(who, str), ()))
+            yield grant.name, [*steps, Set(DEFERRALS, name, b"")]
 
 
 def store_pending(plan: Overlay) -> None:

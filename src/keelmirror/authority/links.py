@@ -11,11 +11,12 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from itertools import cycle
+from itertools import cycle, islice
 
 from aiohttp import web
 
 from keelmirror.authority.replacements import proved_replacements
+from keelmirror.config import Peer
 from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import BadAnswer
@@ -44,6 +45,7 @@ ALIVE_SECONDS = 0.5
 PATIENCE = 3
 RETRY_SECONDS = 0.1
 LEARN_SECONDS = 1
+START_SECONDS = 1  # for mirrors, which a majority must be able to do without
 UNKNOWN_PEER = "it runs, but has not called with a valid token: is a node.toml out of date?"
 UNKNOWN_HERE = "it refuses this replica's token: is a node.toml out of date?"
 
@@ -127,6 +129,7 @@ class Links:
         self._outboxes = {peer: _Outbox() for peer in settings.peers}
         self._large = {peer: _LargeOutbox() for peer in settings.peers}
         self._troubles: dict[int, str] = {}
+        self._has_asked = asyncio.Event()
 
     def send(self, peer: int, kind: int, content: bytes) -> None:
         self._outboxes[peer].add(frame(kind, content))
@@ -146,6 +149,10 @@ class Links:
     def count_readers(self, format: int) -> int:
         """Of the peers that are in touch."""
         return sum(it.heard.is_set() and it.reads >= format for it in self._outboxes.values())
+
+    def are_all_upgraded(self) -> bool:
+        """Whether each peer was of a release after 0.3.0 when it last called, since this start."""
+        return all(it.reads for it in self._outboxes.values())
 
     def broadcast(self, kind: int, content: bytes) -> None:
         for peer in self._outboxes:
@@ -190,6 +197,8 @@ class Links:
     async def learn_membership(self, serving: Callable[[], bool]) -> None:
         """To catch up, a replica may need peers that only the catalog which it lacks knows of."""
         mirrors = cycle(self._config.mirrors)
+        if self._outboxes:
+            await self._learn_at_start([*islice(mirrors, min(len(self._config.mirrors), 3))])
         while True:
             await asyncio.sleep(LEARN_SECONDS)
             if serving():  # a higher version may be that of a restore which the log has set aside
@@ -205,6 +214,18 @@ class Links:
                     proved_replacements(self._signed_catalog, self._caller, mirror.url, PATIENCE)
                 )
 
+    async def _learn_at_start(self, mirrors: list[Peer]) -> None:
+        """Before a peer is shown the token, since it may have been replaced meanwhile."""
+        catalog = self._signed_catalog
+        asks = (proved_replacements(catalog, self._caller, it.url, PATIENCE) for it in mirrors)
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(START_SECONDS):
+                    await asyncio.gather(*map(self._learn, asks))
+            self._membership.follow(catalog.view())
+        finally:
+            self._has_asked.set()
+
     async def _learn(self, answer: Awaitable[Replacements]) -> None:
         with suppress(*NODE_FAILURES):
             if (told := await answer).version > self._membership.told.version:
@@ -218,6 +239,7 @@ class Links:
             raise BadAnswer(UNKNOWN_PEER) from None
 
     async def _receive(self, peer: int, path: str, handlers: Handlers) -> None:
+        await self._has_asked.wait()
         configured = self._config.authorities[peer].url
         url = self._membership.moved.get(configured, configured)
         async with self._caller.open(configured, path, patience=PATIENCE) as response:

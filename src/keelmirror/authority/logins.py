@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Objection
 from keelmirror.config import CLUSTER_SETTINGS
+from keelmirror.node.private_names import opened, sealed
 from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import LOGIN_SETTINGS, Logins, login_slot, read_logins
 from keelmirror.verify.leaves import Setting, setting_key
@@ -29,16 +30,14 @@ def sign_in(plan: Overlay, op: SignIn, now: int) -> None:
 
 
 def sign_out(plan: Overlay, op: SignOut) -> None:
-    slots = [login_slot(op.token_id)]
-    if not op.token_id:
-        slots = [*plan.view.settings(LOGIN_SETTINGS), *plan.changed_settings(LOGIN_SETTINGS)]
     before = plan.tally.leaves
-    for slot in slots:
+    for slot in [login_slot(op.token_id)] if op.token_id else _slots(plan):
         logins = read_logins(plan.setting(LOGIN_SETTINGS, slot))
         kept = {
             identity: grant
             for identity, grant in logins.items()
-            if op.token_id not in ("", identity) or op.name not in ("", grant.name)
+            if op.token_id not in ("", identity)
+            or (op.name and op.name != opened(plan.secrets, grant).name)
         }
         if kept != logins:
             _save(plan, slot, kept)
@@ -46,6 +45,17 @@ def sign_out(plan: Overlay, op: SignOut) -> None:
         raise Objection("rejected", f"{op.name} is not signed in: see `keel log --action login`")
 
 
+def seal_all(plan: Overlay) -> None:
+    """Those that were saved before there was a secret."""
+    for slot in _slots(plan):
+        _save(plan, slot, read_logins(plan.setting(LOGIN_SETTINGS, slot)))
+
+
+def _slots(plan: Overlay) -> list[str]:
+    return [*plan.view.settings(LOGIN_SETTINGS), *plan.changed_settings(LOGIN_SETTINGS)]
+
+
 def _save(plan: Overlay, slot: str, logins: Logins) -> None:
-    value = msgspec.json.encode(logins, order="sorted")
+    hidden = {identity: sealed(plan.secrets, grant) for identity, grant in logins.items()}
+    value = msgspec.json.encode(hidden, order="sorted")
     plan.amend(setting_key(LOGIN_SETTINGS, slot), Setting(LOGIN_SETTINGS, slot, value))

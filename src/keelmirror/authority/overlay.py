@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from heapq import merge
 from itertools import groupby
 from operator import attrgetter, itemgetter
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
+from keelmirror.node.private_names import secrets_of
 from keelmirror.verify.leaves import (
     PROJECT_BYTES,
     RELEASE_BYTES,
@@ -85,6 +87,11 @@ class Overlay:
         self._saved: dict[bytes, list[Leaf]] = {}
         self._indexed: dict[bytes, list[bytes]] = {}
         self._proved: tuple[bytes, list[tuple[bytes, Leaf]]] = b"", []  # the last prefix
+
+    @cached_property
+    def secrets(self) -> list[bytes]:
+        """That hide people's names from reading tokens."""
+        return secrets_of(self.view)
 
     def at(self, key: bytes) -> list[Leaf]:
         if (value := self.changes.get(key)) is not None:

@@ -21,7 +21,7 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
     stop = plan.stop_of(entry.digest)
     # Not its manifest, which any number of files share.
     for found in (stop, entry.metadata and plan.stop_of(entry.metadata.digest)):
-        if isinstance(found, Tombstone):
+        if isinstance(found, Tombstone) and not step.passed:
             raise _rejected(entry, f"these bytes were revoked ({found.reason})")
     project_key, known = plan.project(entry, key)
     project = known or Project(entry.ecosystem, entry.project)
@@ -30,9 +30,10 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         project = replace(project, holds=tuple(claimed))
     former = plan.find(key, entry)
     old = None if project.upstream or not former or former.state is State.SEEN else former
-    if not old and project.holds:
+    judged = not (old or step.passed)
+    if judged and project.holds:
         _check_advisories(plan, key, entry, project)
-    if not old and stop and (held := Target(digest=entry.digest).ruling([stop])).stopped:
+    if judged and stop and (held := Target(digest=entry.digest).ruling([stop])).stopped:
         raise _rejected(entry, f"these bytes are held ({held.reason})")
     namesakes: Files = []
     if project.upstream:
@@ -41,7 +42,8 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
     if old and old.blob != entry.blob:
         # Poetry's --skip-existing looks for the first words.
         raise _rejected(entry, "it already exists, taken by other bytes: use a new version")
-    if not old and (release := plan.release(entry, key)[1]).state is State.REVOKED:
+    release = plan.release(entry, key)[1]
+    if not (old or step.passed) and release.state is State.REVOKED:
         raise _rejected(entry, f"version {release.version} was revoked ({release.reason})")
     if step.tag or (project.tags and old is None):
         project = _tagged(plan, project, step)

@@ -11,6 +11,7 @@ from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Step, StopStep
 from keelmirror.authority.stopping import own_leaf
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
+from keelmirror.node.private_names import pseudonyms
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, Release, State
 from keelmirror.wire.messages import decode, encode
@@ -33,15 +34,21 @@ class SecondPersonRule:
     """For one write. It counts as it plans, so that many small writes get no further than one."""
 
     def __init__(self, who: str, limit: int, account: str = "") -> None:
-        self._who, self._limit = sha256(who.encode()).hexdigest()[:32], limit
-        self._account = account
-        self._counters = [self._who, *filter(None, [account])]
+        self._digests, self._limit = (sha256(who.encode()).hexdigest()[:32], account), limit
+        self._use([])
         self._too_large = False
         self._held: set[int] = set()  # the identities of ops
+
+    def _use(self, secrets: list[bytes]) -> None:
+        """The first secret may be made while the write is under way."""
+        self._secrets, (who, account) = secrets, self._digests
+        self._names = pseudonyms(secrets, who)
+        self._accounts = pseudonyms(secrets, account) if account else []
 
     async def survey(self, plan: DeltaPlan, steps: Sequence[Step], pace: TimeSlicer) -> None:
         """A write that would pass the limit waits whole."""
         alone = []
+        self._use(plan.secrets)
         for step in steps:
             if type(step) is StopStep and self._is_alone(plan, step):
                 alone.append(id(step.op))
@@ -52,26 +59,30 @@ class SecondPersonRule:
         self._held = set(alone if self._too_large else ())
 
     def permitted(self, plan: DeltaPlan, step: Step) -> Step:
+        if plan.secrets != self._secrets:
+            self._use(plan.secrets)
         if type(step) is not StopStep or not self._is_alone(plan, step):
             return step
         used = self._used(plan)[1]
         if not self._too_large and used < self._limit:
             # Dated by the last one, so that no 24 hours have more than the limit.
-            for counter in self._counters:
+            for counter in (self._names[0], *self._accounts[:1]):
                 plan.put_setting(REVOKED_ALONE, counter, encode((plan.now, used + 1)))
             return step
         self._held.add(id(step.op))
-        if self._account:
-            accounts = {*_accounts(plan, self._who), self._account}
-            plan.put_setting(PROPOSERS, self._who, encode(sorted(accounts)))
+        who = self._names[0]
+        if self._accounts:
+            accounts = {*_accounts(plan, who), self._accounts[0]}
+            plan.put_setting(PROPOSERS, who, encode(sorted(accounts)))
         reason = step.op.reason[: MAX_REASON - len(AWAITING)] + AWAITING
-        return step._replace(op=replace(step.op, action="hold", reason=reason, proposer=self._who))
+        return step._replace(op=replace(step.op, action="hold", reason=reason, proposer=who))
 
     def awaiting(self, ops: Sequence[AnyOp]) -> list[int]:
         return [at for at, op in enumerate(ops) if id(op) in self._held]
 
     def _used(self, plan: DeltaPlan) -> tuple[int, int]:
-        saved = filter(None, (plan.setting(REVOKED_ALONE, it) for it in self._counters))
+        counters = *self._names, *self._accounts
+        saved = filter(None, (plan.setting(REVOKED_ALONE, it) for it in counters))
         since, used = max((decode(it, tuple[int, int]) for it in saved), default=(0, 0))
         return (since, used) if plan.now < since + DAY else (plan.now, 0)
 
@@ -85,8 +96,8 @@ class SecondPersonRule:
             return False
         if isinstance(leaf := own[1], Entry | Release) and leaf.state is State.REVOKED:
             return False
-        others = {hold.proposer for hold in active(leaf.holds)} - {"", self._who}
-        return all(self._account in _accounts(plan, proposer) for proposer in others)
+        others = {hold.proposer for hold in active(leaf.holds)} - {"", *self._names}
+        return all({*self._accounts} & {*_accounts(plan, proposer)} for proposer in others)
 
 
 def _accounts(plan: DeltaPlan, proposer: str) -> list[str]:

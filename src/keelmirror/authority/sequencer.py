@@ -3,11 +3,11 @@
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from keelmirror.authority import deferral, migration
+from keelmirror.authority import deferral, migration, privacy
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.dating import DecisionDates
 from keelmirror.authority.deferral import Deferral
@@ -16,6 +16,7 @@ from keelmirror.authority.overlay import Tally
 from keelmirror.authority.payload import Payload
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.progress import WriteProgress, read_progress, save_progress
+from keelmirror.authority.reservations import RESERVED, Reservation, Reservations
 from keelmirror.authority.second_person import SecondPersonRule
 from keelmirror.authority.steps import Objection, Step, StopStep, Sweep
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog
@@ -51,6 +52,10 @@ class WriteJob:
     burst: object = None  # the same for revocations that came together, and share their audit lines
     deferral: Deferral | None = None  # its revocations that take no steps
     rule: SecondPersonRule | None = None
+    whole: bool = False  # without a reservation, its steps are saved in one version or not at all
+    reservation: Reservation | None = None
+    needs_reservation: bool = False  # it is whole, and does not fit into one version
+    left: Callable[[], None] = lambda: None  # called as it leaves the queue
     taken: int = 0
     rest: list[Step] = field(default_factory=list)  # of steps that one version could not finish
     sweeps: set[bytes] = field(default_factory=set)  # their settings. Another job may end one
@@ -69,7 +74,14 @@ class WriteJob:
 
 
 class Sequencer:
-    def __init__(self, signed_catalog: SignedCatalog, log: ReplicatedLog, term: int) -> None:
+    def __init__(
+        self,
+        signed_catalog: SignedCatalog,
+        log: ReplicatedLog,
+        term: int,
+        all_upgraded: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._all_upgraded = all_upgraded
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
         self._urgent: dict[WriteJob, asyncio.Event] = {}
         self._others: dict[WriteJob, asyncio.Event] = {}
@@ -80,6 +92,7 @@ class Sequencer:
         self._store_after = 0.0
         self._attempts: OrderedDict[bytes, int] = OrderedDict()  # the latest of each recent write
         self._later: dict[tuple[str, str], bytes] = {}  # settings, by group and name
+        self._reservations = Reservations()
 
     def is_stopping(self) -> bool:
         """Whether some parts of a large revocation, hold or release are saved, and some are not."""
@@ -116,10 +129,11 @@ class Sequencer:
         self._migrated = True
 
     async def submit(self, job: WriteJob) -> None:
-        """Return once an entry has committed, and the job is done, has a problem or is not backed.
+        """Return once an entry has committed, and the job is done, has a problem or has to wait.
 
         It goes on if the caller is cancelled: half a revocation helps nobody.
         """
+        await self._await_projects(job)
         if not self._over:
             small = len(job.steps) <= ENTRY_FILES and not job.deferral
             urgent = small and all(type(step) is StopStep for step in job.steps)
@@ -129,11 +143,39 @@ class Sequencer:
         if self._over:
             raise Deposed("this replica has stopped leading")
 
+    def _is_blocked(self, job: WriteJob) -> bool:
+        return self._reservations.block(job.steps, job.taken, job.reservation)
+
+    async def _await_projects(self, job: WriteJob) -> None:
+        while not self._over and self._is_blocked(job):
+            job.advanced()
+            await asyncio.sleep(LOOK_SECONDS)
+
+    @asynccontextmanager
+    async def reserving(self, job: WriteJob, reservation: Reservation) -> AsyncIterator[None]:
+        """Meanwhile `plan` has all that other writes add to these projects before the job ends."""
+
+        def release() -> None:
+            self._reservations.release(self.plan(), reservation.name)
+
+        job.reservation = reservation
+        await self._await_projects(job)
+        self._reservations.take(reservation)
+        try:
+            await self.submit(WriteJob())  # an entry may be on its way
+            yield
+        finally:
+            if job in self._others:
+                job.left = release
+            else:
+                release()
+
     async def run(self) -> None:
         """Return when the term is over."""
         loop, period = asyncio.get_running_loop(), beats.period(self.signed_catalog.config.max_age)
         due = loop.time() + period
         try:
+            self._reservations.inherit(self.plan())
             if steps := self.plan().left_over():
                 self._others[self._upkeep] = asyncio.Event()
                 self._upkeep.steps = steps
@@ -164,6 +206,12 @@ class Sequencer:
             and not any(job.deferral for job in self._others)
         )
 
+    def _needs_secret(self, plan: DeltaPlan) -> bool:
+        if plan.secrets or not len(plan.view):
+            return False
+        deferrals = (job.deferral for job in self._others if job.deferral)
+        return privacy.has_names(plan) or any(it.has_entries for it in deferrals)
+
     async def _append(self, after: Position) -> None:
         plan, index = self.plan(), after.index + 1
         included: list[tuple[WriteJob, dict[WriteJob, asyncio.Event], bool]] = []
@@ -177,7 +225,11 @@ class Sequencer:
             queues = []
         if storing := len(queues) > 1 and self._may_store():
             deferral.store_pending(plan)
+        # A leader of 0.3.0 would take one person's two sealed names for two people.
+        if queues and self._needs_secret(plan) and self._all_upgraded():
+            privacy.make_secret(plan)
         logs: dict[object, AuditLog] = {}
+        self._reservations.expire(plan)
         while self._later and queues:
             names, value = self._later.popitem()
             if plan.setting(*names) != value:
@@ -187,10 +239,10 @@ class Sequencer:
             for job in queue:
                 if plan.files >= full:
                     break
-                backed = job.backed(index)
-                if backed:
+                ready = job.backed(index) and not self._is_blocked(job)
+                if ready:
                     _take_part(plan, job, logs)
-                done = not backed or job.problem is not None or job.finished
+                done = not ready or job.needs_reservation or job.problem is not None or job.finished
                 included.append((job, queue, done))
         for log in logs.values():
             log.save()
@@ -207,6 +259,7 @@ class Sequencer:
             waiter = queue.pop(job)
             if done:
                 waiter.set()
+                job.left()
             else:
                 self._others[job] = waiter
 
@@ -221,6 +274,7 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
         job.rest = plan.left_over()
     if job.deferral and (steps := job.deferral.overtaken(plan)):
         job.steps = [*job.steps, *steps]
+    start = job.taken
     changed, leaves, full = job.tally.changed, job.tally.leaves, plan.files + ENTRY_FILES
     plan.begin(job.tally)
     log = AuditLog(plan, job.who)
@@ -244,8 +298,16 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
                 break  # they read what this version saves
     except Objection as objection:
         job.problem = OpProblem(job.taken, objection.kind, str(objection))
+    if job.whole and not (job.problem or job.reservation) and job.taken < len(job.steps):
+        job.needs_reservation, job.taken, job.rest = True, start, []
+    if failed := job.problem or job.needs_reservation:
         plan.undo()
         job.tally = Tally(changed, leaves)
+    if job.reservation:
+        value = b"" if job.problem or job.taken == len(job.steps) else job.reservation.value
+        if value or plan.setting(RESERVED, job.reservation.name):
+            plan.put_setting(RESERVED, job.reservation.name, value)
+    if failed:
         return
     if logs is None or job.burst is None:
         log.save()

@@ -23,6 +23,7 @@ from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import MAX_DOCUMENT
 from keelmirror.errors import KeelError, UsageError
+from keelmirror.node.private_names import SEALED
 from keelmirror.trust.policy import SIGN_IN_SETTING, SignInPolicy
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
 from keelmirror.verify.leaves import Blob, Entry, State, file_key
@@ -63,6 +64,7 @@ class Add(NamedTuple):
     again: bool = False
     claim: bool = False
     latest: ImpliedLatest | None = None  # read ahead, if the tag needs it
+    passed: bool = False  # its publish was checked whole, so a stop since then counts as later
 
     @property
     def blobs(self) -> list[Blob]:
@@ -288,7 +290,9 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
     else:
         raise KeelError(f"there is no setting {op.name!r} in the group {op.group[:80]!r}")
     try:
-        msgspec.json.decode(op.value, type=shape)
+        value = msgspec.json.decode(op.value, type=shape)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise KeelError(f"the setting {op.name!r} is malformed: {error}") from None
+    if isinstance(value, Grant) and value.name.startswith(SEALED):
+        raise KeelError(f"a token's name may not start with {SEALED}")
     return op

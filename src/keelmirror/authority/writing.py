@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 from itertools import islice
 from typing import TypeGuard
 
 from aiohttp import web
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from keelmirror.authority import late_publishes, migration, stopping, survey
+from keelmirror.authority import late_publishes, migration, reservations, stopping, survey
 from keelmirror.authority.deferral import Deferral, count
 from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
@@ -32,7 +33,7 @@ from keelmirror.node.server import (
 )
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import Grant
-from keelmirror.verify.leaves import FORMAT, Blob
+from keelmirror.verify.leaves import FORMAT, PROJECT_BYTES, Blob
 from keelmirror.verify.records import decode_delta
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
@@ -92,9 +93,15 @@ def _needs_trial(write: Write) -> bool:
     """Not if no op can object, nor if it is saved whole or not at all."""
     if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
         return False
-    return len(write.ops) > writes.ENTRY_FILES or not all(
-        type(op) is writes.Publish and not op.tag for op in write.ops
-    )
+    return not all(type(op) is writes.Publish for op in write.ops)
+
+
+def _tagged_once(step: Add, tagged: set[tuple[bytes, str]]) -> Add:
+    """For a trial. Moving a tag again cannot fail, and reads all of the project's new files."""
+    if (name := (step.key[:PROJECT_BYTES], step.tag)) in tagged:
+        return step._replace(tag="")
+    tagged.add(name)
+    return step
 
 
 def _is_revocation(op: writes.AnyOp) -> TypeGuard[Stop]:
@@ -122,12 +129,19 @@ class Writing:
         self._holds: dict[int, Target] = {}
         self._late: dict[int, late_publishes.Published] = {}  # by the date of an op
         self._latest: dict[Target, ImpliedLatest] = {}  # by project
+        self._reservation = ""  # its name, if it is a publish of several files
+        self._passed = False  # and has been checked whole, so that only a part may be left to save
         self._report = Outcome()  # of the targets of its Stop ops
 
     async def run(self, write: Write, grant: Grant, burst: object) -> Outcome:
         await self._sequencer.await_migration(self._advanced)
-        name = write.ticket.write if write.ticket and could_undo_others(write.ops) else b""
-        done = read_progress(self._sequencer.plan(), name).taken if name else 0
+        self._reservation = reservations.name_of(write.ops)
+        self._passed = reservations.has_begun(self._sequencer.plan(), self._reservation)
+        long = bool(self._reservation) and (self._passed or len(write.ops) > writes.ENTRY_FILES)
+        name = (
+            write.ticket.write if write.ticket and (long or could_undo_others(write.ops)) else b""
+        )
+        _, done, changed, _ = astuple(read_progress(self._sequencer.plan(), name))
         if type(write.sent_at) is int and is_forgotten(self._sequencer.plan(), name, write.sent_at):
             self._problems.append(OpProblem(0, "unknown", FORGOTTEN))
             return await self._unchanged(Tally())
@@ -137,7 +151,7 @@ class Writing:
         steps, tally = await self._check(write, grant, done, deferral)
         adds = {at: step for at, step in enumerate(steps) if at >= done and _has_blobs(step)}
         if self._problems:
-            return await self._unchanged(Tally())
+            return await self._unchanged(Tally(changed))
         if rule:
             await rule.survey(self._sequencer.plan(), steps, self._pace)
             self._report = replace(self._report, awaiting=rule.awaiting(write.ops))
@@ -158,10 +172,15 @@ class Writing:
             job.tally = deferral.tally
         if all(map(_is_revocation, write.ops)):
             job.burst = burst
-        with self._copier.origin.publishing([b for step in adds.values() for b in step.blobs]):
+        job.whole, job.needs_reservation = bool(self._reservation), long
+        async with AsyncExitStack() as stack:
+            blobs = [blob for step in adds.values() for blob in step.blobs]
+            stack.enter_context(self._copier.origin.publishing(blobs))
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
+                if job.needs_reservation and not await self._reserve(job, stack):
+                    return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():
                     await latest.catch_up(self._sequencer.signed_catalog.view(), self._pace)
                 # Only before its first part: half a revocation helps nobody.
@@ -181,6 +200,23 @@ class Writing:
         if self._releases:
             await self._report_releases(self._sequencer.plan(), job.tally)
         return self._outcome(job, job.tally, [])
+
+    async def _reserve(self, job: WriteJob, stack: AsyncExitStack) -> bool:
+        """Check a publish whole, so that no part can be rejected. False if it has problems."""
+        projects = reservations.projects_of(job.steps)
+        reservation = reservations.Reservation(self._reservation, projects)
+        await stack.enter_async_context(self._sequencer.reserving(job, reservation))
+        plan, adds = self._sequencer.plan(), [it for it in job.steps if type(it) is Add]
+        done, tagged = read_progress(plan, job.write).taken, set[tuple[bytes, str]]()
+        for position in range(done, len(adds)):
+            try:
+                await self._try(plan, [_tagged_once(adds[position], tagged)])
+            except Objection as objection:
+                self._problems.append(OpProblem(position, objection.kind, str(objection)))
+                return False
+        job.steps = [it._replace(passed=True) for it in adds]
+        job.needs_reservation, self._passed = False, True
+        return True
 
     async def _defer(self, write: Write, grant: Grant) -> Deferral | None:
         if len(write.ops) < survey.FEWEST or "revoke" not in grant.scopes:
@@ -205,7 +241,7 @@ class Writing:
     ) -> tuple[list[Step], Tally]:
         """Its plan ends with it, since a plan keeps a version of the catalog from being reused."""
         plan, steps, pace = self._sequencer.plan(), list[Step](), self._pace
-        trial = write.preview or _needs_trial(write)
+        trial, tagged = write.preview or _needs_trial(write), set[tuple[bytes, str]]()
         if deferral:
             plan.begin(deferral.tally)
         for position, op in enumerate(write.ops):
@@ -216,6 +252,8 @@ class Writing:
                 if type(op) is Stop and op.all_versions and op.seen and op.seen not in self._late:
                     late = await late_publishes.published_after(plan.view, op.seen, pace)
                     self._late[op.seen] = late
+                if type(step) is Add and self._passed:
+                    step = step._replace(passed=True)
                 if type(step) is Add and step.tag:
                     step = await self._with_latest(plan, step)
                 new = (
@@ -223,7 +261,9 @@ class Writing:
                 )
                 steps += new
                 if trial and position >= done:
-                    await self._try(plan, new)
+                    await self._try(
+                        plan, [_tagged_once(step, tagged)] if type(step) is Add else new
+                    )
             except Objection as objection:
                 self._problems.append(OpProblem(position, objection.kind, str(objection)))
                 if len(self._problems) == MAX_LISTED:
@@ -321,23 +361,29 @@ class Writing:
             blocked=sorted({each.position for each in stopped}),
         )
 
-    def _blobs(self, adds: dict[int, Add | DescribeStep]) -> list[Blob]:
-        """That must be stored first. A revoked manifest cannot be, and its files do without."""
-        view, manifests = (
-            self._sequencer.signed_catalog.view(),
-            {it.entry.manifest if isinstance(it, Add) else it.op.document for it in adds.values()},
-        )
-        revoked = {blob for blob in manifests if blob and view.tombstone(blob.digest)}
-        return list({blob for step in adds.values() for blob in step.blobs} - revoked)
+    async def _blobs(self, adds: dict[int, Add | DescribeStep]) -> list[Blob]:
+        """That must be stored first. A revoked manifest cannot be, and its files do without.
+
+        Nor can a file that was revoked after its publish had passed.
+        """
+        view, blobs = self._sequencer.signed_catalog.view(), dict[Blob, None]()
+        for step in adds.values():
+            shared = step.entry.manifest if isinstance(step, Add) else step.op.document
+            for blob in step.blobs:
+                if not ((self._passed or blob == shared) and view.tombstone(blob.digest)):
+                    blobs[blob] = None
+            if self._pace.due():
+                await self._pace.rest()
+        return list(blobs)
 
     async def _lacking(self, adds: dict[int, Add | DescribeStep]) -> list[int]:
-        blobs = self._blobs(adds)
+        blobs = await self._blobs(adds)
         lacking = set(await self._copier.origin.lacking(blobs))
         return [at for at, step in adds.items() if lacking and not lacking.isdisjoint(step.blobs)]
 
     async def _back(self, job: WriteJob, adds: dict[int, Add | DescribeStep]) -> bool:
         """Get a job's bytes onto a majority. False, with problems, if they are not here."""
-        blobs = self._blobs(adds)
+        blobs = await self._blobs(adds)
         files = (it for it in adds.values() if isinstance(it, Add) and it.entry.blob in it.blobs)
         admitted = {blob for step in files for blob in step.blobs}
         backing: Backing | None = None

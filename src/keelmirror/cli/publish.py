@@ -40,7 +40,8 @@ BYTES_PER_WORKER = 2 << 20
 def publish(paths: Sequence[str], tag: str, claim: bool, as_json: bool, timeout: float) -> None:
     """Publish packages' archives, or folders of them.
 
-    If any file is rejected, none is published. Publishing the same file again is fine.
+    If any file is rejected, none is published. One call takes up to 200,000 files. Publishing the
+    same file again is fine.
     """
     files = find_archives(paths)
     config = load_client_config(to="write")

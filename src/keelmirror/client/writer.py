@@ -163,31 +163,25 @@ class Writer:
         *,
         claim: bool = False,
     ) -> Outcome:
-        """Check all the files, then upload and save them a batch at a time."""
-        return await self._in_batches((self._preview, self._save), items, tag, progress, claim)
+        """Check all the files, upload them, and save them in one write: all or none."""
+        if len(items) > writes.MAX_OPS:
+            raise UsageError(
+                f"one publish takes at most {writes.MAX_OPS:,} files, so that it is saved whole or"
+                " not at all: split it, or use `keel import`"
+            )
+        _check_names(items)
+        await self._preview(batch := _Batch(items, tag, progress, claim))
+        if not batch.outcome.problems:
+            await self._save(batch)
+        return _joined([batch])
 
     async def load(self, items: Sequence[Upload]) -> Outcome:
         """Publish with no first pass, as for an import: a rejected file leaves earlier batches."""
-        return await self._in_batches((self._save,), items, "", None, False)
-
-    async def _in_batches(
-        self,
-        steps: Sequence[Callable[["_Batch"], Awaitable[None]]],
-        items: Sequence[Upload],
-        tag: str,
-        progress: Progress | None,
-        claim: bool,
-    ) -> Outcome:
         _check_names(items)
         starts = range(0, max(len(items), 1), ENTRY_FILES)
-        batches = [_Batch(items[at : at + ENTRY_FILES], tag, progress, claim) for at in starts]
-        for step in steps:
-            await _in_lanes(step, batches, 1 if tag else LANES)  # a tag ends on the last file
-            outcomes = [batch.outcome for batch in batches]
-            changed = sum(batch.changed for batch in batches)
-            version = max(outcome.version for outcome in outcomes)
-            _raise_problems([p for each in outcomes for p in each.problems], changed, version)
-        return Outcome(version, max(outcome.index for outcome in outcomes), changed)
+        batches = [_Batch(items[at : at + ENTRY_FILES], "", None, False) for at in starts]
+        await _in_lanes(self._save, batches)
+        return _joined(batches)
 
     async def store(self, ops: Sequence[AnyOp], contents: Mapping[Blob, Source]) -> Outcome:
         """Upload blobs and save ops, with no preview. Problems are left in the outcome."""
@@ -257,11 +251,12 @@ class Writer:
                 if uploaded_to != url:
                     batch.outcome = await self._send(url, Write(ops, preview=True), watchdog)
                     if batch.outcome.problems:
+                        batch.changed = max(batch.changed, batch.outcome.changed)
                         return batch.outcome
                 uploaded_to = ""
                 await self._upload(url, batch, watchdog)
                 outcome = await self._send(url, Write(ops), watchdog)
-                batch.changed += outcome.changed
+                batch.changed = max(batch.changed, outcome.changed)
                 if not any(problem.kind == "upload" for problem in outcome.problems):
                     break
             return outcome
@@ -358,7 +353,7 @@ class Writer:
 
 
 class _Batch:
-    """Files that are saved in one entry."""
+    """Files that are saved by one write."""
 
     def __init__(
         self, items: Sequence[Upload], tag: str, progress: Progress | None, claim: bool
@@ -381,9 +376,16 @@ class _Batch:
         self._progress(len(self.items), self._unreported)
 
 
-async def _in_lanes(
-    work: Callable[[_Batch], Awaitable[None]], batches: Sequence[_Batch], lanes: int
-) -> None:
+def _joined(batches: Sequence[_Batch]) -> Outcome:
+    """Raises if any has a problem."""
+    outcomes = [batch.outcome for batch in batches]
+    changed = sum(batch.changed for batch in batches)
+    version = max(outcome.version for outcome in outcomes)
+    _raise_problems([p for each in outcomes for p in each.problems], changed, version)
+    return Outcome(version, max(outcome.index for outcome in outcomes), changed)
+
+
+async def _in_lanes(work: Callable[[_Batch], Awaitable[None]], batches: Sequence[_Batch]) -> None:
     """Work on a few batches at once, and start no more once one has problems."""
     waiting = list(reversed(batches))
 
@@ -393,7 +395,7 @@ async def _in_lanes(
             if batch.outcome.problems:
                 waiting.clear()
 
-    tasks = [asyncio.create_task(lane()) for _ in range(lanes)]
+    tasks = [asyncio.create_task(lane()) for _ in range(LANES)]
     try:
         await asyncio.gather(*tasks)
     finally:

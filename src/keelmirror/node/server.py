@@ -23,6 +23,7 @@ from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node import data_folder, metrics
 from keelmirror.node.acceptor import Acceptor
 from keelmirror.node.connections import ConnectionTable, connection_of
+from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
 from keelmirror.node.tls import Loop
@@ -61,7 +62,9 @@ def grant_of(signed_catalog: SignedCatalog, token: str) -> Grant | None:
     grant = msgspec.json.decode(setting, type=Grant) if setting else None
     grant = signed_catalog.membership.grant(view, identity) or grant
     grant = grant or signed_catalog.config.grants.get(identity)
-    grant = grant or read_logins(view.setting(LOGIN_SETTINGS, login_slot(identity))).get(identity)
+    if not grant:
+        grant = read_logins(view.setting(LOGIN_SETTINGS, login_slot(identity))).get(identity)
+        grant = grant and opened(secrets_of(view), grant)
     if not (grant and grant.scopes) or _has_expired(signed_catalog, grant):
         return None
     return narrowed(grant, token)

@@ -81,7 +81,7 @@ class Hold(Packed, frozen=True):
     via: str = ""  # on bytes: the file that has them, and that the advisory names
     claimed: bool = False  # the advisory is about a public namesake, so it refuses no publish here
     since: int = 0  # the version of the catalog in which it was last placed, changed or ended
-    proposer: str = ""  # a hash of the name of the token that wants it revoked, and may not alone
+    proposer: str = ""  # a pseudonym of the token that wants it revoked, and may not alone
 
     @property
     def owner(self) -> tuple[HoldSource, str]:

@@ -212,6 +212,7 @@ class Outcome(msgspec.Struct, frozen=True):
     """Every op is checked before any is saved, so with problems nothing has changed.
 
     The exception is a write in several parts that another write overtakes: `changed` then says so.
+    No write overtakes a publish, unless that is interrupted and not sent again for a minute.
     """
 
     version: int = 0  # the first that holds all of the write
