@@ -2,16 +2,18 @@
 
 import asyncio
 import shutil
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from keelmirror.authority.checkpoint import FORMAT, Checked
+from keelmirror.authority.checkpoint import FORMAT, Checked, Mark
 from keelmirror.authority.counting import find_lacking
 from keelmirror.authority.inventory import LARGE_CATALOG, BlobInventory
 from keelmirror.authority.origin import OriginStore
+from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.disk import unseal
 from keelmirror.node.feed import follow
@@ -21,6 +23,7 @@ from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode
 from tests.support.authority import has_bytes, healthy, publish, status, stored, upload
 from tests.support.cluster import eventually
+from tests.support.plans import add
 
 NAME, PEERS = "authority-0", ("authority-1", "authority-2")
 SMALL, LARGE = upload("small"), upload("large", size=2 << 20)
@@ -121,6 +124,24 @@ async def test_a_mark_counts_for_nothing_once_files_are_lost(cluster, monkeypatc
         shutil.rmtree(path) if path.is_dir() else path.unlink()
     async with counting_for_ever(cluster, monkeypatch) as inventory:
         assert "still being counted" in inventory.warning()
+
+
+@pytest.mark.parametrize(
+    "places, counts",
+    [(["a", "b"], True), (["a", "b", "c"], True), (["a", "c"], False), ([], False)],
+)
+async def test_a_mark_counts_only_while_all_of_its_stores_stay(offline, tmp_path, places, counts):
+    def mark(places):
+        stores = [Mock(config=Mock(place=it)) for it in places]
+        catalog = Mock(view=offline.catalog.view, config=Mock(max_age=90))
+        origin = Mock(signed_catalog=catalog, store=store, stores=stores)
+        origin.in_thread = asyncio.to_thread
+        return Mark(origin)
+
+    offline.write(add("a"))
+    with closing(BlobStore(tmp_path / "blobs", durable=True)) as store:
+        assert await mark(["a", "b"]).write(offline.version, [])
+        assert bool(await mark(places).read()) == counts
 
 
 def test_the_count_still_finds_a_loss_that_the_mark_hides(cluster):

@@ -212,7 +212,49 @@ class StormWithSlowDisks(StormWithMarkers):
             world.signed_write(120_000)
 
 
-STORMS = Storm, StormWithMarkers, StormWithSlowDisks
+class StormWithSlowLinks(StormWithMarkers):
+    """Links also stall for a while, and then deliver all that has queued. At the end those of a
+    minority stall for good or take many seconds, in one direction or both. The rest may be slow.
+    """
+
+    def __init__(self, seed, trace=False):
+        super().__init__(seed, trace)
+        self.stalled_until, self.slower_by = Counter(), Counter()  # by sender and receiver
+        self.mix[0].append(self.stall)
+        self.mix[1].append(self.random.choice([1, 3]))
+
+    def route(self, sender, receiver, message):
+        link = sender, receiver
+        wait = max(self.stalled_until[link] - self.world.time, 0) + self.slower_by[link]
+        return [delay + wait for delay in super().route(sender, receiver, message)]
+
+    def links_of(self, node):
+        others = [it.me for it in self.world.nodes if it is not node]
+        out, back = [(node.me, it) for it in others], [(it, node.me) for it in others]
+        return self.random.choice([out, back, out + back])
+
+    def stall(self, node):
+        self.tally["stalled links"] += 1
+        until = self.world.time + self.random.randrange(20_000)
+        for link in self.links_of(node):
+            self.stalled_until[link] = until
+
+    def calm(self):
+        super().calm()
+        world, random = self.world, self.random
+        world.note("the links of a minority stall")
+        self.latency = random.choice([2, 100, 300])
+        for node in world.nodes:
+            node.skew = 0
+        leader_first = sorted(world.nodes, key=lambda node: not node.leading)
+        for node in leader_first[: len(world.nodes) // 2]:
+            ms = random.choice([1000, 3000, 20_000, 10**9])
+            self.slower_by.update(dict.fromkeys(self.links_of(node), ms))
+        for _ in range(3):
+            world.signed_write(60_000)
+
+
+STORMS = Storm, StormWithMarkers, StormWithSlowDisks, StormWithSlowLinks
 
 
 def attempt(seed):
