@@ -40,7 +40,9 @@ Two copies of a folder on machines with different clocks can be ordered wrongly.
 The folder opens later webhooks with the replicas' keys that it holds. It refuses if they are sealed for other keys,
 or if the new name is taken.
 
-**Left open:** a leader of 0.3.0 does not show its settings, so the folder's list is written as before. Two copies that
+A leader of 0.3.0 does not show its settings, so a mirror proves them, at that leader's version or later.
+
+**Left open:** if no mirror does within 10 s, the folder's list is written as before. Two copies that
 change a list in the same moment can still overwrite each other. An old copy cannot remove a mirror or withdraw a token that
 it never knew. One that has no webhooks does not seal later ones for a new key, and one that has missed a new key seals a first webhook for the old.
 
@@ -60,7 +62,9 @@ count, or a store that is lost for good could never be dropped. Adding is never 
 That still trusted the folder. An older copy, or a first store of three that had been down, left 10 of 10 later files unavailable.
 Now the replicas are always asked. The leader must confirm a store that stays if the change drops one that works, or one that the folder
 does not know. Asking that for every drop was rejected by reading: a store that refuses writes and lacks files keeps all others from
-counting as filled, and could then never be replaced. Left open: with all replicas down, or on 0.3.0, only the folder is asked.
+counting as filled, and could then never be replaced. With all replicas down, or on 0.3.0, only the folder was then asked, and 4 of 4 unsafe changes in a test passed.
+A drop now takes a leader, and the stores of 0.3.0 are known by their names. It cannot say that a store is filled, so no working store is dropped before the upgrade.
+Left open: with all replicas down, an older folder can still leave out a store that it never knew. That looks like a first `set-stores`, which must work before any start.
 
 An older copy of the folder could also add a mirror at a listed mirror's address, since only names were compared. That is now rejected.
 
@@ -78,5 +82,6 @@ An interrupted change may have been saved and undone since, or never saved. The 
 
 Nor does the folder know which tokens are valid, since a restore revives some and a later copy issues others. So a withdrawal ends with
 asking the leader. Making that part of the stored change would survive an interruption, but from a backup it would end the name's later tokens.
-Left open: a leader of 0.3.0 lists no tokens, so from an older folder `token withdraw` still misses a later token of that name.
+A leader of 0.3.0 lists no tokens, so from an older folder `token withdraw` missed a later token of that name. A mirror's proof now stands in, also for
+judging an interrupted change. Left open: with no mirror either, only the folder's tokens are withdrawn, since refusing would leave a stolen one valid. And 0.3.0's own command dates no change.
 `token list` shows only the folder's.

@@ -6,7 +6,7 @@
 - **Fix:** It copies blob by blob, and leaves out what a running replica would give up
   ([design](../stores-that-are-slow-or-odd.md)).
 - **Test:** tests/origin/test_operating.py::test_a_restore_copies_only_the_files_that_two_stores_do_not_have
-- **Cost:** A restore hashes what it copies, and reads one store's copy of what it leaves out. Not measured.
+- **Cost:** A restore hashes what it copies, and reads two stores' copies of what it leaves out. Not measured.
 - **Attempt to break it:** An independent tester restored 239 files with one store down, both emptied, and one copy
-  spoilt. Nothing was lost. A restore reads only the nearer copy, so the spoilt one in the other store waits for the
-  scrub.
+  spoilt. Nothing was lost. A restore read only the nearer copy, and so left out a file that had one sound copy. It now
+  needs sound copies in two regions, which the test checks too.

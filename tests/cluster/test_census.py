@@ -1,11 +1,14 @@
 """Counting machines by their software."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
 from keelmirror import __version__
+from keelmirror.mirror.access.census import CensusTaker
 from keelmirror.wire.census import SAMPLE, Census
+from keelmirror.wire.messages import decode
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
 
@@ -33,5 +36,12 @@ def test_status_counts_the_machines_of_every_mirror_and_worker(make_cluster, tmp
         }
         cluster.keel("fetch", "pkg:pypi/demo@1.0", "--to", "out", home=f"h{number}", env=env)
     eventually(lambda: cluster.status()["machines"] == {__version__: before + 5})
-    # A worker knows its own count at once, and the others' when they have written theirs.
-    eventually(lambda: f"{before + 5} with {__version__}" in cluster.keel("status").stdout)
+    assert f"{before + 5} with {__version__}" in cluster.keel("status").stdout
+
+
+async def test_no_worker_counts_fewer_machines_than_another_has_just_told(tmp_path):
+    first, second = CensusTaker(tmp_path, Census), CensusTaker(tmp_path, Census)
+    first.note("laptop", "new")
+    for worker in (first, second):
+        said = await worker.serve(Mock(query={}))
+        assert decode(said.body, Census).counts() == {"new": 1}

@@ -7,6 +7,7 @@ from contextlib import suppress
 import pytest
 
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog, system_clocks
+from keelmirror.consensus.marker_file import read_applied
 from keelmirror.consensus.messages import START
 from keelmirror.consensus.replica import Role
 from keelmirror.consensus.settings import ReplicaSettings
@@ -49,11 +50,11 @@ class Cluster:
     def path(self, me):
         return self.folder / f"{me}.sqlite"
 
-    def start(self, *replicas, clocks=system_clocks):
+    def start(self, *replicas, clocks=system_clocks, marker=None):
         for me in replicas:
             settings = ReplicaSettings(me, self.size, keep_entries=8)
             self.logs[me] = ReplicatedLog(
-                settings, self.path(me), self.catalogs[me], self.send, clocks
+                settings, self.path(me), self.catalogs[me], self.send, clocks, marker
             )
             self.tasks[me] = asyncio.create_task(self.logs[me].run())
 
@@ -133,6 +134,19 @@ async def test_a_leader_that_loses_its_data_is_repaired_from_the_others(boot, lo
     await until(lambda: cluster.logs[victim].status().last_index is not None)
     await until(lambda: cluster.catalogs[victim].payloads == [*PAYLOADS, b"meanwhile"])
     assert lost == "log" or cluster.catalogs[victim].snapshots
+
+
+async def test_a_catalog_that_is_loaded_counts_as_applied_in_the_marker(boot, tmp_path):
+    cluster = boot(3)
+    await cluster.write(b"first")
+    await until(lambda: all(it.payloads for it in cluster.catalogs))
+    await cluster.stop(victim := (await cluster.leader() + 1) % 3)
+    for payload in PAYLOADS:
+        await cluster.write(payload)
+    (catalog := cluster.catalogs[victim]).writes.clear()
+    cluster.start(victim, marker=tmp_path / "marker")
+    await until(lambda: catalog.snapshots)
+    assert (read_applied(tmp_path / "marker") or START) >= catalog.position()
 
 
 async def test_a_payload_planned_on_an_older_log_is_not_appended(boot):

@@ -25,9 +25,8 @@ def test_it_counts_machines_and_changes_and_asks(make_cluster, tmp_path):
     eventually(lambda: counted in asked("n\n")[1], what="each worker's count is written")
     cluster.keel(*fetch, config=team)
     cluster.kill("mirror-1")
-    eventually(lambda: "not counting 1 mirror" in asked("n\n")[1], what="the other answers in time")
     code, shown = asked("y\n")
-    assert code == 0 and "Withdraw it?" in shown
+    assert code == 0 and "not counting 1 mirror" in shown and "Withdraw it?" in shown
     cluster.keel("publish", wheel(tmp_path, "more"), config=team, code=1)
 
     assert "fetched with" not in cluster.keel("token", "withdraw", "client", "--yes", *where).output

@@ -176,7 +176,7 @@ def test_a_restore_copies_only_the_files_that_two_stores_do_not_have(
 ):
     near, far = buckets = buckets_on([server] * 2)
     cluster = cluster_with(buckets)
-    kinds = "stored", "lost", "spoilt"
+    kinds = "stored", "lost", "spoilt", "afar"
     items = {it: [upload(f"{it}{size}", size=size) for size in (100, 2 << 20)] for it in kinds}
     publish(cluster, every := [item for kind in kinds for item in items[kind]])
     offloaded(cluster, every)
@@ -185,11 +185,13 @@ def test_a_restore_copies_only_the_files_that_two_stores_do_not_have(
     cluster.wipe(NAME)
     for lost, spoilt in zip(items["lost"], items["spoilt"], strict=True):
         lose(far, lost), spoil(near, spoilt), spoil(far, spoilt)
+    for item in items["afar"]:
+        spoil(far, item)
 
     cluster.keel("restore", tmp_path / "backup", *config)
 
     copied = [it for it in every if has_bytes(cluster, NAME, it)]
-    assert copied == items["lost"] + items["spoilt"]
+    assert copied == items["lost"] + items["spoilt"] + items["afar"]
     cluster.start(NAME)
     for item in every:
         arrives(far, item)

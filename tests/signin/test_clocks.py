@@ -2,6 +2,8 @@
 
 import tomllib
 
+import pytest
+
 from tests.support.cluster import eventually
 from tests.support.faults import WrongClock
 from tests.support.packages import wheel
@@ -56,6 +58,16 @@ def test_a_logout_ends_earlier_sign_ins_too(company):
     for token in tokens:
         becomes(company, token, 401)
     assert not [it for it in (company.home / "config").rglob("*") if it.is_file()]
+
+
+@pytest.mark.parametrize("damaged", ["*.earlier", "*.toml"])
+def test_a_damaged_file_keeps_no_other_token_valid(company, damaged):
+    earlier, current = (company.job() and saved_token(company) for _ in range(2))
+    becomes(company, other := current if damaged == "*.earlier" else earlier, 200)
+    (file,) = (company.home / "config").rglob(damaged)
+    file.write_text("damaged")
+    assert file.name in company.keel("logout", code=1).stderr
+    becomes(company, other, 401)
 
 
 def test_a_logout_succeeds_if_the_token_has_ended_already(company):

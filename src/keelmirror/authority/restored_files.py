@@ -39,8 +39,11 @@ async def _not_in_stores(origin: OriginStore, blobs: list[Blob]) -> list[Blob]:
     async def look(blob: Blob) -> None:
         if origin.stores and is_offloadable(origin.signed_catalog.view(), blob.digest):
             holders = [store for store in origin.stores if await store.has(blob)]
-            if in_two_regions(holders) and await holders[0].is_sound(blob):
-                return
+            sound = []
+            for store in holders if in_two_regions(holders) else ():
+                sound += [store] * await store.is_sound(blob)
+                if in_two_regions(sound):
+                    return
         left.append(blob)
 
     await each(blobs, look, AT_ONCE)

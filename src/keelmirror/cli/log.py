@@ -9,7 +9,7 @@ import msgspec
 import uvloop
 
 from keelmirror.cli.members import current_config
-from keelmirror.cli.options import TimeParameter, json_option, since_option, timeout_option
+from keelmirror.cli.options import Ago, TimeParameter, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import finish, note, table
 from keelmirror.cli.targets import from_option, gather
@@ -52,7 +52,8 @@ def log(
         actions=list(actions),
         who=by.strip().encode(errors="replace").decode(),
         since=int(since or 0),
-        until=until or 0,
+        until=int(until or 0),
+        ages=(isinstance(since, Ago), isinstance(until, Ago)),
         limit=min(limit or sys.maxsize, sys.maxsize - 1) + 1,  # one more, to know if there are more
         subjects=None if full or as_json else SHOWN,
     )

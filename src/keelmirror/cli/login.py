@@ -115,7 +115,8 @@ def _open(url: str) -> None:
 @timeout_option
 def logout(timeout: float) -> None:
     """End the tokens that `keel login` has saved."""
-    if not (path := login_path(config := load_client_config())).exists():
+    path = login_path(config := load_client_config())
+    if not (files := [it for it in (*_earlier(path), path) if it.exists()]):
         return say("You are not signed in.")
 
     async def sign_out(saved: Login) -> None:
@@ -123,7 +124,19 @@ def logout(timeout: float) -> None:
         async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
             await it.sign_out(len(saved.authorities) // 2 + 1)
 
-    for each in (*_earlier(path), path):
-        uvloop.run(sign_out(read_toml(each, Login)))
+    unread = []
+    for each in reversed(files):
+        try:
+            saved = read_toml(each, Login)
+        except KeelError as error:
+            unread.append(str(error))
+            continue
+        uvloop.run(sign_out(saved))
         each.unlink(missing_ok=True)
+    if unread:
+        advice = "next: delete it. An operator can end your tokens with `keel token withdraw`"
+        left = (
+            "a token whose file cannot be read stays valid until it expires; all others are ended"
+        )
+        raise KeelError("\n".join([left, *unread, advice]))
     return say("Signed out.")

@@ -77,7 +77,8 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
     known = {grant.name for grant in deployment.record.grants.values() if grant.scopes}
     on_terminal = sys.stdin and sys.stdin.isatty()  # the authority may know more names
     if not yes and (on_terminal or name in known or name.startswith(LOGIN_KINDS)):
-        note(_told(name, asyncio.run(last_days_use(deployment.client_config(admin=True), name))))
+        use = last_days_use(deployment.client_config(admin=True), name, timeout)
+        note(_told(name, asyncio.run(use)))
         if on_terminal:
             confirm("Withdraw it?", "nothing was withdrawn")
     with operating(folder, None, timeout) as operator:

@@ -15,6 +15,7 @@ from keelmirror.wire.messages import Status
 
 NEW_STORES = "new-stores.json"
 ASK_SECONDS = 10
+ELECTION_SECONDS = 10
 AUDIT_SECONDS = 60
 Stores = tuple[StoreConfig, ...]
 
@@ -28,13 +29,20 @@ def check_change(folder: Path, admin: ClientConfig, old: Stores, new: Stores) ->
     """Raises if the files could be in no store that stays. Notes the stores that are added.
 
     The folder may be an older copy, and a store may have missed files in an outage. So the folder
-    alone decides only about stores that it knows and that the leader, if any, cannot use.
+    alone decides only about stores that it knows and that a leader cannot use.
     """
     before, after = ({it.place_id for it in stores} for stores in (old, new))
     unfilled = _read(path := folder / NEW_STORES)
     replicas, leader = _ask(admin)
+    deadline = time.monotonic() + ELECTION_SECONDS
+    while before - after and replicas and not leader and time.monotonic() < deadline:
+        time.sleep(0.5)
+        replicas, leader = _ask(admin)
+    for replica in replicas:  # one of 0.3.0 gives only names
+        places = {it.name: it.place_id for it in (*new, *old)}
+        replica.places = replica.places or [places.get(name, name) for name in replica.stores]
     used = {place: name for it in replicas for place, name in _names(it).items()}
-    doubted = before - after and before & after <= unfilled
+    doubted = before - after and (not leader or before & after <= unfilled)
     if doubted or used.keys() - before - after or _usable(leader) - after:
         if not (filled := _filled(admin, leader, after)):
             raise KeelError(_why_not(used or {it.place_id: it.name for it in old}, after))
@@ -53,8 +61,8 @@ def _why_not(present: dict[str, str], after: set[str]) -> str:
         )
     return (
         f"no leader confirms that {staying} has every file yet, so nothing was changed"
-        "\nnext: run this again once `keel status` says that the stores are up to date."
-        " Stores can be added meanwhile"
+        "\nnext: run this again once the replicas run this release, and `keel status` says that"
+        " the stores are up to date. Stores can be added meanwhile"
     )
 
 
@@ -76,7 +84,7 @@ def _ask(admin: ClientConfig) -> tuple[list[Status], Status | None]:
 
 
 def _names(replica: Status) -> dict[str, str]:
-    """By place. A replica of 0.3.0 names no places."""
+    """By place."""
     return dict(zip(replica.places, replica.stores, strict=False))
 
 

@@ -298,7 +298,9 @@ class ReplicatedLog:
                 raise
             except KeelError as error:
                 logger.warning("no catalog that reaches index %d yet: %s", needed, error)
-            state.catalog_loaded(self._application.position())
+            # It now counts among those that have applied these entries, which confirms them.
+            self._store.note_applying(loaded := self._application.position())
+            state.catalog_loaded(loaded)
         self._flush()
         if state.catalog.index < needed:
             await asyncio.sleep(RETRY_SECONDS)

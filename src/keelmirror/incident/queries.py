@@ -134,6 +134,7 @@ async def read_log(
     try:
         while len(log.events) < ask.limit:
             rest = replace(ask, limit=ask.limit - len(log.events), before=log.rest)
+            rest = replace(rest, now=int(time.time()) * any(ask.ages))
             page = await caller.call(
                 url, incidents.LOG, rest, LogPage, patience=patience, limit=ANSWER_BYTES
             )

@@ -21,12 +21,14 @@ class TokenUse(NamedTuple):
     changes: int | None  # if the log could be read
 
 
-async def last_days_use(config: ClientConfig, name: str) -> TokenUse:
-    """It takes a few seconds at most, since a stolen token must not wait for it."""
+async def last_days_use(config: ClientConfig, name: str, timeout: float) -> TokenUse:
+    """A stolen token must not wait for it, so only a mirror's first answer is given `timeout`."""
     config = (await current(config)).config
     mirrors, path = [it.url for it in config.mirrors], f"{TOKEN_CENSUS}?{urlencode({'name': name})}"
-    census, answers = await take_census(config, mirrors, path, STRAGGLER_SECONDS)
-    ask = LogAsk(who=name, since=int(time.time()) - DAY, limit=MOST_CHANGES, subjects=0)
+    census, answers = await take_census(config, mirrors, path, timeout)
+    ask = LogAsk(
+        who=name, since=int(time.time()) - DAY, limit=MOST_CHANGES, subjects=0, ages=(True, False)
+    )
     try:
         changes = len((await read_log(config, ask, STRAGGLER_SECONDS))[1].events)
     except KeelError:

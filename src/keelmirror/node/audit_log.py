@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence, Set
 from itertools import groupby
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -31,10 +32,17 @@ from keelmirror.wire.incidents import MAX_EVENTS, Event, LogAsk, LogPage
 
 PAGE_SECONDS = 1  # a search that takes longer goes on in the next page
 FEW = 8
+CLOCK_SECONDS = 2  # a smaller difference may be the request's own time
 
 
 async def serve_log(signed_catalog: SignedCatalog, request: web.Request) -> web.Response:
     ask = await read_message(request, LogAsk)
+    if ask.now:  # the asker's clock may be wrong
+        ahead = ask.now - int(signed_catalog.now())
+        ahead = ahead if abs(ahead) > CLOCK_SECONDS else 0
+        times = zip((ask.since, ask.until), ask.ages, strict=True)
+        since, until = (max(it - ahead, 1) if is_age else it for it, is_age in times)
+        ask = replace(ask, since=since, until=until)
     return reply(await read_log(signed_catalog.view(), ask))
 
 

@@ -67,11 +67,16 @@ def read_status(raw: bytes) -> Status:
     return status
 
 
+def _wait_only_for_stragglers(limit: asyncio.Timeout) -> None:
+    if not limit.expired():
+        soon = asyncio.get_running_loop().time() + STRAGGLER_SECONDS
+        limit.reschedule(min(limit.when() or 0, soon))
+
+
 async def ask_all(config: ClientConfig, urls: Sequence[str], timeout: float) -> list[Status | str]:
     """Each node's status, or why there is none."""
     caller = Caller(reading_token(config.token), config.ca)
     answers: list[Status | str] = [describe(TimeoutError())] * len(urls)
-    loop = asyncio.get_running_loop()
 
     async def ask(position: int, limit: asyncio.Timeout) -> None:
         try:
@@ -80,8 +85,7 @@ async def ask_all(config: ClientConfig, urls: Sequence[str], timeout: float) -> 
         except NODE_FAILURES as error:
             answers[position] = describe(error)
         else:
-            if not limit.expired():
-                limit.reschedule(min(limit.when() or 0, loop.time() + STRAGGLER_SECONDS))
+            _wait_only_for_stragglers(limit)
 
     try:
         async with asyncio.timeout(timeout) as limit:
@@ -102,7 +106,7 @@ async def survey(config: ClientConfig, timeout: float) -> Health:
     answers = await ask_all(config, [peer.url for _, peer in peers], timeout)
     health = assess(peers, answers, config.max_age, now)
     mirrors = [node.url for node in health.nodes if node.role == "mirror" and not node.error]
-    census, _ = await take_census(config, mirrors, CENSUS, min(timeout, STRAGGLER_SECONDS))
+    census, _ = await take_census(config, mirrors, CENSUS, timeout)
     health.machines = {name or UNSAID_SOFTWARE: count for name, count in census.counts().items()}
     return health
 
@@ -110,17 +114,20 @@ async def survey(config: ClientConfig, timeout: float) -> Health:
 async def take_census(
     config: ClientConfig, mirrors: Sequence[str], path: str, timeout: float
 ) -> tuple[Census, int]:
-    """The mirrors' counts together, and how many gave one."""
+    """The mirrors' counts together, and how many gave one. Stragglers are left out."""
     shown = reading_token if path == CENSUS else auditing_token
     caller, parts = Caller(shown(config.token), config.ca), []
 
-    async def ask(url: str) -> None:
+    async def ask(url: str, limit: asyncio.Timeout) -> None:
         with suppress(*NODE_FAILURES):
-            async with asyncio.timeout(timeout):
-                parts.append(decode(await caller.read(url, path, patience=timeout), Census))
+            parts.append(decode(await caller.read(url, path, patience=timeout), Census))
+            _wait_only_for_stragglers(limit)
 
     try:
-        await asyncio.gather(*map(ask, mirrors))
+        async with asyncio.timeout(timeout) as limit:
+            await asyncio.gather(*(ask(url, limit) for url in mirrors))
+    except TimeoutError:
+        pass
     finally:
         await caller.close()
     return Census.join(parts), len(parts)

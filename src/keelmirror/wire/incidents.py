@@ -87,6 +87,8 @@ class LogAsk(msgspec.Struct, frozen=True):
     limit: int = MAX_EVENTS
     subjects: int | None = None  # the most to name for each event
     before: Position = b""  # the `rest` of the page before
+    now: int = 0  # the asker's clock, if `since` or `until` was worked out from an age
+    ages: tuple[bool, bool] = (False, False)  # which of the two were
 
 
 class Event(msgspec.Struct):

@@ -28,7 +28,7 @@ def _period() -> int:
 class CensusTaker:
     def __init__(self, folder: Path, kind: type[Census]) -> None:
         self._folder, self._kind, self._census, self._period = folder, kind, kind(), _period()
-        self._changed = False
+        self._changed, self._saving = False, asyncio.Lock()
 
     def note(self, machine: str, software: str) -> None:
         if machine:
@@ -39,11 +39,15 @@ class CensusTaker:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(WRITE_SECONDS)
+            await self._save()
+            if self._period != _period():
+                self._census, self._period = self._kind(), _period()
+
+    async def _save(self) -> None:
+        async with self._saving:
             if self._changed:
                 self._changed = False
                 await asyncio.to_thread(self._write, encode(self._census))
-            if self._period != _period():
-                self._census, self._period = self._kind(), _period()
 
     def _write(self, census: bytes) -> None:
         with suppress(OSError):  # nothing depends on it
@@ -69,7 +73,9 @@ class CensusTaker:
         return self._kind.join(parts)
 
     async def serve(self, request: web.Request) -> web.Response:
-        whole = await asyncio.to_thread(self._read, self._kind.join([self._census]))
+        own = self._kind.join([self._census])
+        await self._save()  # so that no other worker gives a lower count after this one
+        whole = await asyncio.to_thread(self._read, own)
         if (name := request.query.get("name")) is not None:
             whole = Census({name: whole.samples.get(name, {})})
         return reply(whole)
