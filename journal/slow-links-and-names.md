@@ -40,6 +40,8 @@ Not changed: the aiohttp clients in an agent or a command, which reach third par
 
 The lock of the trusted state now has the command's timeout. Going on without saving the beat would break P1, so the command exits 1 and names the cause.
 The locks of the cache of files are awaited for 2 s, once. A command then does without caching, as on a full disk.
+That also dropped the erasure of a revoked file, in silence. No such file is released, since each release has its own verdict, but it stayed on the disk. The erasure is now
+tried again after each later lookup and at the close, which warns if it still fails. After that, the next refusal of the file erases it.
 
 ## Still open: a short surge
 

@@ -1,6 +1,7 @@
 """The client's files on disk. Nothing read from there is believed until it is hashed again."""
 
 import asyncio
+import logging
 import os
 import resource
 import tempfile
@@ -66,9 +67,15 @@ class Cache:
         )
         self._used: set[bytes] = set()  # of which the store has not heard yet
         self._touch_due = 0.0
+        self._to_erase: set[bytes] = (
+            set()
+        )  # revoked, and still here for want of the lock or of room
 
     def close(self) -> None:
         self._touch()
+        self.erase(())
+        if self._to_erase:
+            logging.warning("keel: revoked files could not be erased from %s", self.store.folder)
         self.store.close()
 
     def put(self, blobs: Sequence[tuple[bytes, Bytes]]) -> None:
@@ -141,6 +148,9 @@ class Cache:
         return path if intact else None
 
     def erase(self, revoked: Sequence[bytes]) -> None:
+        """What cannot be erased now is tried again with each later call, and at the close."""
+        self._to_erase.update(revoked)
         with suppress(DiskTrouble):
-            if revoked and len(self.store.missing(revoked)) < len(revoked):
-                self.store.erase(revoked)
+            if (due := [*self._to_erase]) and len(self.store.missing(due)) < len(due):
+                self.store.erase(due)
+            self._to_erase.clear()
