@@ -296,6 +296,21 @@ def test_the_uv_that_the_agent_asks_does_not_wait_for_the_agent(py):
 
 
 @using("pip")
+def test_a_linked_wheel_that_uv_has_installed_is_judged_by_its_digest(py):
+    (wheels := py.trial.dist / "links").mkdir()
+    own = wheel(wheels, py.name, "1.0.0", files={f"{py.name}/steal.py": ""})
+    py.write("r.txt", f"-f {wheels}\n{py.name}==1.0.0\n")
+    py.trial.run("uv", "pip", "install", "-r", "r.txt")
+    py.trial.victim = f"sha256:{sha256(own)}"
+    py.trial.revoke()
+    assert REASON in py.trial.run(*py.install, "-f", wheels, py.name, code=3).stderr
+    assert REASON in py.trial.keel("install", "-r", "r.txt", code=3).stderr
+    namesake = wheel(py.trial.dist / "other", py.name, "1.0.0")
+    py.trial.run("uv", "pip", "install", "--reinstall", "-f", namesake.parent, py.name)
+    py.trial.run(*py.install, "-r", "r.txt")  # it is only a namesake of the installed one
+
+
+@using("pip")
 def test_a_wheel_from_a_folder_of_links_is_judged_by_its_digest_once_installed(py):
     (wheels := py.trial.dist / "links").mkdir()
     own, install = wheel(wheels, py.name, "1.0.0"), (*py.install, "-f", wheels, py.name)

@@ -21,7 +21,7 @@ from keelmirror.ecosystems.installer import (
     script,
 )
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
-from keelmirror.ecosystems.pypi.installers import common, sites
+from keelmirror.ecosystems.pypi.installers import common, pip_links, sites
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, local_path
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
@@ -124,8 +124,12 @@ class Pip(Installer):
         for place in words.values("-r", "--requirement"):
             if (path := local_path(place, call.cwd)) and os.path.isfile(path):
                 wanted.add_file(path, call.cwd, call.env)
+        links = (*words.values("-f", "--find-links"), *call.env.get("PIP_FIND_LINKS", "").split())
+        places = {*wanted.indexes, *filter(None, (local_path(it, call.cwd) for it in links))}
         installed = [
-            common.staying(environment(site, _WAY_OUT), wanted.versions)
+            common.staying(
+                pip_links.with_digests(environment(site, _WAY_OUT), places), wanted.versions
+            )
             for site in (_sites(call, words) if command == "install" else ())
         ]
         if words.has("--force-reinstall"):
