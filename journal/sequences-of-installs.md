@@ -17,7 +17,18 @@ A folder takes only shared byte locks, so a run sets its own and then asks for a
 itself too, for containers that mount one volume. Planning asks for each lock before it looks into a tree, so hand-overs are covered, and no project is planned twice.
 A run that meets a lock releases all of its own, so no circle can form. Scripts get the list of held trees in a variable, and their own `keel install` does not wait for those.
 At first it took no lock on them at all, so two that one script started deleted each other's staging folder. Each depth of scripts now has a byte of its own.
-A script that clears its environment, as tox does, still waits for the outer install, and fails after `--timeout`.
+A script that cleared its environment then waited for the outer install.
+
+| Option, for such a script | |
+|---|---|
+| Ask the kernel who holds the lock | A lock of an open file has no process, and the holder may be the agent. Not built |
+| Go by ancestry alone | A script that starts its install through a daemon or in a container has only the variable. Not built |
+| **Read the variable from the nearest ancestor that has it** | Two reads of `/proc` for each ancestor, in every install that lacks it. Not measured |
+
+That leaves a script which has neither the variable nor an ancestor that it may read. It cannot be told from a stranger, so it waits, and fails after `--timeout`.
+
+The variable also outlived its holder. Something that a script had left running could later install beside an unrelated install, and an inner install that outlived the outer one held up nobody.
+Now the variable names a random byte that the holder locks, and counts only while that is locked. A taker also looks at all deeper levels.
 
 If the command alone is killed, an installer that it had started goes on. Passing the descriptors down was rejected: any daemon that a script starts would keep them.
 Killing the installer too would leave its scripts running. So a shell beside the installer holds them, sleeps on a pipe from the command, and once that closes waits for the installer's end.
@@ -86,6 +97,10 @@ library under that name. Each checkpoint now has three spare files, which take t
 
 pip notes no digest for these, so a revocation of the digest alone missed an installed one. Judging the folder's files, as for uv, was rejected: it passes once the wheel is taken out of the
 folder, which is what the refusal advises, and it refuses for a namesake that was never installed. The hook that marks pip's builds now notes the digest too. The package is still judged by its name as well, since a build may have added a local label.
+
+What uv or an earlier release has installed has no note, and pip kept it although the revoked wheel still lay in the folder. Before pip runs, a wheel in such a folder now lends its digest
+to the installed package if their RECORDs agree, so a namesake refuses nothing. A folder that only `pip.conf` names is not searched. Once the wheel has gone there is no fix: an archive's digest
+depends on its members' order, dates and compression, none of which is installed, and a revocation of a file that the catalog never had holds nothing but that digest.
 
 ## Imitation
 

@@ -59,11 +59,13 @@ So the move is asked for before that. The upstream is the one at the lockfile's 
 that the installer's settings name. Nothing is asked if the default upstream lists the locked hash, or that release is admitted. So a
 lockfile of public packages does not move their names, and a usual install asks intake for nothing more.
 
+`keel install` at first did not ask, and so gave the name away in the same manner. It now does, unless every package is in place. Without an agent that costs one more proof, of the upstreams'
+addresses, and in a cluster with a named upstream a second reading of the lockfile. Neither was measured.
+
 ## Not done
 
 - Cargo's two crates of one name cannot both be in the catalog, so the public one is refused.
 - A proxy that has kept a release which upstream deleted is still refused, unless the files are locked by hash. Offering the files whose hashes agree was considered.
   But a group repository that merges the team's `lib` 3.5 with a stranger's 3.0 and 9.0 shows the same page, and `^3` would then silently get the stranger's.
   The two cannot be told apart unless the catalog saw the release before it was deleted.
-- `keel install` does not ask for a name's move.
 - An index whose certificate only the installer's own settings trust is asked without a login and without verification.

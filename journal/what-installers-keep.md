@@ -44,8 +44,5 @@ keel now tells it that all are missing, so it sees the whole graph. That install
 
 ## Still open
 
-- Keeping hidden folders beside every package broke a script that runs `mkdir ../.generated`. So they go where the settings allow the package's script, and
-  with them what a user has generated there by hand. Telling the two apart needs a record of what each script made, which must outlast a failure and a restart.
-- `--ignore-scripts` lays a package again that `pnpm rebuild` has built, where pnpm would keep it. keel cannot tell a build from an edit, and pnpm would keep both.
-  The tree is that of pnpm in a fresh checkout. Refusing would stop every project that installs without scripts and then rebuilds. Nothing was built for this.
+- What users generate beside a package with a script, and rebuilds under `--ignore-scripts`, were left open here. See [what-scripts-leave.md](what-scripts-leave.md).
 - A stop in what an installer fetches itself still comes after other packages have changed. [The options](sequences-of-installs.md#refusals) are as they were.

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 import pytest
 
 from keelmirror.agent import control
+from keelmirror.install.locks import Busy, TreeLocks
 from tests.support.cluster import KEEL, eventually
 from tests.support.installing import installed, lock
 from tests.support.packages import npm_tarball, wheel
@@ -90,10 +91,12 @@ def test_an_install_that_waits_holds_no_other_tree(it):
     assert waiting.wait() == 0
 
 
-def test_a_script_can_run_keel_install_in_its_own_project(it):
+@pytest.mark.parametrize("before", ["", "env -u KEEL_INSTALL_LOCKS"])
+def test_a_script_can_run_keel_install_in_its_own_project(it, before):
     it.publish(wheel(it.dist, it.name))
     it.require(f"{it.name}==1.0")
-    with_script(it, f"rm -r .venv && {shlex.join(map(str, KEEL))} install -r requirements.txt")
+    install = f"{shlex.join(map(str, KEEL))} install -r requirements.txt"
+    with_script(it, f"rm -r .venv && {before} sh -c {shlex.quote(f'{install}; exit $?')}")
     it.keel("install")
     assert it.installed() == [f"{it.name}-1.0"]
 
@@ -108,6 +111,24 @@ def test_the_installs_that_a_script_starts_take_turns_too(it):
     with_script(it, f"({meets}) & WAIT=1 {install}; code=$?; touch started; wait; exit $code")
     it.keel("install", timeout=600)
     assert BUSY in (it.project / "said").read_text()
+
+
+def test_what_outlives_a_script_has_no_right_to_a_later_installs_tree(it):
+    with_script(it, f'test -e held || {{ echo "$KEEL_INSTALL_LOCKS" > held; exit; }}; {WAITS}')
+    it.keel("install")
+    with in_its_script(it):
+        it.env["KEEL_INSTALL_LOCKS"] = (it.project / "held").read_text()
+        assert BUSY in it.keel("install", "--timeout", 1, "--ignore-scripts", code=1).stderr
+
+
+def test_an_install_that_outlives_the_one_around_it_keeps_the_tree(tmp_path):
+    (outer := TreeLocks({})).take(tmp_path / "tree")
+    (inner := TreeLocks(outer.variables())).take(tmp_path / "tree")
+    outer.release()
+    with pytest.raises(Busy):
+        outer.take(tmp_path / "tree")
+    for locks in (inner, outer):
+        locks.release()
 
 
 def test_an_install_does_without_an_agent_that_is_paused(it):

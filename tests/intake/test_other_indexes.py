@@ -278,7 +278,8 @@ def test_only_the_machines_default_index_may_lack_a_name(site, upstream, team, w
     assert (project / "node_modules" / name).exists() == (way == "default")
 
 
-def test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream(make_site, team):
+@pytest.mark.parametrize("how", ["npm ci", "keel install"])
+def test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream(make_site, team, how):
     site = make_site(refresh=3600)
     registry = f"{team.url}/npm/"
     upstreams = f"npm={site.upstream.url}/npm", f"npm:team={registry}"
@@ -296,7 +297,11 @@ def test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream(make_s
         (folder / "package.json").write_text(json.dumps(project))
         (folder / "package-lock.json").write_text(json.dumps(lock))
         (folder / ".npmrc").write_text(f"registry={registry}\n")
-        site.npm(folder, "ci")
+        if how == "npm ci":
+            site.npm(folder, "ci")
+        else:
+            env = {"PATH": js_path(site.cluster.base / "js"), "HOME": str(folder)}
+            site.keel("install", *["--no-agent"] * (name == "b"), cwd=folder, env=env)
         assert (folder / "node_modules" / name / "ours").exists()
 
 

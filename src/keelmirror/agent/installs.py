@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from keelmirror.agent.moves import move_names_of
 from keelmirror.agent.service import Service
 from keelmirror.agent.spare_making import spares_in
 from keelmirror.ecosystems.layout import InstallRequest
@@ -75,8 +76,8 @@ async def _install(
     install = partial(pipeline.install, service.client, request, locks, service.require_clear, show)
     try:
         with suppress(StoreChanged):  # and then it checks every byte, and downloads what is unsound
-            return await install(spares=spares)
-        return await install()
+            return await install(spares=spares, move_names=move_names_of)
+        return await install(move_names=move_names_of)
     finally:
         spares.installs -= 1
         asyncio.get_running_loop().call_later(0.1, gc.enable)  # once the command has ended

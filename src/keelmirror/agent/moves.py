@@ -6,6 +6,8 @@ name admitted, after which the name cannot move.
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -13,8 +15,11 @@ from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.comparison import known_of
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.installer import Invocation
+from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.search import search
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
 from keelmirror.run.sources import configured_sources
 from keelmirror.verify.leaves import Entry, Leaf, Project, State
 from keelmirror.verify.seals import UpstreamAddress
@@ -39,6 +44,13 @@ async def move_locked_names(client: Client, holdings: Sequence[Holding], call: I
             moving.setdefault(source, []).append(release.whole)
     for source, projects in moving.items():
         await client.upstream.revalidate(projects, source)
+
+
+async def move_names_of(client: Client, request: InstallRequest, lockfiles: Sequence[Path]) -> None:
+    """For `keel install`, which runs no installer."""
+    call = Invocation("keel", Path(), (), request.folder, request.env)
+    with suppress(KeelError):  # the install will say why
+        await move_locked_names(client, (await asyncio.to_thread(search, lockfiles)).holdings, call)
 
 
 def _is_locked(pin: Pin) -> bool:

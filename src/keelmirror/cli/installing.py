@@ -9,6 +9,7 @@ import os
 import sys
 import time
 
+from keelmirror.install.ancestors import held_by_ancestors
 from keelmirror.run import launcher
 
 TYPE_CHECKING = False
@@ -47,6 +48,7 @@ def usual_options(arguments: list[str]) -> Options | None:
 def install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
+    env |= held_by_ancestors(env)
     try:
         while True:
             report = _lay_trees(options, env, held)
@@ -157,12 +159,17 @@ def _here(
             if found := await Judge(client).stopped(holdings, every_digest=False):
                 raise Refused([it.located for it in found])
 
+        async def move_names(*arguments: Any) -> None:
+            from keelmirror.agent.moves import move_names_of
+
+            await move_names_of(*arguments)
+
         begun = client.begin()
         await asyncio.to_thread(load)
         from keelmirror.install import messages, pipeline
 
         installed = await pipeline.install(
-            client, request, locks, require_clear, show, begun, unpackers=unpackers
+            client, request, locks, require_clear, show, begun, None, unpackers, move_names
         )
         messages.finish_unless_commands(installed)
         if not options.get("no_agent"):
@@ -187,18 +194,29 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
 
 def _run_commands(report: Report, env: dict[str, str], locks: list[int]) -> None:
     import pickle
+    import shlex
 
-    for argv, reason, own, folder in report["commands"]:
-        _run(argv, reason, env | own, folder, locks)
+    from keelmirror.cli.report import Failure
+
+    for command, (at_end, advice) in zip(report["commands"], report["endings"], strict=True):
+        argv, reason, own, folder = command
+        try:
+            code = _run(argv, reason, env | own, folder, locks)
+        finally:
+            if step := pickle.loads(at_end):
+                step()
+        if code:
+            message = f"`{shlex.join(argv)}` failed" + (f"\nnext: {advice}" if advice else "")
+            raise Failure(message, code if code > 0 else 128 - code)
     for step in report["after"]:
         pickle.loads(step)()
 
 
-def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: list[int]) -> None:
+def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: list[int]) -> int:
     import shlex
     import subprocess
 
-    from keelmirror.cli.report import Failure, note
+    from keelmirror.cli.report import note
 
     note(f"keel: {reason}, so running `{shlex.join(argv)}`")
     command = [sys.executable, "-P", "-m", "keelmirror", "run", "--", *argv]
@@ -213,13 +231,11 @@ def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: 
                 pass_fds=locks,
             ) as holder:
                 try:
-                    code = installer.wait()
+                    return installer.wait()
                 finally:
                     holder.kill()
         finally:
             installer.kill()
-    if code:
-        raise Failure(f"`{shlex.join(argv)}` failed", code if code > 0 else 128 - code)
 
 
 def _absolute_settings() -> dict[str, str]:

@@ -64,6 +64,8 @@ class InstallerCommand(NamedTuple):
     folder: Path | None = None
     # Of a whole install: gives its lockfiles if it runs the project's own scripts or builds.
     scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
+    at_end: Callable[[], None] | None = None  # also if it fails. It is pickled
+    advice: str = ""  # the next step if it fails
 
 
 class Unsupported(Exception):
@@ -206,6 +208,7 @@ class TreeChanges(NamedTuple):
     after_commands: Callable[[], None] | None = None
     warnings: Sequence[str] = ()
     committing: Callable[[], AbstractContextManager[None]] = nullcontext  # while the tree changes
+    unverified: Sequence[str] = ()  # allowed releases whose files stay as a build has left them
 
 
 class Layout(ABC):

@@ -4,7 +4,9 @@ A lock is one byte of the folder around the tree's real place, chosen by the tre
 needs no file, outlives a tree that is replaced, and does not hold up the tree's neighbours. Folders
 take only shared locks, so a taker sets its own and then looks for another's.
 
-The installs that a holder's scripts start use another byte, so they wait only for each other.
+The installs that a holder's scripts start use the next byte, so they wait only for each other. A
+script may outlive that holder, so the holder also locks a random byte, its mark, to show that it is
+still there.
 """
 
 import fcntl
@@ -15,8 +17,11 @@ import zlib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-HELD = "KEEL_INSTALL_LOCKS"  # each tree once for every install around a script that holds it
+from keelmirror.install.ancestors import HELD
+
 _FLOCK = struct.Struct("hhqqi4x")
+_LEVELS = 1 << 16  # of installs within scripts, each with a byte
+_FIRST_MARK = 1 << 56  # beyond every tree's bytes
 
 
 class Busy(Exception):
@@ -28,7 +33,7 @@ class Busy(Exception):
 
 class TreeLocks:
     def __init__(self, env: Mapping[str, str]) -> None:
-        self._inherited: list[str] = json.loads(env.get(HELD) or "[]")
+        self._inherited: list[tuple[str, int]] = json.loads(env.get(HELD) or "[]")
         self._held: dict[str, list[int]] = {}
 
     @property
@@ -37,7 +42,10 @@ class TreeLocks:
 
     def variables(self) -> dict[str, str]:
         """For what runs while these are held."""
-        return {HELD: json.dumps([*self._inherited, *self._held])}
+        marks = [(root, _FIRST_MARK + int.from_bytes(os.urandom(7))) for root in self._held]
+        for root, mark in marks:
+            self._lock(root, os.path.dirname(root), mark)
+        return {HELD: json.dumps([*self._inherited, *marks])}
 
     def take(self, root: Path | str) -> None:
         """It never waits. Whoever meets Busy must release all, so that no two wait in a circle."""
@@ -54,17 +62,28 @@ class TreeLocks:
     def _set(self, root: str) -> bool:
         """Gives whether nobody else has it."""
         parent, name = os.path.split(root)
-        level = self._inherited.count(root) << 33  # beyond the bytes of the level before
-        places = {parent: level + 1 + zlib.crc32(os.fsencode(name))}
+        places = {parent: (1 + zlib.crc32(os.fsencode(name))) * _LEVELS}
         if os.path.isdir(root):  # it may be a volume, which each container has in another folder
-            places[root] = level
-        is_free, held = True, self._held.setdefault(root, [])
-        for folder, byte in places.items():
-            held.append(fd := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
-            fcntl.fcntl(fd, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, byte, 1, 0))
-            other = fcntl.fcntl(fd, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, byte, 1, 0))
-            is_free &= _FLOCK.unpack(other)[0] == fcntl.F_UNLCK
+            places[root] = 0
+        is_free, level = True, self._level(root)
+        for folder, first in places.items():
+            fd = self._lock(root, folder, first + level)
+            is_free &= not _is_locked(fd, first + level, _LEVELS - level)  # nor a deeper level
         return is_free
+
+    def _level(self, root: str) -> int:
+        """The one below the innermost install around this that still holds the tree."""
+        marks = enumerate((mark for path, mark in self._inherited if path == root), 1)
+        fd = os.open(os.path.dirname(root), os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            return max((level for level, mark in marks if _is_locked(fd, mark, 1)), default=0)
+        finally:
+            os.close(fd)
+
+    def _lock(self, root: str, folder: str, byte: int) -> int:
+        self._held.setdefault(root, []).append(fd := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+        fcntl.fcntl(fd, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, byte, 1, 0))
+        return fd
 
     @property
     def descriptors(self) -> list[int]:
@@ -74,3 +93,9 @@ class TreeLocks:
         while self._held:
             for fd in self._held.popitem()[1]:
                 os.close(fd)
+
+
+def _is_locked(fd: int, start: int, length: int) -> bool:
+    """By way of another descriptor."""
+    other = fcntl.fcntl(fd, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, start, length, 0))
+    return bool(_FLOCK.unpack(other)[0] != fcntl.F_UNLCK)

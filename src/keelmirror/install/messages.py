@@ -11,7 +11,9 @@ from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import inert
 from keelmirror.install.pipeline import Installed
+from keelmirror.install.stager import Tree
 from keelmirror.install.store import spares
+from keelmirror.verify.leaves import Entry
 
 LISTED = 30  # changed packages, beyond which the summary only counts them
 
@@ -30,12 +32,17 @@ def report_of(
     absent = () if installed.postponed else sorted(installed.absent)
     notes = [f"left out {it}: it is optional, and unlisted" for it in absent]
     notes += (line for tree in trees for line in tree.changes.warnings)
+    notes += (
+        f"kept {it} as its build left it, since no script is to run: its files are not verified"
+        for it in _unverified(installed)
+    )
     report: dict[str, Any] = {
         "notes": [inert(f"keel: {line}") for line in notes],
         "commands": [
             (list(it.argv), it.reason, dict(it.env), str(it.folder or request.folder))
             for it in commands
         ],
+        "endings": [(pickle.dumps(it.at_end), it.advice) for it in commands],
         "after": [pickle.dumps(it) for it in _last_steps(installed) if commands],
         "postponed": installed.postponed,
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
@@ -49,13 +56,23 @@ def report_of(
         "dated": head and head.dated / 1000,
         "lockfiles": [str(tree.layout.lockfile) for tree in trees],
         "packages": sum(len(tree.archives) for tree in trees),
-        "added": sorted(str(Target.of(it).release) for tree in trees for it in tree.added.values()),
+        "added": sorted(str(Target.of(it).release) for tree in trees for it in _added(tree)),
         "removed": sorted(name for tree in trees for name in tree.changes.removed),
         "absent": list(absent),
+        "unverified": _unverified(installed),
         "downloaded": {"files": installed.downloaded_files, "bytes": installed.downloaded_bytes},
         "commands": [{"argv": it[0], "reason": it[1]} for it in commands],
     }
     return report | {"summary": [json.dumps(fields)]}
+
+
+def _unverified(installed: Installed) -> list[str]:
+    return sorted({it for tree in installed.trees for it in tree.changes.unverified})
+
+
+def _added(tree: Tree) -> list[Entry]:
+    kept = tree.changes.unverified
+    return [it for it in tree.added.values() if not kept or str(Target.of(it).release) not in kept]
 
 
 def _last_steps(installed: Installed) -> list[Callable[[], None]]:
@@ -83,18 +100,22 @@ def _lines(installed: Installed) -> list[str]:
     if files := installed.downloaded_files:
         lines.append(f"Downloaded {_packages(files)} ({installed.downloaded_bytes / 1e6:,.1f} MB)")
     for tree in installed.trees:
-        added, removed = tree.added.values(), tree.changes.removed
+        added, removed = _added(tree), tree.changes.removed
         done = [f"installed {_packages(len(added))}"] * bool(added)
         done += [f"removed {_packages(len(removed))}"] * bool(removed)
         if kept := sum(bool(it.laid_from) for it in tree.archives):
             done.append(f"checked {_packages(kept)} in place")
+        if built := len({*tree.changes.unverified}):
+            done.append(f"kept {_packages(built)} as built")
         lines.append(f"{tree.layout.lockfile.name}: {', '.join(done) or 'no packages'}")
         if len(added) + len(removed) <= LISTED:
             pins = (it.project + ecosystem(it.ecosystem).pin_separator + it.version for it in added)
             changes = [*((name, "-") for name in removed), *((name, "+") for name in pins)]
             lines += (f" {sign} {name}" for name, sign in sorted(changes))
     if installed.trees and installed.head:
-        lines.append(f"Verified against version {installed.head.version} of the catalog")
+        kept = len(_unverified(installed))
+        but = f", but for the files of {_packages(kept)}" if kept else ""
+        lines.append(f"Verified against version {installed.head.version} of the catalog{but}")
     return lines
 
 

@@ -36,6 +36,8 @@ from keelmirror.verify.leaves import Entry
 T = TypeVar("T")
 ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, bytes downloaded
 RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
+# Gets lockfiles, whose names it moves to the upstreams that they mean.
+MoveNames = Callable[[Client, InstallRequest, Sequence[Path]], Awaitable[None]]
 
 PROGRESS_SECONDS = 0.2
 _WORTH_FORKING = 100  # archives
@@ -67,6 +69,7 @@ async def install(
     begun: Beginning | None = None,
     spares: Spares | None = None,
     unpackers: Unpackers | None = None,
+    move_names: MoveNames | None = None,
 ) -> Installed:
     """Whatever it raises before the verdict, such as Refused, the trees are as they were.
 
@@ -78,7 +81,7 @@ async def install(
     while True:
         try:
             done = await _attempt(
-                client, request, locks, require_clear, show, begun, spares, unpackers
+                client, request, locks, require_clear, show, begun, spares, unpackers, move_names
             )
         except CannotStay:
             if request.afresh:  # only what --ignore-scripts could not build again has stayed
@@ -108,6 +111,7 @@ async def _attempt(
     begun: Beginning,
     spares: Spares | None,
     unpackers: Unpackers | None,
+    move_names: MoveNames | None,
 ) -> Installed:
     """It installs nothing if it finds that optional packages are absent."""
     try:
@@ -121,6 +125,13 @@ async def _attempt(
             for layout in layouts:
                 closing.callback(layout.close)
             await begun.located
+            fetching = [it.lockfile for it in layouts if not all(a.laid_from for a in it.archives)]
+            if (
+                move_names
+                and fetching
+                and any(it.source for it in await client.upstream.addresses())
+            ):
+                await move_names(client, request, request.requirements or fetching)
             for layout in layouts:
                 if holdings := await in_thread(layout.local_archives):
                     await require_clear(holdings)

@@ -2,20 +2,22 @@
 
 A unit is a folder that is kept or replaced whole: a package with those nested in it. It stays only
 if it is just as keel laid it, before any script ran. So scripts always start from a fresh tree.
+Where none will run, a layout may ask to keep a package's build.
 """
 
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from keelmirror.ecosystems.layout import STAGING, InstallRequest, LockedArchive, StagedTree
+from keelmirror.ecosystems.npm.layout.generated import hidden_in, is_hidden
 from keelmirror.ecosystems.npm.layout.plans import PlannedArchive
 from keelmirror.ecosystems.npm.layout.project import NotUnderstood, read_text, table
-from keelmirror.ecosystems.npm.pnpm_lock import NEEDS, parse_pnpm_lock
+from keelmirror.ecosystems.npm.pnpm_lock import NEEDS, PnpmLock, parse_pnpm_lock
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.receipts import (
     fingerprint,
@@ -60,6 +62,7 @@ class ExistingTree:
         _check_links(base, modules)
         self._request, self._base, self._modules, self._units = request, base, modules, units
         self._open = set(open_to_tools)
+        self.to_generate_again: Collection[str] = ()  # of what is hidden there, as absolute paths
         self._old = load_receipt(request, base / "node_modules", _Receipt) or _empty()
         self._new, self._is_changed = _empty(), True
         self.kept = {
@@ -69,21 +72,29 @@ class ExistingTree:
         }
         self.scripted = self._new.scripted = self._old.scripted & self.kept  # a layout adds others
         self._left: set[str] = set()
+        self._built: set[str] = set()
         self.strays: list[str] = []  # what `update` has found that only the installer may touch
 
     def _generated(self, unit: str) -> list[str]:
         """What tools have put beside its package, as Prisma does with its client."""
-        if (folder := f"{unit}/node_modules") in self._open:
-            with suppress(OSError), os.scandir(f"{self._base}/{folder}") as entries:
-                return [it.path for it in entries if _is_hidden(it)]
-        return []
+        if (folder := f"{unit}/node_modules") not in self._open:
+            return []
+        found = hidden_in(f"{self._base}/{folder}")
+        return [it for it in found if it not in self.to_generate_again]
 
     def _stamp(self, unit: str) -> bytes:
         return stamp_of_folder(f"{self._base}/{unit}", self._generated(unit))
 
-    def clear(self, unit: str) -> None:
-        """Its install script is to run, and may expect to find nothing that it has made."""
-        self._open.discard(f"{unit}/node_modules")
+    def is_untouched_by_installer(self, unit: str, state: str) -> bool:
+        """Whether keel has laid it, and the installer has not written its `state` file since."""
+        is_laid = bool(self._old.units.get(unit, (b"", b""))[1])
+        stamp = self._old.files.get(state, (b"", b""))[1]
+        return is_laid and stamp == stamp_of([f"{self._base}/{state}"])
+
+    def keep_build(self, unit: str) -> None:
+        """Only the links beside its package are laid again, and no receipt vouches for it."""
+        self._built.add(unit)
+        self.leave([unit])
 
     def leave(self, units: Iterable[str]) -> None:
         """The installer fills these, wholly or in part. So they stay neither now nor next time."""
@@ -128,7 +139,7 @@ class ExistingTree:
         Elsewhere what keel has not laid stays if it is hidden or below a `shared` folder, and
         otherwise it is a stray, in whose place nothing is staged.
         """
-        stay, remove = set(self.kept), []
+        stay, remove = set(self.kept), list[str]()
         pending = [it for it in self._modules if os.path.isdir(f"{self._base}/{it}")]
         planned = {*self._units, *links, *programs, *state}
         parents = _parents(planned) if pending else set()
@@ -140,9 +151,11 @@ class ExistingTree:
                 path, is_folder = f"{folder}/{entry.name}", entry.is_dir(follow_symlinks=False)
                 if path in stay or path in state or entry.name == STAGING:
                     continue
-                if folder in self._open and _is_hidden(entry):
+                if folder in self._open and is_hidden(entry):
                     continue
-                if is_folder and path in self._units and self._generated(path):
+                if path in self._built:
+                    remove += self._links_in(f"{path}/node_modules")
+                elif is_folder and path in self._units and self._generated(path):
                     remove += self._all_but_generated(path)
                 elif path in unchanged or (
                     entry.is_symlink() and links.get(path) == os.readlink(entry)
@@ -157,7 +170,7 @@ class ExistingTree:
                 elif (
                     path in planned
                     or path in parents
-                    or not (_is_hidden(entry) or path.startswith(shared))
+                    or not (is_hidden(entry) or path.startswith(shared))
                 ):
                     self.strays.append(path)
         if taken := tuple(f"{it}/" for it in self.strays):
@@ -174,8 +187,16 @@ class ExistingTree:
         if os.path.islink(modules := f"{self._base}/{unit}/node_modules"):
             return [unit]
         beside = (it for it in os.listdir(f"{self._base}/{unit}") if it != "node_modules")
-        inside = (f"node_modules/{it.name}" for it in os.scandir(modules) if not _is_hidden(it))
+        staying = self._generated(unit)
+        inside = (f"node_modules/{it.name}" for it in os.scandir(modules) if it.path not in staying)
         return [f"{unit}/{it}" for it in (*beside, *inside)]
+
+    def _links_in(self, modules: str) -> Iterator[str]:
+        for entry in os.scandir(f"{self._base}/{modules}"):
+            if entry.is_symlink() and not is_hidden(entry):
+                yield f"{modules}/{entry.name}"
+            elif entry.name.startswith("@") and entry.is_dir():
+                yield from self._links_in(f"{modules}/{entry.name}")
 
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
@@ -186,15 +207,24 @@ class ExistingTree:
             return "/.bin/" in path and _is_shim(entry)
         if path in self._old.units:
             return self._old.units[path][1] == stamp_of_folder(entry.path)
-        if _is_hidden(entry) or not entry.is_dir():
+        if is_hidden(entry) or not entry.is_dir():
             return False
         return all(self._is_installed(it, f"{path}/{it.name}", planned) for it in os.scandir(entry))
 
     @cached_property
-    def _pnpms_links(self) -> set[str]:
-        """Those of the last install, by pnpm's own record. It keeps any other."""
+    def last_install(self) -> PnpmLock | None:
+        """By pnpm's own record."""
         try:
-            last = parse_pnpm_lock(read_text(self._base / CURRENT_LOCKFILE))[-1]
+            return parse_pnpm_lock(read_text(self._base / CURRENT_LOCKFILE))[-1]
+        except READ_ERRORS:
+            return None
+
+    @cached_property
+    def _pnpms_links(self) -> set[str]:
+        """Those of the last install. It keeps any other."""
+        if not (last := self.last_install):
+            return set()
+        try:
             return {
                 os.path.normpath(f"{folder}/node_modules/{name}")
                 for folder, needs in last.importers.items()
@@ -248,11 +278,6 @@ def _check_links(base: Path, modules: Iterable[str]) -> None:
             )
     if linked:
         raise NotUnderstood("node_modules is a link")
-
-
-def _is_hidden(entry: os.DirEntry[str]) -> bool:
-    """Such as another tool's cache."""
-    return entry.name.startswith(".") and entry.name != ".bin"
 
 
 def _is_shim(file: os.DirEntry[str]) -> bool:

@@ -71,7 +71,7 @@ class ArchiveCollector:
     ) -> None:
         if not (archive := self._archives.get(key := (name, version, integrity))):
             # Only its hashes tell a private registry's package from a public namesake.
-            if not (hashes := _strongest(integrity)):
+            if not (hashes := strongest_hashes(integrity)):
                 raise NotUnderstood(f"the lockfile has no hash for {name}@{version}")
             self._archives[key] = archive = PlannedArchive(name, version, hashes, url, [])
         archive.places.append(place)
@@ -81,7 +81,7 @@ class ArchiveCollector:
         return list(self._archives.values())
 
 
-def _strongest(integrity: str) -> tuple[tuple[str, bytes], ...]:
+def strongest_hashes(integrity: str) -> tuple[tuple[str, bytes], ...]:
     stated = [it.partition("?")[0].partition("-") for it in integrity.split()]
     with suppress(ValueError):
         for algorithm in _STRONGEST_FIRST:

@@ -20,6 +20,7 @@ from keelmirror.ecosystems.layout import (
     TreeChanges,
     Unsupported,
 )
+from keelmirror.ecosystems.npm.layout.built import is_built
 from keelmirror.ecosystems.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
@@ -27,7 +28,8 @@ from keelmirror.ecosystems.npm.layout.commands import (
     with_unix_shebang,
 )
 from keelmirror.ecosystems.npm.layout.existing import CURRENT_LOCKFILE, ExistingTree
-from keelmirror.ecosystems.npm.layout.plans import kept_plan
+from keelmirror.ecosystems.npm.layout.generated import ScriptOutput
+from keelmirror.ecosystems.npm.layout.plans import kept_plan, strongest_hashes
 from keelmirror.ecosystems.npm.layout.pnpm_graph import LINK, VIRTUAL_STORE, Needs
 from keelmirror.ecosystems.npm.layout.pnpm_plan import (
     PnpmPlan,
@@ -92,6 +94,9 @@ class PnpmLayout(Layout):
         self._bundled: dict[str, Offered] = {}
         self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []
+        self._built: list[str] = []  # the releases that stay as a script has left them
+        for key in () if self._runs_scripts else sorted(plan.bound):
+            self._check_unbuilt(plan.slots[key].name)
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
@@ -113,9 +118,7 @@ class PnpmLayout(Layout):
             return [it.path for it in package.files]
 
         self._existing.note(archive, package.digest)
-        text = package.read("package.json") if "package.json" in package else b""
-        scripts = table(_manifest(text).get("scripts")) if b'install"' in text else {}
-        has_scripts = any(map(scripts.get, INSTALL_SCRIPTS)) or "binding.gyp" in package
+        has_scripts = _has_scripts(package)
         for key in self._keys[archive]:
             slot = self._slots[key]
             own = self._read(slot.place, package, listing) if self._may_have_commands(key) else []
@@ -128,6 +131,16 @@ class PnpmLayout(Layout):
                     inner = self._read(slot.place, package, listing, start)
                     self._bundled.setdefault(key, []).extend(inner)
                     files += [start + it.path for _, it in inner if it.interpreter is not None]
+            others = {name: it for name, it in slot.needs.items() if name != slot.name}
+            links = self._links(f"{slot.folder}/node_modules", others)
+            if has_scripts and self._has_build(key, archive, package, files):
+                if self._plan.foreign:  # pnpm would fill its folder again in adding those
+                    raise self._hand_over_for_build(slot.name)
+                del self._commands[key]  # a build may have put a binary in a script's place
+                self._built.append(str(archive.target.release))
+                self._existing.keep_build(slot.folder)
+                tree.add(links, {})
+                continue
             if has_scripts:
                 self._existing.scripted.add(slot.folder)
             if has_scripts and (self._runs_scripts or self._plan.foreign):
@@ -139,8 +152,38 @@ class PnpmLayout(Layout):
             for path, content in fixed.items():
                 tree.write(f"{slot.place}/{path}", content, executable=True)
             tree.link(package, Placement(slot.place, "", list(fixed), files))
-            others = {name: it for name, it in slot.needs.items() if name != slot.name}
-            tree.add(self._links(f"{slot.folder}/node_modules", others), {})
+            tree.add(links, {})
+
+    def _has_build(
+        self, key: str, archive: LockedArchive, package: StoredPackage, commands: list[str]
+    ) -> bool:
+        """Whether it may have been built from this archive, and no script is to run now."""
+        slot, existing = self._slots[key], self._existing
+        folder = self.base / slot.place
+        by_hand = not self._pnpm.allows_scripts(slot.name)  # if at all
+        by_hand = by_hand or existing.is_untouched_by_installer(slot.folder, MODULES_STATE)
+        return (
+            not self._runs_scripts
+            and os.path.realpath(folder) == f"{os.path.realpath(self.base)}/{slot.place}"
+            and is_built(folder, package, commands, only_by_adding=by_hand)
+            and self._last_hashes(key) == archive.hashes
+        )
+
+    def _last_hashes(self, key: str) -> tuple[tuple[str, bytes], ...]:
+        """Of the archive that the last install has filled this slot from."""
+        last = self._existing.last_install
+        package = last.packages.get(key.partition("(")[0]) if last else None
+        return strongest_hashes(str(package.resolution.get("integrity", ""))) if package else ()
+
+    def _check_unbuilt(self, name: str) -> None:
+        """Of a package that only pnpm can fill, so that there is nothing to compare it with."""
+        if self._pnpm.allows_scripts(name):
+            for slot in (self.base / VIRTUAL_STORE).glob(f"{name.replace('/', '+')}@*"):
+                if _has_scripts(PackageFolder(slot / "node_modules" / name)):
+                    raise self._hand_over_for_build(name)
+
+    def _hand_over_for_build(self, name: str) -> Unsupported:
+        return self.hand_over(f"{name} may have been built, and no script is to run now")
 
     def _read(
         self, place: str, files: PackageFiles, listing: Callable[[], Iterable[str]], start: str = ""
@@ -239,9 +282,10 @@ class PnpmLayout(Layout):
         for modules, (folder, needs) in zip(self._modules, plan.importers.items(), strict=True):
             links |= self._links(modules, (public if folder == "." else {}) | needs)
         files |= self._shared_shims()
-        for slot in map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ()):
-            if self._pnpm.allows_scripts(slot.name):
-                self._existing.clear(slot.folder)
+        left = map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ())
+        building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
+        output = ScriptOutput(self._project.request, self.base, building)
+        self._existing.to_generate_again = output.own
         members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
         remove = self._existing.update(
             tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
@@ -272,12 +316,15 @@ class PnpmLayout(Layout):
         if reason := reason or (f"keel did not lay {min(strays)}" if strays else ""):
             # Its cache of builds lacks what a script has written outside of its own package.
             argv = (*_frozen_install(self._project.request), "--config.side-effects-cache=false")
-            commands.append(InstallerCommand(argv, reason, {"pnpm_config_trust_lockfile": "true"}))
+            env = {"pnpm_config_trust_lockfile": "true"}
+            commands.append(
+                InstallerCommand(argv, reason, env, at_end=output.record, advice=output.advice())
+            )
         store = os.path.dirname(state["storeDir"]) if commands else ""
         settle = partial(_settle, self.base / MODULES_STATE, store, self._own_commands)
         dropped = [it.rpartition("/")[2].replace("+", "/", 1) for it in self._existing.dropped()]
         committing = self._existing.committing
-        return TreeChanges(remove, markers, dropped, commands, settle, (), committing)
+        return TreeChanges(remove, markers, dropped, commands, settle, (), committing, self._built)
 
     def _current_lockfile(self) -> bytes:
         text = self._plan.current or self._lock.replace(b"\r\n", b"\n").rpartition(b"\n---\n")[2]
@@ -343,6 +390,12 @@ def _manifest(text: bytes) -> Manifest:
         return table(msgspec.json.decode(text.decode("utf-8-sig", "replace")))
     except msgspec.DecodeError:
         return {}
+
+
+def _has_scripts(package: PackageFiles) -> bool:
+    text = package.read("package.json") if "package.json" in package else b""
+    scripts = table(_manifest(text).get("scripts")) if b'install"' in text else {}
+    return any(map(scripts.get, INSTALL_SCRIPTS)) or "binding.gyp" in package
 
 
 def _bundled(paths: Iterable[str]) -> list[str]:

@@ -1,0 +1,38 @@
+"""Telling whether an installed package has been built, which --ignore-scripts cannot do again."""
+
+import os
+from collections.abc import Collection
+from pathlib import Path
+
+from keelmirror.ecosystems.layout import StoredPackage
+from keelmirror.ecosystems.npm.layout.commands import with_unix_shebang
+
+
+def is_built(
+    folder: Path, package: StoredPackage, commands: Collection[str], *, only_by_adding: bool
+) -> bool:
+    """Whether it differs from its archive, and not in the way that a power cut leaves files.
+
+    An edit looks the same, so the caller may count only added files. `commands` are the files
+    that pnpm makes executable.
+    """
+    found = {
+        os.path.relpath(f"{parent}/{name}", folder)
+        for parent, folders, files in os.walk(folder)
+        for name in (*files, *(it for it in folders if os.path.islink(f"{parent}/{it}")))
+    }
+    archived = set(package.paths)
+    has_more = any(not it.startswith("node_modules/.bin/") for it in found - archived)
+    differs = False
+    for file in package.files:
+        if not os.path.isfile(path := folder / file.path):
+            differs = True
+            continue
+        content, published = path.read_bytes(), package.read(file.path)
+        if content not in (published, with_unix_shebang(published)):
+            if not content.strip(b"\0"):
+                return False
+            differs = True
+        is_plain = not (file.executable or file.path in commands)
+        differs |= is_plain and bool(path.stat().st_mode & 0o111)
+    return "package.json" in found and (not only_by_adding if differs else has_more)

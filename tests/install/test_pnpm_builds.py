@@ -1,0 +1,127 @@
+"""`keel install` over what scripts and tools have made in pnpm's tree."""
+
+import shutil
+
+import pytest
+
+from tests.support.js_projects import edited, lock, running_site
+
+NO_SCRIPTS = "--ignore-scripts"
+both_pnpms = pytest.mark.parametrize("installer", ["pnpm", "pnpm10"])
+# As esbuild does, it also puts another kind of program in its command's place.
+BUILD = "echo built > built.js && rm tool && cp /bin/echo tool"
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with running_site(tmp_path_factory.mktemp("site")) as site:
+        yield site
+
+
+@pytest.fixture
+def installer():
+    return "pnpm"
+
+
+@pytest.fixture
+def app(site, tmp_path, installer):
+    with site.project(tmp_path, installer) as trial:
+        yield trial
+
+
+def with_script(site, app, script, settings=""):
+    """The project needs one package, whose script is allowed. Gives that one's folder."""
+    fields = {"scripts": {"postinstall": script}, "bin": {"tool": "tool"}}
+    files = {"tool": "#!/usr/bin/env node\nconsole.log('unbuilt')\n"}
+    needs = {"plain": "1", "@scope/tool": "1"}
+    site.upstream.add_npm(app.name, files=files, fields=fields, dependencies=needs).update(fields)
+    with edited(app.project / "package.json") as manifest:
+        manifest.clear()
+        manifest["dependencies"] = {app.name: "1"}
+    policy = f"allowBuilds: {{{app.name}: true}}\n{settings}"
+    (app.project / "pnpm-workspace.yaml").write_text(policy)
+    (app.project / "pnpm-lock.yaml").unlink()
+    lock(app)
+    return app.project / "node_modules" / app.name
+
+
+def restart(app):
+    shutil.rmtree(app.home / "trees")  # which voids the receipts
+
+
+@both_pnpms
+def test_what_the_user_has_generated_stays_when_a_script_runs_again(site, app):
+    script = "mkdir ../.scripts && mkdir -p ../.both && touch ../.both/client"
+    around = with_script(site, app, script) / ".."
+    app.keel("install")
+    (around / ".both/client").write_text("work")
+    (around / ".users").write_text("work")
+    for _ in range(2):
+        app.keel("install")
+        assert [(around / it).read_text() for it in (".both/client", ".users")] == ["work"] * 2
+        restart(app)
+
+
+def test_what_a_failed_script_has_made_is_not_in_the_way_of_the_next(site, app):
+    package = with_script(site, app, 'mkdir ../.generated && test -e "$INIT_CWD/go"')
+    app.keel("install", code=1)
+    (app.project / "go").touch()
+    app.keel("install")
+    (work := package.resolve().parent / ".generated/work").touch()
+    assert f"{work.parent} exists" in app.keel("install", code=1).stderr and work.exists()
+
+
+@both_pnpms
+@pytest.mark.parametrize("how", ["a rebuild", "an install"])
+def test_a_build_stays_where_no_script_is_to_run(site, app, how):
+    package = with_script(site, app, BUILD)
+    app.keel("install", *[NO_SCRIPTS] * (how == "a rebuild"))
+    if how == "a rebuild":
+        app.plain("pnpm", "rebuild", app.name)
+    (other := package / "../plain/index.js").write_text("edited")
+    (package / "../@scope/tool").unlink()
+    for _ in range(2):
+        said = app.keel("install", NO_SCRIPTS)
+        assert "but for the files of 1 package" in said.stdout and app.name in said.stderr
+        assert (package / "built.js").exists() and other.read_text() != "edited"
+        assert (package / "../@scope/tool/package.json").exists()
+        assert app.plain(app.project / "node_modules/.bin/tool", "binary").stdout == "binary\n"
+        restart(app)
+    site.cluster.revoke(f"pkg:npm/{app.name}@1.0.0")
+    assert "revoked" in app.keel("install", NO_SCRIPTS, code=3).stderr
+
+
+def test_what_a_build_by_hand_has_added_stays(site, app):
+    addon = with_script(site, app, BUILD) / "addon.node"
+    app.keel("install", NO_SCRIPTS)
+    addon.write_text("built")
+    said = app.keel("install", NO_SCRIPTS, "--json").json
+    assert said["unverified"] == [f"pkg:npm/{app.name}@1.0.0"] and addon.exists()
+
+
+@pytest.mark.parametrize("case", ["never built", "a power cut", "another archive", "a restart"])
+def test_what_is_no_build_is_laid_again(site, app, case):
+    code = with_script(site, app, BUILD) / "index.js"
+    app.keel("install", *[NO_SCRIPTS] * (case in ("never built", "a restart")))
+    published = code.read_text()
+    if case == "a restart":
+        restart(app)
+    else:
+        code.write_text("" if case == "a power cut" else "other")
+    if case == "another archive":
+        record = app.project / "node_modules/.pnpm/lock.yaml"
+        record.write_text(record.read_text().replace("sha512-", "sha512-AAAA"))
+    assert app.keel("install", NO_SCRIPTS, "--json").json["unverified"] == []
+    assert code.read_text() == published
+
+
+@both_pnpms
+@pytest.mark.parametrize("patched", ["itself", "plain"])
+def test_a_build_beside_a_patch_is_left_to_pnpm(site, app, patched):
+    patch = "diff --git a/new b/new\nnew file mode 100644\n--- /dev/null\n+++ b/new\n"
+    (app.project / "new.patch").write_text(patch + "@@ -0,0 +1 @@\n+new\n")
+    name = app.name if patched == "itself" else patched
+    package = with_script(site, app, BUILD, f"patchedDependencies: {{{name}: new.patch}}\n")
+    app.keel("install")
+    assert "may have been built" in app.keel("install", NO_SCRIPTS).stderr
+    assert (package / "built.js").exists()
