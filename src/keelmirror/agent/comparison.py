@@ -85,6 +85,23 @@ async def difference(leaf: Project, known: Known, page: IndexPage, probe: "Index
     return await _compare_bytes(common, known, probe)
 
 
+def only_named(
+    leaf: Project, known: Known, page: IndexPage, versions: set[str]
+) -> IndexPage | None:
+    """The part of a page that these exact versions can give, if the source has all of it."""
+    kind = ecosystem(leaf.ecosystem)
+    if isinstance(kind.upstream(), AddressedUpstream):  # an exact version needs no page there
+        return None
+    wanted = set(map(kind.release_id, versions))
+    files = [
+        it  # Python's `==1.0` takes `1.0+local` too
+        for it in page.files
+        if not wanted.isdisjoint(map(kind.release_id, (it.version, it.version.partition("+")[0])))
+    ]
+    is_known = files and all(it.filename in known.hashes for it in files)
+    return page._replace(files=files) if is_known else None
+
+
 def listed_by(leaf: Project, leaves: list[Leaf], page: IndexPage) -> frozenset[str]:
     """The names of the files that a page offers."""
     kind = ecosystem(leaf.ecosystem)

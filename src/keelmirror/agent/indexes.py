@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.callers import CALLER, Process
-from keelmirror.agent.comparison import difference, known_of, listed_by
+from keelmirror.agent.comparison import difference, known_of, listed_by, only_named
 from keelmirror.agent.listings import Listings
 from keelmirror.agent.vouched import Vouched
 from keelmirror.client.client import Client
@@ -77,6 +77,14 @@ class Indexes:
 
     def _pins(self, project: Target) -> list[Pin]:
         return [pin for it in self._calling() for pin in it.hashed.get(project, ())]
+
+    def _versions(self, project: Target) -> set[str]:
+        """Those that the caller asks for by name, in a list, a lockfile or a manifest."""
+        plan = self._plan()
+        pins = (pin for it in plan.check for pin in it.pins if not (pin.local or pin.installed))
+        releases = (it.release for it in pins if it.release and it.release.whole == project)
+        wanted = {spec for name, spec in plan.wants if name == project.project}
+        return wanted | {it.version for it in releases if it.version}
 
     def _plan(self) -> Plan:
         """The caller's own, and not that of an installer which has started it."""
@@ -230,6 +238,11 @@ class Indexes:
                         ecosystem(leaf.ecosystem).release_id(it.version) for it in page.files
                     )
                 why = await difference(leaf, known, page, probe)
+                # What else the index has cannot change what an exact version gives.
+                named = only_named(leaf, known, page, self._versions(project)) if why else None
+                if named and not await difference(leaf, known, named, probe):
+                    self._vouched.put(subject)
+                    return listed_by(leaf, leaves, named)
         except Deferred:
             self._vouched.put(subject, every)
             return every
