@@ -433,7 +433,7 @@ def old_python(py):
     py.write("old/sitecustomize.py", "import sys; del sys.addaudithook")  # new in 3.8
     env = {} if py.trial.control else {"PYTHONPATH": "old"}  # today's pip needs it
     script = f"{py.python} -m pip --isolated install {py.bad_wheel()}"
-    return py.attempt("sh", "-c", script, env=env)._replace(refused_anyway=True)
+    return py.attempt("sh", "-c", script, env=env)
 
 
 @path
@@ -441,7 +441,7 @@ def old_python(py):
 def old_pip(py):
     """`python -I -m pip` with a pip older than 22.3, which ignores `PIP_PYTHON`."""
     script = f"env -u PIP_PYTHON {py.python} -I -m pip install {py.bad_wheel()}"
-    return py.attempt("sh", "-c", script)._replace(refused_anyway=True)
+    return py.attempt("sh", "-c", script)
 
 
 @path

@@ -32,6 +32,9 @@ from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.launcher import NAMESPACES
 
+# No requirement, so the installer that reads it fails, and shows it.
+_NOT_VETTED = b"refused: unsafe (keel could not vet this installer), next: start it by its name\n"
+
 
 async def main(
     config: ClientConfig, home: Path, port: int, started: Callable[[Agent], None] | None = None
@@ -70,7 +73,9 @@ async def serve(
         start = in_library_path(folder.run / AT_START)
         log = Checkpoint(folder.run / "checkpoint-log", b"")
         emptied = log.folder and log.folder / CHECKPOINT
-        leases = checkpoint.folder, leased, emptied, start.folder
+        wants = Checkpoint(folder.run / "checkpoint-list", _NOT_VETTED, replaces=True)
+        listed = wants.folder and wants.folder / CHECKPOINT
+        leases = checkpoint.folder, leased, emptied, start.folder, listed
         access = AgentAccess(agent.url, public, folder.run, *leases)
         talks = Conversations(agent, access, guard, services.switch)
         stack.push_async_callback(talks.vetter.close)
@@ -87,6 +92,7 @@ async def serve(
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
                 log.serve(talks.paused),
+                wants.serve(talks.paused_at_list),
                 start.serve(talks.paused_at_start, talks.any_to_vet_at_start),
             ]
             tasks = list(map(group.create_task, jobs))

@@ -69,6 +69,9 @@ class AgentAccess(NamedTuple):
     leased_bundle: Path | None = None
     leased_log: Path | None = None  # the same for a program that empties the file as it opens it
     at_start: Path | None = None  # for LD_LIBRARY_PATH: it pauses programs before their code runs
+    # A list of requirements, for a `hooked` installer that has no hook. Unless that is vetted, it
+    # finds an invalid line there.
+    leased_list: Path | None = None
 
 
 class CachedFile(NamedTuple):

@@ -6,6 +6,7 @@ of those files, so the kernel makes whoever opens it wait, and tells the agent.
 
 import asyncio
 import ctypes
+import errno
 import fcntl
 import os
 import platform
@@ -37,8 +38,12 @@ def _wake_all() -> None:
 
 
 class Checkpoint:
-    def __init__(self, folder: Path, content: bytes, name: str = CHECKPOINT) -> None:
+    def __init__(
+        self, folder: Path, content: bytes, name: str = CHECKPOINT, *, replaces: bool = False
+    ) -> None:
+        """If it `replaces`, an answer that is not empty takes the place of `content`."""
         self._folder, self._content, self._name = folder, content, name
+        self._kept = 0 if replaces else len(content)
         self._opened = asyncio.Event()
         _EVENTS.add(self._opened)
         asyncio.get_running_loop().add_signal_handler(signal.SIGIO, _wake_all)
@@ -73,7 +78,10 @@ class Checkpoint:
         lease = os.open(staged, os.O_RDWR | os.O_APPEND | os.O_NONBLOCK)
         try:
             fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            os.ftruncate(lease, len(self._content))
+            if os.pread(lease, len(self._content) + 1, 0) != self._content:  # a spare, used before
+                os.ftruncate(lease, self._kept)
+                if not self._kept and os.write(lease, self._content) < len(self._content):
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             staged.replace(self._folder / self._name)
         except OSError:
             os.close(lease)
@@ -102,8 +110,9 @@ class Checkpoint:
                     if written is None:
                         written = answers[new[0]]
                         with suppress(OSError):  # a full disk
+                            os.ftruncate(lease, self._kept if written else len(self._content))
                             if os.write(lease, written) < len(written):
-                                os.ftruncate(lease, len(self._content))
+                                os.ftruncate(lease, self._kept)
                     sent = [it for it in waiting if answers[it] != written and _open_again(it)]
                     if not (new or sent):
                         break

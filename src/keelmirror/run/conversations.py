@@ -260,8 +260,17 @@ class Conversations:
                 settings += toolchain.displaced(Process(pid).call)
         return settings
 
+    async def paused_at_list(self, pid: int) -> bytes:
+        """As `paused`, for one that its hook has missed. With no answer, it fails by itself."""
+        try:
+            installer, call = (process := Process(pid)).installer, process.call
+        except OSError:
+            return b""
+        if not (installer and installer.hooked and PROXY in call.env):
+            return b""
+        return await self._vet_process(process, installer)
+
     async def _vet_paused(self, pid: int) -> bytes:
-        commands = self._guard.commands
         try:
             installer = (process := Process(pid)).installer
         except OSError:
@@ -270,6 +279,10 @@ class Conversations:
             return b""
         if self._was_vetted_at_start(pid):
             return b""
+        return await self._vet_process(process, installer)
+
+    async def _vet_process(self, process: Process, installer: Installer) -> bytes:
+        commands = self._guard.commands
         command, settings = Command(process, launcher=False, installer=installer), b""
         try:
             settings = await asyncio.to_thread(installer.settings, process.call)

@@ -44,7 +44,9 @@ async def _add_slash(exchange: Exchange) -> web.StreamResponse:
 
 
 async def _listing(exchange: Exchange) -> web.StreamResponse:
-    if not exchange.sure and exchange.request.headers.get("Accept") == "text/html":
+    headers = exchange.request.headers
+    is_pip = headers.get("User-Agent", "").startswith("pip/")  # before 22.2 it asks for all so
+    if not (exchange.sure or is_pip) and headers.get("Accept") == "text/html":
         # A page of links. The index has all that can be had from it.
         return web.Response(text="<html></html>", content_type="text/html", headers=REVALIDATE)
     return await exchange.serve_listing(exchange.project(exchange.parts["name"]))

@@ -1,5 +1,6 @@
 """What the modules of pip, uv and Poetry share."""
 
+import os
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
@@ -9,6 +10,7 @@ from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import KEPT, Changes, Invocation, Plan
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import best_file, file_target
+from keelmirror.ecosystems.pypi.holdings import archive, archives_under
 from keelmirror.ecosystems.pypi.requirements import CONSTRAINTS, INCLUDES, WantedPackages
 from keelmirror.ecosystems.pypi.uv_files import table
 from keelmirror.ecosystems.targets import Target
@@ -37,6 +39,17 @@ def named_lists(call: Invocation) -> list[str]:
     options = (*INCLUDES, *CONSTRAINTS)
     variables = (call.env.get(it, "") for it in ("PIP_CONSTRAINT", "UV_CONSTRAINT"))
     return [*Words(call.arguments, options).values(*options), *" ".join(variables).split()]
+
+
+def local_archives(wanted: WantedPackages) -> list[Holding]:
+    """All that it can reach. Nothing is installed from a source tree's own `dist` folder."""
+    paths: list[Path] = []
+    for place in dict.fromkeys(wanted.paths):
+        if not any(os.path.isfile(place / name) for name in ("pyproject.toml", "setup.py")):
+            paths += archives_under(place)
+        elif place in wanted.indexes:
+            paths += (it for it in archives_under(place) if it.parent != place / "dist")
+    return list(map(archive, paths))
 
 
 def staying(installed: Holding, versions: Mapping[str, str]) -> Holding:

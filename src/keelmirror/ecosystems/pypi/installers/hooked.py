@@ -15,6 +15,7 @@ launcher: Any = sys.modules["keel_launcher"]  # which `sitecustomize` has loaded
 
 ARCHIVES = (".whl", ".tar.gz", ".tgz", ".zip", ".tar")  # pip unpacks a .tar by its content
 PIP_TRIPWIRE = "PIP_UPGRADE_STRATEGY"
+_PIP_LIST = "PIP_REQUIREMENT"
 _CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
 _PIP_BUILDS = r"/pip-ephem-wheel-cache-[a-z0-9_]{8}/|/run/caches/.*/pip/wheels/"
@@ -107,6 +108,8 @@ def allow_pip_library() -> None:
     """Let pip's parser serve a program that uses pip as a library."""
     if os.environ.get(PIP_TRIPWIRE, "").startswith("refused"):
         os.environ[PIP_TRIPWIRE] = os.environ.get(PIP_TRIPWIRE + launcher.KEPT, "")
+    if os.environ.get(_PIP_LIST, "").endswith("/keel-ca.pem"):
+        os.environ[_PIP_LIST] = os.environ.get(_PIP_LIST + launcher.KEPT, "")
 
 
 def _refuse_builds(event: str, arguments: tuple[Any, ...]) -> None:

@@ -10,19 +10,31 @@ from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
+    CHECKPOINT,
     AgentAccess,
     CachedFile,
     Changes,
     Installer,
     Invocation,
+    NeedsInput,
     Plan,
     all_but,
     in_front,
+    own_value,
     script,
 )
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
 from keelmirror.ecosystems.pypi.installers import common, pip_links, sites
-from keelmirror.ecosystems.pypi.requirements import WantedPackages, local_path
+from keelmirror.ecosystems.pypi.installers.build_inputs import follow
+from keelmirror.ecosystems.pypi.requirements import (
+    CONSTRAINTS,
+    EDITABLES,
+    INCLUDES,
+    INDEXES,
+    WantedPackages,
+    local_path,
+)
+from keelmirror.ecosystems.settings_files import texts
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
 HOOK = Path(__file__).with_name("hook")  # what goes on PYTHONPATH
@@ -50,7 +62,9 @@ _AGAIN = "keel-python"
 _AGAIN_SCRIPT = f"""\
 python=$(tr '\\0' '\\n' < /proc/$PPID/cmdline | head -n 1)
 PYTHONPATH={shlex.quote(str(HOOK))}${{PYTHONPATH:+:$PYTHONPATH}} exec "$python" "$@" """
-# pip reads this only after that restart, of which it is capable from 22.3 on.
+# pip reads these only after that restart, of which it is capable from 22.3 on. One that has no hook
+# even then waits at the first. The second is for where no leased file can be had.
+_LIST = "PIP_REQUIREMENT"
 _TRIPWIRE = common.Tripwire(
     ("PIP_UPGRADE_STRATEGY",),
     "refused this pip: unsafe (keel cannot vet one that ignores PYTHONPATH and PIP_PYTHON);"
@@ -63,6 +77,7 @@ class Pip(Installer):
     commands = ("pip", "pip3")
     watched_as = ("pip", "__pip")
     hooked = skips_indexes = True
+    own_variables = ("PIP_PROXY",)
     cache_keys = "cache[-_]dir"
     source_files = (
         *("/etc/pip.conf", "/etc/xdg/pip/pip.conf", "~/.pip/pip.conf", "~/.config/pip/pip.conf"),
@@ -89,7 +104,10 @@ class Pip(Installer):
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         again = script(access.folder / _AGAIN, env, _AGAIN_SCRIPT)
-        return _TRIPWIRE.armed(env) | {
+        guard = _TRIPWIRE.armed(env) | {_LIST: _own_lists(env)}
+        if access.leased_list and not re.search(r"\s", str(access.leased_list)):  # as pip splits
+            guard = _TRIPWIRE.lifted(env) | {_LIST: str(access.leased_list)}
+        return guard | {
             "PYTHONPATH": in_front(HOOK, env.get("PYTHONPATH", "")),
             "PIP_PYTHON": env.get("PIP_PYTHON") or str(again),
             "PIP_PROXY": access.url,
@@ -100,7 +118,7 @@ class Pip(Installer):
     def installs(self, call: Invocation) -> bool:
         words = _words(call)
         elsewhere = words.has("--python") or _own_python(call)
-        if elsewhere and "_PIP_RUNNING_IN_SUBPROCESS" not in call.env:
+        if elsewhere and not call.paused and "_PIP_RUNNING_IN_SUBPROCESS" not in call.env:
             return False  # it only starts another pip, which the hook sees
         return "".join(words.plain[:1]) in _INSTALLING and not words.has("-h", "--help")
 
@@ -114,7 +132,16 @@ class Pip(Installer):
         return common.named_lists(call)
 
     def aside(self, call: Invocation) -> Changes:
-        return _TRIPWIRE.lifted(call.env) | {"PIP_PYTHON": _own_python(call)}
+        own = {"PIP_PYTHON": _own_python(call), _LIST: _own_lists(call.env)}
+        return _TRIPWIRE.lifted(call.env) | own
+
+    def settings(self, call: Invocation) -> bytes:
+        own = (_own_lists(call.env) or "").split()
+        lines = (f"-r {shlex.quote(it if '://' in it else str(call.cwd / it))}\n" for it in own)
+        return os.fsencode("".join(lines) or "\n")
+
+    def options_to_drop(self, call: Invocation) -> Sequence[str]:
+        return [it for it in _words(call).names() if _in_full(it) in ("--cache-dir", "--proxy")]
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         words, wanted = _words(call), WantedPackages()
@@ -126,6 +153,8 @@ class Pip(Installer):
                 wanted.add_file(path, call.cwd, call.env)
         links = (*words.values("-f", "--find-links"), *call.env.get("PIP_FIND_LINKS", "").split())
         places = {*wanted.indexes, *filter(None, (local_path(it, call.cwd) for it in links))}
+        if call.paused:
+            _add_local_places(wanted, words, call, self.source_files)
         installed = [
             common.staying(
                 pip_links.with_digests(environment(site, _WAY_OUT), places), wanted.versions
@@ -147,6 +176,9 @@ class Pip(Installer):
             watch=True,
             chooses_files=True,
         )
+        if call.paused:  # no hook will see which archives it opens
+            plan.check += common.local_archives(wanted)
+            plan.follow = partial(follow, wanted=wanted, cwd=call.cwd, env=call.env)
         if command == "install" and not words.has("--dry-run"):
             plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
         venv = next((it.parents[2] for it in _searched(call) if it.parents[2:]), None)
@@ -186,6 +218,39 @@ def _words(call: Invocation) -> Words:
 def _in_full(start: str) -> str | None:
     fitting = [start] if start in _VALUED else [it for it in _VALUED if it.startswith(start)]
     return fitting[0] if len(fitting) == 1 else None
+
+
+def _own_lists(env: Mapping[str, str]) -> str | None:
+    return own_value(env, _LIST) if env.get(_LIST, "").endswith(CHECKPOINT) else env.get(_LIST)
+
+
+def _add_local_places(
+    wanted: WantedPackages, words: Words, call: Invocation, files: Sequence[str]
+) -> None:
+    """Those that its options, variables and settings name."""
+
+    def named(*options: str) -> list[str]:
+        spelled = [it for it in words.names() if it in options or _in_full(it) in options]
+        names = [it[2:] for it in options if it.startswith("--")]
+        keys = "|".join(it.replace("-", "[-_]") for it in names)
+        # pip's settings continue a list on indented lines.
+        line = re.compile(rf"^(?:{keys})\s*[=:](.*(?:\n[ \t]+.*)*)", re.M)
+        lists = [it for _, text in texts(settings, call.env, call.cwd) for it in line.findall(text)]
+        lists += (call.env.get(f"PIP_{it.upper().replace('-', '_')}", "") for it in names)
+        return [*words.values(*spelled), *" ".join(lists).split()]
+
+    settings = [it for it in files if it.endswith((".conf", "FILE"))]
+    settings += (str(it.parents[2] / "pip.conf") for it in _searched(call) if it.parents[2:])
+    wanted.add_places(named(*INDEXES), [call.cwd], indexes=True)
+    wanted.add_places(named(*EDITABLES), [call.cwd])
+    lists = [*named(*CONSTRAINTS, *INCLUDES, "--build-constraint"), _own_lists(call.env) or ""]
+    for place in (it for it in lists if not it.endswith(CHECKPOINT)):
+        if not (path := local_path(place, call.cwd)):
+            continue
+        if place.startswith(("/dev/", "/proc/")) or path.is_fifo():
+            raise NeedsInput
+        if path.is_file():
+            wanted.add_file(path, call.cwd, call.env, pinned=False)
 
 
 def _own_python(call: Invocation) -> str | None:

@@ -1,6 +1,5 @@
 """What one uv command will read, and where it will install."""
 
-import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from keelmirror.ecosystems.installer import (
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import uv_files
 from keelmirror.ecosystems.pypi.filenames import release_of
-from keelmirror.ecosystems.pypi.holdings import archive, archives_under, environment, sites_of
+from keelmirror.ecosystems.pypi.holdings import environment, sites_of
 from keelmirror.ecosystems.pypi.installers import common, sites, uv_settings
 from keelmirror.ecosystems.pypi.installers.uv_environment import ask_for_environment
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, expanded, local_path
@@ -50,14 +49,6 @@ _PLACES = (
 _INDEX_VARIABLES = ("UV_INDEX", "UV_DEFAULT_INDEX", "UV_INDEX_URL", "UV_EXTRA_INDEX_URL")
 
 
-def _local_archives(path: Path, is_index: bool) -> list[Path]:
-    """A source tree's own `dist` folder is not among them: nothing is installed from it."""
-    found = archives_under(path)
-    if not any(os.path.isfile(path / name) for name in ("pyproject.toml", "setup.py")):
-        return list(found)
-    return [it for it in found if it.parent != path / "dist"] if is_index else []
-
-
 class UvJob:
     def __init__(
         self, call: Invocation, command: str, words: Words, cwd: Path, start: Path
@@ -80,8 +71,7 @@ class UvJob:
         installed = self.installed()
         self._add_requirements()
         self.settings.add_places(self.wanted)
-        for path in dict.fromkeys(self.wanted.paths):
-            self.archives += map(archive, _local_archives(path, path in self.wanted.indexes))
+        self.archives = common.local_archives(self.wanted)
         return [common.staying(each, self.wanted.versions) for each in installed]
 
     def _add_requirements(self) -> None:

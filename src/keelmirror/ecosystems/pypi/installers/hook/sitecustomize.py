@@ -21,8 +21,8 @@ except ImportError:
     sys.modules["sitecustomize"] = _self
 
 _TOO_OLD = """\
-refused pip under Python 3.7 or older: unsafe (keel cannot see which local files it installs)
-next: run `uv pip install --python PYTHON`, or use Python 3.8 or newer
+refused pip under Python 3.7 or older: unsafe (keel has no leased file at which to vet it)
+next: keep PIP_REQUIREMENT, and give KEEL_HOME a path without spaces on a local disk
 """
 
 
@@ -63,15 +63,32 @@ class _Imports:
             _hooked().allow_pip_library()
 
 
+def _start_old_pip(words):
+    """No hook can watch it. The agent vets it as it reads the leased list of requirements."""
+    path = os.environ.get("PIP_REQUIREMENT", "")
+    is_leased = path.endswith("/keel-ca.pem")
+    if not {"install", "download", "wheel"}.intersection(words):
+        if is_leased:  # `pip freeze` would print a line more
+            os.environ["PIP_REQUIREMENT"] = os.environ.get("PIP_REQUIREMENT_WITHOUT_KEEL", "")
+        return
+    if is_leased and any(word.startswith("--is") for word in words):  # it ignores that variable
+        is_leased = False
+        if os.path.exists(path):
+            with open(path, "rb") as file:
+                is_leased = not file.read().startswith(b"refused")
+    if not is_leased:
+        sys.stderr.write(_TOO_OLD)
+        sys.stderr.flush()
+        os._exit(3)
+
+
 def _start():
     if not hasattr(sys, "addaudithook"):  # nor is there a `sys.argv` yet
         words = [word.decode("latin-1") for word in _words()]
         while words and words[0][:1] == "-" and words[0] != "-mpip":
             del words[: 2 if words[0] in ("-W", "-X") else 1]
-        if {"install", "download", "wheel"}.intersection(words) and _program(words[0]) == "pip":
-            sys.stderr.write(_TOO_OLD)
-            sys.stderr.flush()
-            os._exit(3)
+        if words and _program(words[0]) == "pip":
+            _start_old_pip(words)
         return
     first = "".join(getattr(sys, "argv", ())[:1])
     name = _program(os.fsdecode(_words()[-len(sys.argv)]) if first == "-m" else first)
