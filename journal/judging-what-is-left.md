@@ -72,6 +72,8 @@ only for a uv that it would otherwise refuse. The first version made paths absol
 
 ## Refusals of valid work that remain
 
+Most of these [were ended later](vetting-what-was-refused.md).
+
 | Bug | What is left, and why |
 |---|---|
 | run-unneeded-stop-refuses | Yarn 1, as above. And uv is still refused for any stopped file in a folder of links: it would build with one before anything could be judged |

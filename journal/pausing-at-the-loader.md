@@ -66,3 +66,5 @@ next leased file. It is vetted a second time there. An interactive shell that is
 - `env -i` drops this variable as it does the others, so **run-cleared-environment-installs-revoked stays open**. Beyond variables, a child inherits
   only descriptors and limits, which no installer consults, a seccomp filter or a tracer, and namespaces. A filter needs `no_new_privs` and a
   tracer has the same effect, so either would break `sudo` in every command. Namespaces are `--isolate`.
+
+Both gaps were later met by [watching the command's descendants](watching-descendants.md).

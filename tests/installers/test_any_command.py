@@ -169,14 +169,29 @@ def test_an_installer_that_escapes_shim_and_preloaded_script_is_still_vetted(tri
     assert not js.versions() and not js.other.requests
 
 
-@pytest.mark.parametrize("own", ["UV_CACHE_DIR=mine {}", "{} --cache-dir mine", "NO_PROXY=* {}"])
-def test_a_uv_past_the_shim_is_refused_with_settings_that_lead_past_the_agent(py, own):
+def test_a_uv_past_the_shim_is_refused_with_settings_that_lead_past_the_agent(py):
+    py.bad_wheel()
+    py.use_index(py.index())
+    script = f"NO_PROXY=* {BIN}/uv pip install {py.name}"
+    assert "unsafe" in py.trial.run("sh", "-c", script, code=3).stderr and not py.has()
+    py.trial.run("sh", "-c", script.replace(f"{BIN}/uv", "uv"))
+    assert py.has()
+
+
+@pytest.mark.parametrize("own", ["UV_CACHE_DIR=mine {}", "{} --cache-dir mine"])
+def test_a_uv_past_the_shim_gets_nothing_stopped_from_its_own_cache(py, own):
     py.bad_wheel()
     py.use_index(py.index())
     script = f"{own.format(BIN / 'uv')} pip install {py.name}"
-    assert "unsafe" in py.trial.run("sh", "-c", script, code=3).stderr and not py.has()
     py.trial.run("sh", "-c", script.replace(f"{BIN}/uv", "uv"))
     assert py.has() and not (py.trial.project / "mine").exists()
+    py.reset()
+    py.trial.run("sh", "-c", script)
+    assert py.has() and (py.trial.project / "mine").exists()
+    py.reset()
+    py.trial.revoke()
+    result = py.trial.run("sh", "-c", f"{script} --offline", code=3)
+    assert REASON in result.stderr and "Installed" not in result.stderr and not py.has()
 
 
 def test_many_uvs_past_the_shim_are_each_vetted(py):

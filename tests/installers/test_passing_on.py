@@ -223,3 +223,18 @@ print(opener.open(sys.argv[1]).read().decode())
 def test_a_program_whose_title_overwrites_its_environment_keeps_its_network(trial, how):
     command = sys.executable, "-c", TITLED, echo(trial, "the content")[0]
     assert "the content" in trial.plain("sh", "-c", how, BIN / "keel", *command).stdout
+
+
+@pytest.mark.parametrize("trusted", [True, False])
+def test_an_https_request_without_a_tunnel_leaves_with_tls(trial, trusted):
+    """As axios sends it."""
+    (ca := trial.user / "ca.pem").write_bytes(secret := certificates.new_ca())
+    (own := trial.user / "host.pem").write_bytes(certificates.issue(secret, "team", "127.0.0.1"))
+    (tls := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own)
+    url, seen = echo(trial, "the answer", tls)
+    target = url.replace("http", "https") + "/deploy"
+    command = CURL, "-s", "-H", "Authorization: secret", "--request-target", target, url
+    env = {"SSL_CERT_FILE": str(ca)} if trusted else {}
+    result = trial.run(*command, env=env, code=None)
+    assert (result.stdout == "the answer") == trusted != ("certificate" in result.stderr.lower())
+    assert seen == [("GET", "/deploy", "secret", b"")] * trusted

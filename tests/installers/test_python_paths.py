@@ -430,8 +430,14 @@ def uv_as_a_module(py):
 @only("pip")
 def old_python(py):
     """Under Python 3.7 or older."""
-    py.write("old/sitecustomize.py", "import sys; del sys.addaudithook")  # new in 3.8
-    env = {} if py.trial.control else {"PYTHONPATH": "old"}  # today's pip needs it
+    # Audit hooks are new in 3.8. Today's pip needs them, so they are back once it is imported.
+    py.write(
+        "old/sitecustomize.py",
+        "import sys; add = sys.addaudithook; del sys.addaudithook\n"
+        "add(lambda event, it: event == 'exec' and '/pip/' in it[0].co_filename"
+        " and setattr(sys, 'addaudithook', add))",
+    )
+    env = {"PYTHONPATH": "old"}
     script = f"{py.python} -m pip --isolated install {py.bad_wheel()}"
     return py.attempt("sh", "-c", script, env=env)
 

@@ -57,8 +57,8 @@ def test_a_patched_wheel_of_a_revoked_version_needs_a_version_of_its_own(py):
     py.bad_wheel()
     py.trial.revoke()
     repacked = wheel(py.trial.folder / "own", py.name, "1.0.0", files={"patched.py": ""})
-    refused = install(py, f"{py.name} @ {repacked.as_uri()}", code=None)
-    assert refused.returncode and f"refused {py.trial.victim}: revoked" in refused.stderr
+    refused = install(py, f"{py.name} @ {repacked.as_uri()}", code=3)
+    assert f"refused {py.trial.victim}: revoked" in refused.stderr
     assert not (py.site / "patched.py").exists()
     own = wheel(py.trial.folder / "own", py.name, "1.0.0+patched", files={"patched.py": ""})
     install(py, f"{py.name} @ {own.as_uri()}")

@@ -312,3 +312,17 @@ def test_the_package_latest_is_no_tag_of_its_registrys_path(site, upstream):
     assert site.npm(site.folder(), "view", registry, "latest", "version").stdout == "1.2.3\n"
     tag = site.agent.get(f"{upstream.url}/npm/npm/latest", Accept="application/json")
     assert tag.json["version"] == "9.0.0"
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_an_exact_version_installs_behind_a_proxy_that_has_kept_a_deleted_one(
+    site, upstream, team, installer
+):
+    upstream.add_python(name := f"kept{installer}", "2.0")
+    proxy(team, upstream, name)
+    team.add_python(name, "1.5")
+    index = "-i", f"{team.url}/simple"
+    assert (site.python(installer, *index, f"{name}==2.0") / f"{name}-2.0.dist-info").is_dir()
+    team.add_python(name, "2.0+ours")
+    for wanted in (name, f"{name}==1.5", f"{name}==2.0"):
+        assert not list(site.python(installer, *index, wanted, code=None).glob("*-info"))

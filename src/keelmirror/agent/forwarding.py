@@ -3,6 +3,7 @@
 import asyncio
 import re
 import socket
+import ssl
 from base64 import b64encode
 from contextlib import closing, suppress
 from urllib.parse import SplitResult, unquote, urlsplit
@@ -64,7 +65,12 @@ async def is_forwarded(
 
 
 async def forward(
-    connection: socket.socket, host: str, port: int, proxy: str, withheld: Withheld
+    connection: socket.socket,
+    host: str,
+    port: int,
+    proxy: str,
+    withheld: Withheld,
+    tls: ssl.SSLContext | None,
 ) -> None:
     """`proxy` is the user's own, if any. What fails at the far end fails at the near one too."""
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
@@ -86,6 +92,12 @@ async def forward(
             with closing(far[1]):
                 if through and through.scheme in socks.SCHEMES:
                     through = None  # the far end is the host itself
+                if tls and not through:
+                    try:
+                        await far[1].start_tls(tls, server_hostname=host)
+                    except OSError as error:
+                        withheld.refused(unreachable(f"https://{host}:{port}", error))
+                        raise
                 if tunnel and not through:
                     writer.write(ESTABLISHED)
                 else:

@@ -14,6 +14,7 @@ from functools import lru_cache
 from keelmirror.agent.access import is_loopback_host
 from keelmirror.agent.ca import certificate
 from keelmirror.agent.callers import CALLER, Launches, ProxyCaller
+from keelmirror.agent.certificates import trusted_by
 from keelmirror.agent.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
 from keelmirror.agent.namespaces import accept_each
 from keelmirror.agent.service import Service
@@ -80,9 +81,11 @@ class ProxyListener:
             port = int(asked["tport"] or asked["port"] or (443 if asked["secure"] else 80))
             for_us = _FROM_INSTALLER in head or (port == own[1] and is_loopback_host(host))
             if not for_us and await is_forwarded(self._service(), caller, head, host, port):
-                scheme = "https" if asked["tunnel"] else "http"
+                scheme = "https" if asked["tunnel"] or asked["secure"] else "http"
                 proxy = caller.proxy_for(scheme, f"{host}:{port}")
-                await forward(connection, host, port, proxy, self._service().withheld)
+                # Some clients open no tunnel for an https address, and leave its TLS to the proxy.
+                tls = await trusted_by(caller) if asked["secure"] else None
+                await forward(connection, host, port, proxy, self._service().withheld, tls)
                 return
             context = None
             if asked["tunnel"]:

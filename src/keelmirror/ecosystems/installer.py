@@ -27,9 +27,11 @@ Changes = dict[str, str | None]  # to environment variables; None removes one
 
 LAUNCHER = Path(__file__).parents[1] / "run" / "launcher.py"
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps the user's own value
+_OF_JAVASCRIPT = ("npm_config_", "pnpm_config_", "yarn_")
 NO_HOST = "keel.invalid"  # for lists of exemptions from the proxy, where an empty one is ignored
 CHECKPOINT = "keel-ca.pem"  # the one file in `AgentAccess.checkpoint`
 AT_START = "checkpoint-start"  # the name of `AgentAccess.at_start`
+VETTED = "/run/caches/"  # in the path of each vetted cache, whatever KEEL_HOME is
 EVICTED = "evicted"  # a file in each ecosystem's cache from which something was ever taken out
 
 
@@ -101,6 +103,8 @@ class Plan:
     prefetch: list[Target] = field(default_factory=list)  # releases or files that it will ask for
     # Given a holding's stopped releases before they refuse the command. True if it dealt with them.
     mend: Callable[[Holding, list[Target]], bool] | None = None
+    after_mending: Callable[[], None] | None = None  # once `mend` has dealt with all
+    hides_stopped: bool = False  # `mend` has kept them from it, so they may be why it fails
     # Reads what it has left, once it has ended. So a wrong guess in `mend` never gives exit 0.
     left: Callable[[], list[Holding]] | None = None
     left_is_new: bool = False  # `left` reads only what this command has brought
@@ -153,6 +157,7 @@ class Installer(ABC):
     started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
     # Up to a dot, hyphen or version, the names by which it is noticed without keel's variables.
     watched_as: tuple[str, ...] = ()
+    starts_by_shell = False  # its own program is a shell script
     takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     vetted_again = False  # at the checkpoint, also after its shim
     # A stop ends it if it has only asked for that project's listing, since its cache may have
@@ -187,6 +192,10 @@ class Installer(ABC):
     def caches(self, cache: Path) -> dict[str, Path]:
         """The variables that put its caches into an ecosystem's vetted folder."""
         return {}
+
+    def environments(self, env: Mapping[str, str], cwd: Path) -> Iterable[Path]:
+        """The folders inside a baseline's user's own caches in which it installs."""
+        return ()
 
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
         """What to erase so that its caches can give none of these files, nor what they built."""
@@ -281,7 +290,12 @@ class Installer(ABC):
 
 def own_value(env: Mapping[str, str], name: str) -> str | None:
     """What the user had in a variable that the baseline replaces."""
-    return env.get(name + KEPT)
+    return env.get(kept_name(name))
+
+
+def kept_name(name: str) -> str:
+    """JavaScript's installers complain of an unknown variable that begins as theirs do."""
+    return f"KEEL_{name}{KEPT}" if name.lower().startswith(_OF_JAVASCRIPT) else name + KEPT
 
 
 def spellings(env: Mapping[str, str], name: str) -> list[str]:
@@ -290,7 +304,7 @@ def spellings(env: Mapping[str, str], name: str) -> list[str]:
     def plain(text: str) -> str:
         return text.lower().replace("-", "_")
 
-    if not plain(name).startswith(("npm_config_", "pnpm_config_", "yarn_")):
+    if not plain(name).startswith(_OF_JAVASCRIPT):
         return [name] if name in env else []
     return [it for it in env if len(it) == len(name) and plain(it) == plain(name)]
 
@@ -338,7 +352,9 @@ def script(path: Path, env: Mapping[str, str], body: str) -> Path:
     """
     names = [name for name in ("KEEL_HOME", "KEEL_CONFIG", "KEEL_PYTHON") if name in env]
     lines = (f'[ -n "${name}" ] || export {name}={shlex.quote(env[name])}\n' for name in names)
-    return generate(path, f"#!/bin/sh\n{''.join(lines)}{body}\n")
+    # dash drops variables such as npm_config_@scope:registry. With -p, bash reads no BASH_ENV.
+    shell = "/bin/bash -p" if os.access("/bin/bash", os.X_OK) else "/bin/sh"
+    return generate(path, f"#!{shell}\n{''.join(lines)}{body}\n")
 
 
 def in_front(folder: Path, search_path: str) -> str:

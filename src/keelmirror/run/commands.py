@@ -1,6 +1,7 @@
 """The commands that are running under `keel run`, and ending those that a new stop concerns."""
 
 import asyncio
+import ctypes
 import fcntl
 import os
 import signal
@@ -17,6 +18,8 @@ from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, error_lines
 
+_PIDFD_GETFD = 438  # the system call's number, on every processor but Alpha and MIPS
+
 
 @dataclass(eq=False)
 class Command:
@@ -31,7 +34,7 @@ class Command:
     runs: bool = False  # it is there to run what is installed, which a stop does not end
     began: float = field(default_factory=time.monotonic)
     since: float = field(default_factory=time.time)  # the same, as files have it
-    excused: set[Pin] = field(default_factory=set)  # stopped, and about to be replaced
+    excused: dict[Pin, Refusal] = field(default_factory=dict)  # stopped, and about to be replaced
     asked: set[str] = field(default_factory=set)  # the paths of its requests
     offline: bool = False  # it was started without fresh metadata
     resumed: bool = False  # an earlier agent let it start
@@ -131,5 +134,20 @@ class Commands:
 def tell(pid: int, error: KeelError) -> None:
     """On that process's standard error."""
     flags = os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK | os.O_NOCTTY
-    with suppress(OSError), open(os.open(f"/proc/{pid}/fd/2", flags), "w") as file:
-        print(*error_lines(error), sep="\n", file=file)
+    with suppress(OSError):
+        path = f"/proc/{pid}/fd/2"
+        with open(
+            (os.path.isfile(path) and _shared_stream(pid)) or os.open(path, flags), "w"
+        ) as file:
+            print(*error_lines(error), sep="\n", file=file)
+
+
+def _shared_stream(pid: int) -> int | None:
+    """Its very descriptor, if the kernel allows. Otherwise the next line of a log that is not
+    opened for appending is written over what was told.
+    """
+    with suppress(OSError), ExitStack() as stack:
+        stack.callback(os.close, process := os.pidfd_open(pid))
+        if (stream := ctypes.CDLL(None).syscall(_PIDFD_GETFD, process, 2, 0)) > 0:
+            return int(stream)
+    return None

@@ -8,6 +8,7 @@ import re
 import socket
 import struct
 import sys
+import tempfile
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -31,6 +32,7 @@ from keelmirror.ecosystems.installer import (
     NeedsInput,
     Plan,
 )
+from keelmirror.ecosystems.pins import open_regular
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.ecosystems.toolchain import HookQuestion
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
@@ -99,6 +101,8 @@ class Conversations:
         command, fields = None, Message()
         try:
             fields = await _message(reader)
+            if not os.path.isdir(tempfile.gettempdir()):  # of the job that started the agent
+                tempfile.tempdir = None
             if _is_elsewhere(fields.pop("place", None), fields.pop("users", None), writer):
                 return say({"elsewhere": True})
             if fields.pop("format", None) != launcher.FORMAT:
@@ -363,6 +367,10 @@ class Conversations:
             if request.how != "setup":
                 return await self._launch(request, service, command, env)
         except Refused as error:
+            if request.how == "file" and (
+                own := self._guard.commands.launcher(command.process.parent)
+            ):
+                own.failure = error  # the installer is about to fail, with a code of its own
             hidden = any(it.hides_output(request.env) for it in INSTALLERS)
             for refusal in error.refusals if hidden else ():  # the command's end repeats it
                 pids = frozenset(it.pid for it in command.process.lineage)
@@ -379,7 +387,7 @@ class Conversations:
     ) -> Message:
         if request.how == "isolate" and launcher.ISOLATED not in env:
             inside = [sys.executable, "-IS", str(LAUNCHER.with_name("isolation.py"))]
-            spared = environment.not_packages(env)
+            spared = environment.not_packages(env, Path(request.cwd))
             inside += map(os.pathsep.join, (environment.own_caches(env, Path(request.cwd)), spared))
             request.argv = [*inside, *request.argv]
             env[launcher.ISOLATED] = "1"
@@ -393,7 +401,12 @@ class Conversations:
             raise UsageError(f"cannot run {word}: no such command")
         name, sites = Path(word).name, tuple(map(Path, request.sites))
         call, plan = Invocation(name, program, arguments, cwd, env, sites, request.input), Plan()
-        command.installer = installer = installer_named(name)
+        installer = installer_named(name)
+        # A project's own `./go` is no installer, and what it starts must find every guard in place.
+        is_own = "/" in word and program == cwd / word and installer and not installer.hooked
+        if is_own and installer and not installer.starts_by_shell and _is_shell_script(program):
+            installer = None
+        command.installer = installer
         command.call = None if hook else call
         try:
             if installer is None:
@@ -426,6 +439,12 @@ class Conversations:
             "first": list(plan.first),
             "judged": bool(command.plan and command.plan.left),
         }
+
+
+def _is_shell_script(program: Path) -> bool:
+    with suppress(OSError, KeelError), open_regular(program) as file:
+        return bool(re.match(rb"#!.*\b(ba|da|k|z)?sh\b|(?!#!|\x7fELF)", file.read(256)))
+    return False
 
 
 def _is_elsewhere(place: object, users: object, writer: asyncio.StreamWriter) -> bool:
@@ -466,6 +485,8 @@ def _closing_words(
     refused = service.withheld.since(mark, command.process.pid)[0] if excused else []
     if code >= 0 and (needed := [it for it in refused if it.package.split("?")[0] in excused]):
         return {"exit": int(Cause.REVOKED), "lines": error_lines(Refused(needed))}
+    if code > 0 and command.plan and command.plan.hides_stopped:
+        return {"exit": int(Cause.REVOKED), "lines": error_lines(Refused(command.excused.values()))}
     if code > 0 and command.offline:
         return {"lines": error_lines(Refused([OFFLINE]))}
     if COMMAND in request.env or not command.launcher:

@@ -22,6 +22,7 @@ from keelmirror.ecosystems.installer import (
     Installer,
     Invocation,
     in_front,
+    kept_name,
     own_value,
     script,
     spelled_once,
@@ -86,7 +87,7 @@ def baseline(
     for installer in INSTALLERS:
         changes |= installer.baseline(general, access)
     replaced = (it for it, value in changes.items() if _is_ours(value or "", env, access))
-    kept = {name + KEPT: own(name) for name in (*replaced, *_EXEMPTIONS)}
+    kept = {kept_name(name): own(name) for name in (*replaced, *_EXEMPTIONS)}
     return changed(result, spelled_once(result, changes) | kept)
 
 
@@ -101,20 +102,30 @@ def own_caches(env: Mapping[str, str], cwd: Path) -> list[str]:
     """Where a baseline's user keeps packages without keel."""
     home = env.get("HOME") or str(Path.home())
     usual = (".cache", *(it for each in INSTALLERS for it in each.usual_caches))
-    named = filter(None, (own_value(env, name) for name in cache_settings(Path())))
+    variables = cache_settings(Path()).keys() - {"XDG_CACHE_HOME"}
+    named = filter(None, (own_value(env, name) for name in variables))
     folders = {os.path.normpath(os.path.join(home, it)) for it in (*usual, *named)}
+    # A job that names this folder may keep its work there too, so only what it has now is hidden.
+    if (shared := own_value(env, "XDG_CACHE_HOME")) and os.path.normpath(shared) not in folders:
+        entries = Path(home, shared).glob("*")
+        folders.update(
+            str(it)
+            for it in entries
+            if not (it / "pyvenv.cfg").exists() and not cwd.is_relative_to(it)
+        )
     for installer in (it for it in INSTALLERS if it.cache_keys):
         found = configured(installer.source_files, installer.cache_keys, env, cwd)
         folders.update(str(it) for it in found if not cwd.is_relative_to(it))
     return sorted(folders)
 
 
-def not_packages(env: Mapping[str, str]) -> list[str]:
+def not_packages(env: Mapping[str, str], cwd: Path) -> list[str]:
     """The folders among a baseline's user's caches that programs must be able to keep things in."""
     own = {**env, "XDG_CACHE_HOME": own_value(env, "XDG_CACHE_HOME") or ""}
     usual = user_folder(own, "XDG_CACHE_HOME", ".cache")
     unnamed = (str(usual / it) for each in TOOLCHAINS.values() for it in each.unnamed_caches)
-    return [*(env[name] for name in _NOT_PACKAGES), *unnamed]
+    environments = (str(it) for each in INSTALLERS for it in each.environments(env, cwd))
+    return [*(env[name] for name in _NOT_PACKAGES), *unnamed, *environments]
 
 
 def trusted_by(call: Invocation) -> bytes:

@@ -335,7 +335,7 @@ def _wait_for(
     except OSError:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         raise
-    witness = _Witness()
+    witness = _Witness(child)
     agent.keep_alive()
     while True:
         got = signal.sigwaitinfo({*passed, signal.SIGCHLD, signal.SIGIO})
@@ -355,7 +355,7 @@ class _Witness:
     whole group, as a terminal's are, and so has reached the command already.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, command: int) -> None:
         theirs, self._socket = socket.socketpair()
         self._pid = os.fork()
         if not self._pid:  # with the launcher's signals blocked, so they stay pending
@@ -364,6 +364,7 @@ class _Witness:
                 os.closerange(1, _MOST_DESCRIPTORS)
                 while asked := os.read(0, 1):
                     os.write(0, b"+" if signal.sigtimedwait([asked[0]], 0) else b"-")
+                os.kill(command, signal.SIGKILL)  # as the launcher was, which could not pass it on
             finally:
                 os._exit(0)
         theirs.close()

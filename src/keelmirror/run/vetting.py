@@ -234,7 +234,7 @@ class CommandVetter:
         plan.arguments = plan.arguments and list(map(emptied, plan.arguments))
         return plan
 
-    async def _require_clear(self, service: Service, plan: Plan) -> set[Pin]:
+    async def _require_clear(self, service: Service, plan: Plan) -> dict[Pin, Refusal]:
         """Gives the stopped packages that the command is about to replace."""
         found = await service.judge.stopped(await service.as_listed(plan.check), every_digest=False)
         partly = [it for it in found if plan.chooses_files and await _has_choice(service, it.pin)]
@@ -254,7 +254,9 @@ class CommandVetter:
                 refusals += [each.located for each in founds]
         if refusals:
             raise Refused(refusals)
-        return {each.pin for each in (*found, *partly)}
+        if plan.after_mending:
+            await asyncio.to_thread(plan.after_mending)
+        return {each.pin: each.located for each in (*found, *partly)}
 
     def start(self, work: Coroutine[None, None, T]) -> asyncio.Task[T]:
         """In the background, until the agent ends."""

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.agent.callers import PROXY
-from keelmirror.ecosystems.installer import KEPT, AgentAccess
+from keelmirror.ecosystems.installer import AgentAccess, kept_name
 from keelmirror.run import environment, launcher
 
 _NO_PROXY = "http://127.0.0.1:1"  # nothing listens there
@@ -24,7 +24,7 @@ def closed(env: Mapping[str, str]) -> dict[str, str]:
                 return _baseline(env, Path(tempfile.mkdtemp(prefix="keel-", dir=place)))
     changes = environment.cache_settings(_NO_CACHES) | dict.fromkeys(("no_proxy", "NO_PROXY"))
     changes |= dict.fromkeys(environment.PROXIES, _NO_PROXY)
-    kept = {} if PROXY in env else {name + KEPT: env.get(name) for name in changes}
+    kept = {} if PROXY in env else {kept_name(name): env.get(name) for name in changes}
     return environment.changed(env, changes | kept | {PROXY: _NO_PROXY})
 
 

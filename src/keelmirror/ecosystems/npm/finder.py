@@ -138,6 +138,12 @@ def _bun_cache_entry(folder: Path) -> Reading:
     yield _holding(folder, [stated, named], "run `bun pm cache rm`")
 
 
+def bun_cache(folder: Path) -> list[Holding]:
+    entries = (it for at in ("*", "@*/*") for it in folder.glob(f"{at}/package.json"))
+    found = (each for it in entries for each in _bun_cache_entry(it.parent))
+    return [it._replace(way_out=f"delete {it.path}") for it in found if isinstance(it, Holding)]
+
+
 def npm_cache(folder: Path) -> Reading:
     releases: list[Target | None] = []
     for path in _files_under(folder / "index-v5"):

@@ -38,6 +38,7 @@ _NOT_KEPT = "caches", "daemon", "native", "notifications", "workers", ".tmp", "i
 class Gradle(jvm.JvmInstaller):
     mark = "-Dorg.gradle.appname="
     commands = ("gradle", "gradlew")
+    starts_by_shell = True
     usual_caches = (".gradle/caches",)
 
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:

@@ -35,6 +35,7 @@ _RESOLVER = {
 class Mvn(jvm.JvmInstaller):
     mark = "-Dmaven.multiModuleProjectDirectory="
     commands = ("mvn", "mvnw")
+    starts_by_shell = True
     usual_caches = (".m2/repository",)
 
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
+    VETTED,
     AgentAccess,
     CachedFile,
     Changes,
@@ -16,6 +17,7 @@ from keelmirror.ecosystems.installer import (
     own_value,
 )
 from keelmirror.ecosystems.npm import holdings
+from keelmirror.ecosystems.npm.finder import bun_cache
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
@@ -33,6 +35,7 @@ _ADDS = ("install", "i", "add", "a", "ci")
 _CHANGES = ("update", "remove", "rm", "uninstall")
 _REPAIRS = (*_CHANGES, "audit", "outdated", "why")
 _OTHERS = ("x", "create", "c", "init", "link", "patch", "info")
+_LINKS = ("link", "patch", "init")
 _NARROWING = ("--production", "-p", "--omit", "--filter", "-F")
 _COMMANDS = (*_ADDS, *_REPAIRS, *_OTHERS)
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
@@ -74,12 +77,24 @@ class Bun(JsInstaller):
         }
 
     def is_vetted_at_start(self, call: Invocation) -> bool:
-        """It copies local files while only its downloads wait for their certificates."""
-        return _read(call)[0] in (*_ADDS, *_CHANGES)
+        """It copies local and cached files while only its downloads wait for their certificates."""
+        return _read(call)[0] in (*_ADDS, *_CHANGES) or self.may_keep_cache(call)
+
+    def may_keep_cache(self, call: Invocation) -> bool:
+        """For a tool or a script, it is judged by what that cache holds."""
+        return bool(_own_cache(call)) and _read(call)[0] not in (*_ADDS, *_REPAIRS, *_LINKS)
+
+    def only_runs(self, call: Invocation) -> bool:
+        return _read(call)[0] not in _COMMANDS
 
     def installs(self, call: Invocation) -> bool:
         """A script may install what it imports, which the proxy and the cache vet."""
-        return _read(call)[0] in _COMMANDS
+        if not self.only_runs(call):
+            return True
+        around = (it / "node_modules" for it in (call.cwd, *call.cwd.parents))
+        return bool(_own_cache(call) and _read(call)[0] not in ("", "pm")) and not any(
+            map(Path.is_dir, around)
+        )
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return _read(call)[0] in (*_ADDS, *_REPAIRS)
@@ -89,8 +104,10 @@ class Bun(JsInstaller):
         specs = words.plain if call.name == "bunx" else words.plain[1:]
         plan, start = Plan(), words.value("--cwd")
         if command not in (*_ADDS, *_REPAIRS):
-            specs = words.values("--package") or specs[:1]
+            specs = [] if self.only_runs(call) else words.values("--package") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd, specs)]
+            if (own := _own_cache(call)) and not (command == "x" and already_here(call.cwd, specs)):
+                plan.check += bun_cache(own)
             plan.offline = {}
             if command == "x":  # older ones keep what they install in the temporary folder
                 (cache / "bunx").mkdir(exist_ok=True)
@@ -122,6 +139,12 @@ class Bun(JsInstaller):
         if repairs:
             plan.prefetch, plan.wants = [], []
         return plan
+
+
+def _own_cache(call: Invocation) -> Path | None:
+    """The one that a script has named for a paused call, which no stop reaches."""
+    named = call.env.get("BUN_INSTALL_CACHE_DIR", "")
+    return call.cwd / named if call.paused and named and VETTED not in named else None
 
 
 def _home(env: Mapping[str, str]) -> Path:

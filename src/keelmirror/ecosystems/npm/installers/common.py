@@ -28,7 +28,7 @@ from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.lockfiles import Lock
 from keelmirror.ecosystems.npm.project import MANIFESTS, PNPM_WORKSPACE, NpmProject
 from keelmirror.ecosystems.npm.specs import local_tarball, release_in_url
-from keelmirror.ecosystems.pins import GIT_ARCHIVE, Holding, Pin
+from keelmirror.ecosystems.pins import GIT_ARCHIVE, Holding, Pin, read_text
 from keelmirror.ecosystems.targets import Target
 
 PRELOAD = Path(__file__).with_name("preload.cjs")
@@ -83,7 +83,7 @@ class JsInstaller(Installer):
         return self.start(call, None, call.arguments, {}).env if self._asks_for_cache(call) else {}
 
     def _asks_for_cache(self, call: Invocation) -> bool:
-        return bool(self.cache_query) and tuple(call.arguments[:2]) == self.cache_query
+        return bool(self.cache_query) and tuple(Words(call.arguments, ()).plain) == self.cache_query
 
     def is_hooked(self, call: Invocation) -> bool:
         return is_node(call) and str(PRELOAD) in call.env.get("NODE_OPTIONS", "")
@@ -321,6 +321,12 @@ def _has_any(projects: Sequence[Path], releases: Sequence[Target]) -> bool:
 def _locks(folders: Sequence[Path], names: Sequence[str]) -> list[tuple[Holding, Lock]]:
     firsts = (next((it / n for n in names if (it / n).is_file()), None) for it in folders)
     return [holdings.locked(path, path.name) for path in firsts if path]
+
+
+def lacks_a_need(project: NpmProject, lockfile: Path) -> bool:
+    """Whether there is no lockfile, or it has no word of a name or a range that is asked for."""
+    text = read_text(lockfile) if lockfile.is_file() else ""
+    return not text or any(word not in text for need in project.wants() for word in need)
 
 
 def _was_edited(project: NpmProject, lockfile: Path) -> bool:

@@ -29,6 +29,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     before_program,
     is_node,
     judge_project,
+    lacks_a_need,
     leaves_out,
     may_leave_out,
     named,
@@ -94,6 +95,7 @@ class Pnpm(JsInstaller):
         f"pnpm_config_{it}"
         for it in ("https_proxy", "http_proxy", "no_proxy", "package_import_method")
     )
+    started_as = ("pnpm", "node")
     cache_query = ("store", "path")
     cache_keys = "store|store-dir|storeDir|cache-dir|cacheDir"
     usual_caches = (".local/share/pnpm/store",)
@@ -143,6 +145,10 @@ class Pnpm(JsInstaller):
         names = (it for it in call.env if it.lower() != "npm_config_userconfig")
         return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *settings)))
 
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """With certificates of its own, or `strict-ssl` off, it opens no other leased file."""
+        return self._read(call)[0] in _DOWNLOADS
+
     def only_runs(self, call: Invocation) -> bool:
         first = Words(call.arguments, _VALUED, commands=_COMMANDS, stop_at=1).plain[:1]
         return "".join(first) in _RUNS and not call.name.startswith(("pnpx", "pnx"))
@@ -163,6 +169,9 @@ class Pnpm(JsInstaller):
         )
         hosts += (it for _, it in stated(self.source_files, "no-proxy", call.env, start))
         hosts += (it for _, it in stated([PNPM_WORKSPACE], "no[pP]roxy", call.env, start))
+        for key in ("proxy", "https?Proxy", "https?-proxy"):
+            named = stated([PNPM_WORKSPACE], key, call.env, start)
+            found |= {f"proxy in {PNPM_WORKSPACE}": "*" for _, it in named if "://" in it}
         return found | {"no-proxy": ",".join(hosts)} if any(hosts) else found
 
     def _read(self, call: Invocation) -> tuple[str, list[str], Words]:
@@ -274,12 +283,21 @@ class Pnpm(JsInstaller):
         if (words.has("--no-lockfile") or not locks) and not repairs:  # it restores from there
             plan.check += self._in_own_caches(call, words, access) if not plan.offline else []
             plan.check.append(holdings.installed(project.root / "node_modules"))
+        elif call.paused and not frozen and lacks_a_need(project, project.root / lockfile[0]):
+            plan.check += self._in_own_caches(call, words, access)
         return plan
 
 
 def _name_store(call: Invocation, state: Path) -> None:
-    if not call.cleared:
-        name_store(state, call.env["pnpm_config_store_dir"])
+    """Unless it is too late to keep it from a store of its own."""
+    store = call.env["pnpm_config_store_dir"]
+    has_own = call.paused and (
+        any(re.match("--(config.)?sto", it) and store not in it for it in call.arguments)
+        or set(variables(call, "npm_config_store_dir")) - {store}
+        or any(stated([PNPM_WORKSPACE], "storeDir", call.env, call.cwd))
+    )
+    if not (call.cleared or (has_own and is_node(call))):
+        name_store(state, store)
 
 
 def name_store(state: Path, store: str) -> None:

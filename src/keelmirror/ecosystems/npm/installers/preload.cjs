@@ -158,6 +158,42 @@ function watchArchives({ caches = [], lockfile }) {
   }
 }
 
+// npm takes `-cache` and `--cach` too, and only npx itself knows where its options end. So the
+// vetted cache is named last, once npm is about to read its arguments.
+function outrankOwnCache() {
+  const modules = require('module')
+  const { _load } = modules
+  modules._load = function (request, ...rest) {
+    if (request === '../npm.js') {
+      modules._load = _load
+      const end = [...process.argv, '--'].indexOf('--')
+      if (process.argv.slice(0, end).some((word) => /^-+cac/.test(word))) {
+        process.argv.splice(end, 0, `--cache=${process.env.npm_config_cache}`)
+      }
+    }
+    return _load.call(this, request, ...rest)
+  }
+}
+
+// For a production install by Yarn 1, which would fetch a stopped package that it does not install.
+function hideDevelopmentDependencies() {
+  delete process.env.KEEL_JS_WITHOUT_DEV
+  process.argv.push('--pure-lockfile') // or they would leave the lockfile
+  const { readFile } = fs
+  fs.readFile = (path, ...rest) => {
+    const isProjects = typeof path === 'string' && path.endsWith('/package.json')
+      && !path.includes('/node_modules/') && !path.startsWith(SETTINGS.vetted)
+    if (!isProjects) return readFile(path, ...rest)
+    const done = rest.pop()
+    return readFile(path, ...rest, (error, text) => {
+      try {
+        text = JSON.stringify({ ...JSON.parse(text.replace(/^\ufeff/, '')), devDependencies: undefined })
+      } catch {} // Yarn says what is wrong with it, or is only copying its bytes
+      done(error, text)
+    })
+  }
+}
+
 // Corepack downloads an installer, and then loads it into its own process.
 function overseeCorepack() {
   let address
@@ -218,6 +254,7 @@ function loadAhead(pipe) {
   const plan = takePlan()
   Object.assign(SETTINGS, JSON.parse(process.env.KEEL_NODE_SETTINGS))
   delete process.env.npm_config_store_dir
+  if (plan.agent) outrankOwnCache()
 }
 
 const [ENTRY, ...ARGS] = process.argv.slice(1)
@@ -236,5 +273,7 @@ if (process.env.KEEL_JS_AHEAD) {
   } else if (plan.agent) {
     route(() => plan.agent)
     watchArchives(plan)
+    if (plan.family === 'npm') outrankOwnCache()
+    if (process.env.KEEL_JS_WITHOUT_DEV) hideDevelopmentDependencies()
   }
 }

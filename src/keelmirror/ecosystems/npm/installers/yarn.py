@@ -5,10 +5,12 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
+    CHECKPOINT,
     AgentAccess,
     CachedFile,
     Changes,
@@ -23,8 +25,10 @@ from keelmirror.ecosystems.installer import (
 from keelmirror.ecosystems.npm.installed import read_project_cache
 from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
+    CA_FILE,
     JsInstaller,
     judge_project,
+    lacks_a_need,
     may_leave_out,
     named,
     own_folders,
@@ -46,6 +50,7 @@ _OTHERS = (
     *("dlx", "create", "global", "info", "cache", "import", "patch", "workspaces?"),
     *("version", "pack", "init", "constraints", "licenses", "search"),  # they may install too
 )
+_PRODUCTION = ("--production", "--prod")
 _OFFLINE = re.compile(r"[-_.]offline$", re.I)
 _RC_LINE = re.compile(r"""^[ \t]*+"?([\w.-]++)"?[ \t=:]++(.*)""", re.M)
 
@@ -59,11 +64,22 @@ class Yarn(JsInstaller):
     managing = r"config|login|logout|owner|tag|team|npm"
     usual_caches = (".yarn/berry/cache", "/usr/local/share/.cache/yarn")
     source_files = (".yarnrc", ".yarnrc.yml", "~/.yarnrc", "~/.yarnrc.yml", "yarn.lock")
+    started_as = ("node",)
     cache_query = ("cache", "dir")
     cache_keys = r"(--(\w+\.)?)?(preferred-)?cache-folder"
 
     def manages(self, call: Invocation) -> bool:
-        return super().manages(call) and list(call.arguments[:2]) != ["npm", "publish"]
+        """What is a command of one Yarn is a script's name to the other."""
+        if not super().manages(call) or list(call.arguments[:2]) == ["npm", "publish"]:
+            return False
+        project = project_at(call, "")
+        scripts = (settings(it / "package.json").get("scripts") for it in project.members)
+        names = {name for it in scripts if isinstance(it, dict) for name in it}
+        return call.arguments[0] in ("config", "cache") or call.arguments[0] not in names
+
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """Yarn 1 opens a script's own `cafile` in place of the leased one."""
+        return not all(it.endswith(CHECKPOINT) for it in variables(call, CA_FILE))
 
     def hides_output(self, env: Mapping[str, str]) -> bool:
         return "BERRY_BIN_FOLDER" in env  # Yarn 4 puts it in a log
@@ -89,7 +105,8 @@ class Yarn(JsInstaller):
         return dict.fromkeys(("YARN_HTTP_PROXY", "YARN_HTTPS_PROXY"), access.url)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
-        words = Words(call.arguments, _VALUED)
+        switched = (it for it, then in pairwise(call.arguments) if then in ("true", "false"))
+        words = Words(call.arguments, (*_VALUED, *switched))
         plain = words.plain[2:] if words.plain[:1] == ["workspace"] else words.plain
         command, *specs = plain or ["install"]
         installs = command in _INSTALLS or plain[:2] == ["workspaces", "focus"]
@@ -148,7 +165,9 @@ class Yarn(JsInstaller):
             specs = words.values("--package", "-p") or specs[:1] if command == "dlx" else specs
             plan.check += named(call.cwd / words.value("--cwd"), specs)
         settings_named = *words.names(), *call.env, *(key for _, key, _ in classic)
-        resolves = command in ("add", "global", "create") or not os.path.exists(lockfile)
+        resolves = command in ("add", "global", "create") or (
+            call.paused and lacks_a_need(project, Path(lockfile))
+        )
         if call.paused and resolves and any(map(_OFFLINE.search, settings_named)):
             # A paused Yarn 1 keeps its own cache, and then resolves by it.
             kept = *words.values(*_CACHE_OPTIONS), *variables(call, "YARN_CACHE_FOLDER")
@@ -158,7 +177,14 @@ class Yarn(JsInstaller):
         if installs or command in _REPAIRS:
             repairs = command in _REPAIRS or words.value("--mode") == "update-lockfile"
             frozen = words.has("--frozen-lockfile", "--immutable")
-            narrows = command == "workspaces"  # Yarn 1 fetches all that is locked in any case
+            # Yarn 1 fetches development dependencies too, unless the preloaded script hides them.
+            hides = (
+                is_classic
+                and command == "install"
+                and not call.paused
+                and _is_production(call, words)
+            )
+            narrows = hides or command == "workspaces"
             judge_project(
                 plan,
                 call,
@@ -169,6 +195,7 @@ class Yarn(JsInstaller):
                 adds=specs,
                 frozen=frozen,
                 is_left_out=partial(may_leave_out, narrows, project),
+                past_stop={"KEEL_JS_WITHOUT_DEV": "1"} if hides and not repairs else None,
             )
             if command == "set" or words.value("--mode") == "update-lockfile":
                 plan.left = None
@@ -190,6 +217,12 @@ class Yarn(JsInstaller):
                     "Yarn would hand over to a program that keel does not know by that name",
                     "name it as `yarn set version` does, such as yarn-4.9.1.cjs",
                 )
+
+
+def _is_production(call: Invocation, words: Words) -> bool:
+    if words.has(*_PRODUCTION):
+        return words.value(*_PRODUCTION) != "false"
+    return call.env.get("NODE_ENV") == "production" and not variables(call, "YARN_PRODUCTION")
 
 
 def _global_folders(call: Invocation, words: Words, homes: Sequence[Path]) -> list[Path]:

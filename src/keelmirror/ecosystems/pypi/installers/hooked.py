@@ -16,6 +16,7 @@ launcher: Any = sys.modules["keel_launcher"]  # which `sitecustomize` has loaded
 ARCHIVES = (".whl", ".tar.gz", ".tgz", ".zip", ".tar")  # pip unpacks a .tar by its content
 PIP_TRIPWIRE = "PIP_UPGRADE_STRATEGY"
 _PIP_LIST = "PIP_REQUIREMENT"
+_GUARDS = (_PIP_LIST, "POETRY_INSTALLER_MAX_WORKERS", "POETRY_REQUESTS_MAX_RETRIES")
 _CHECKPOINT = "SSL_CERT_DIR"
 _PIP_FOLDER = r"/pip-(unpack|wheel|ephem-wheel-cache)-[a-z0-9_]{8}/"
 _PIP_BUILDS = r"/pip-ephem-wheel-cache-[a-z0-9_]{8}/|/run/caches/.*/pip/wheels/"
@@ -28,7 +29,9 @@ def _converse(
     how: str, argv: list[str], sites: bool = False, meanwhile: Callable[[], None] = lambda: None
 ) -> Any:
     """A conversation with its answer. A hooked Python ends here if there is none."""
-    paths = [path for path in sys.path if sites and path.endswith("-packages")]
+    added = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    layers = [os.path.abspath(it) for it in added if sites and it and _has_packages(it)]
+    paths = [it for it in sys.path if sites and (it.endswith("-packages") or it in layers)]
     request = {"how": how, "argv": argv, "sites": paths}
     try:
         return launcher.Conversation(request, dict(os.environ), launcher.start_elsewhere, meanwhile)
@@ -38,6 +41,13 @@ def _converse(
     except Exception as error:  # Python would report it, and then run the installer
         launcher.tell([f"keel: cannot vet this installer: {error!r}"])
         os._exit(1)
+
+
+def _has_packages(folder: str) -> bool:
+    try:
+        return any(it.endswith(".dist-info") for it in os.listdir(folder))
+    except OSError:
+        return False
 
 
 def hook(name: str) -> None:
@@ -55,6 +65,7 @@ def hook(name: str) -> None:
         if status := os.waitpid(child, 0)[1]:
             os._exit(os.WEXITSTATUS(status) or 1)
     sys.argv[1:] = answer["argv"][1:]
+    _keep_guards(dict(os.environ), answer["env"])
     os.environ.clear()
     os.environ.update(answer["env"])
     if answer["watch"]:
@@ -62,6 +73,17 @@ def hook(name: str) -> None:
         if os.environ.get(_NO_BUILDS):
             sys.addaudithook(_refuse_builds)
     return None
+
+
+def _keep_guards(before: dict[str, str], now: dict[str, str]) -> None:
+    """Only this process is vetted. What it starts, as by `poetry run`, meets the guards again."""
+    lifted = [it for it in _GUARDS if it in before and before[it] != now.get(it)]
+
+    def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("subprocess.Popen", "os.exec") and isinstance(env := arguments[-1], dict):
+            env.update({it: before[it] for it in lifted if env.get(it) == now.get(it)})
+
+    sys.addaudithook(audit)
 
 
 def _finish(agent: Any, pid: int) -> None:
@@ -110,6 +132,27 @@ def allow_pip_library() -> None:
         os.environ[PIP_TRIPWIRE] = os.environ.get(PIP_TRIPWIRE + launcher.KEPT, "")
     if os.environ.get(_PIP_LIST, "").endswith("/keel-ca.pem"):
         os.environ[_PIP_LIST] = os.environ.get(_PIP_LIST + launcher.KEPT, "")
+
+
+def return_from_pip_main(spec: Any) -> None:
+    """pip starts itself again under the hook, and would then end the program that has called it."""
+    load = spec.loader.exec_module
+
+    def exec_module(module: Any) -> None:
+        load(module)
+        if module.__name__ != spec.name:  # a loader may serve other modules too
+            return
+        main = module.main
+
+        def returning(*arguments: Any, **options: Any) -> Any:
+            try:
+                return main(*arguments, **options)
+            except SystemExit as ending:
+                return ending.code
+
+        module.main = returning
+
+    spec.loader.exec_module = exec_module
 
 
 def _refuse_builds(event: str, arguments: tuple[Any, ...]) -> None:

@@ -123,7 +123,8 @@ class Pip(Installer):
         return "".join(words.plain[:1]) in _INSTALLING and not words.has("-h", "--help")
 
     def manages(self, call: Invocation) -> bool:
-        return _words(call).plain[:1] == ["cache"]
+        """What CI restores at that path must not be taken for vetted."""
+        return _words(call).plain[:2] == ["cache", "dir"]
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return True
@@ -165,7 +166,9 @@ class Pip(Installer):
             installed = [common.without(each, wanted.versions) for each in installed]
         # On the command line, since --isolated ignores the environment.
         more = ["--proxy", access.url, "--cert", str(access.ca)]
-        if not call.env.get("PIP_NO_CACHE_DIR") and not words.has("--no-cache-dir"):
+        if _is_given(words, "--isolated", "--is") and not _is_given(
+            words, "--no-cache-dir", "--no-ca"
+        ):
             more += ["--cache-dir", str(cache / "pip")]
         archives = [archive(path) for path in wanted.paths if is_archive(path)]
         plan = Plan(
@@ -181,7 +184,8 @@ class Pip(Installer):
             plan.follow = partial(follow, wanted=wanted, cwd=call.cwd, env=call.env)
         if command == "install" and not words.has("--dry-run"):
             plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
-        venv = next((it.parents[2] for it in _searched(call) if it.parents[2:]), None)
+        own = (it for it in _searched(call) if it.name.endswith("-packages") and it.parents[2:])
+        venv = next((it.parents[2] for it in own), None)
         plan.mend = partial(common.leaves_out, words, call.cwd, call.env, venv, wanted.holdings)
         if not words.has("--no-deps"):
             plan.prefetch += common.to_explore(wanted, installed)
@@ -213,6 +217,10 @@ def _words(call: Invocation) -> Words:
     names = Words(call.arguments, ()).names()
     valued = {it for it in names if it.startswith("--") and it not in _FLAGS and _in_full(it)}
     return Words(call.arguments, {*_VALUED, *valued}, commands=_COMMANDS)
+
+
+def _is_given(words: Words, flag: str, shortest: str) -> bool:
+    return any(it.startswith(shortest) and flag.startswith(it) for it in words.names())
 
 
 def _in_full(start: str) -> str | None:
@@ -254,7 +262,7 @@ def _add_local_places(
 
 
 def _own_python(call: Invocation) -> str | None:
-    return None if call.env["PIP_PYTHON"].endswith(_AGAIN) else call.env["PIP_PYTHON"]
+    return None if call.env.get("PIP_PYTHON", _AGAIN).endswith(_AGAIN) else call.env["PIP_PYTHON"]
 
 
 def _sites(call: Invocation, words: Words) -> list[Path]:

@@ -10,6 +10,7 @@ from pathlib import Path
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
+    KEPT,
     AgentAccess,
     CachedFile,
     Changes,
@@ -48,8 +49,10 @@ _HARMLESS = re.compile(
     r"|about|cache|check|config|env|help|list|new|publish|python|run|shell|source"
 )
 _NOT_FROM_THE_LOCK = ("lock", "update", "remove", "self", "build", "show")
+_ENVIRONMENTS, _GIVEN = "POETRY_VIRTUALENVS_PATH", "KEEL_POETRY_VIRTUALENVS_PATH"
+# There are two, as a script may set one itself, or turn off the workers.
 _TRIPWIRE = common.Tripwire(
-    ("POETRY_INSTALLER_MAX_WORKERS",),
+    ("POETRY_INSTALLER_MAX_WORKERS", "POETRY_REQUESTS_MAX_RETRIES"),
     "keel cannot vet a Poetry that ignores PYTHONPATH: start it by the name `poetry`",
 )
 # A script's first line, or the second where the path is long or has spaces.
@@ -84,6 +87,10 @@ class Poetry(Installer):
                 yield path.parent
         yield from all_but(cache / "poetry", "artifacts")
 
+    def environments(self, env: Mapping[str, str], cwd: Path) -> Iterable[Path]:
+        call = Invocation("poetry", Path(), (), cwd, env)
+        return [cwd / _environments_folder(call, _project(call))]
+
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return _TRIPWIRE.armed(env)
 
@@ -91,7 +98,11 @@ class Poetry(Installer):
         return not _HARMLESS.fullmatch(_command(call)) or _builds_first(call)
 
     def manages(self, call: Invocation) -> bool:
-        return bool(_HARMLESS.fullmatch(it := _command(call))) and it not in ("run", "shell")
+        return bool(_HARMLESS.fullmatch(it := _command(call))) and it not in (
+            "run",
+            "shell",
+            "cache",
+        )
 
     def with_hook(self, call: Invocation, access: AgentAccess) -> Plan:
         """pipx has Python ignore PYTHONPATH, so there a script of the same name loads the hook."""
@@ -180,7 +191,14 @@ def _builds_first(call: Invocation) -> bool:
 
 def _environments_setting(call: Invocation) -> Changes:
     """Its environments would otherwise move with the cache."""
-    return {"POETRY_VIRTUALENVS_PATH": str(_environments_folder(call, _project(call)))}
+    folder = str(_environments_folder(call, _project(call)))
+    return {_ENVIRONMENTS: folder, _GIVEN: folder, _ENVIRONMENTS + KEPT: _own_environments(call)}
+
+
+def _own_environments(call: Invocation) -> str | None:
+    """Not what keel has given to a Poetry above this one, for another project."""
+    named = call.env.get(_ENVIRONMENTS)
+    return own_value(call.env, _ENVIRONMENTS) if named == call.env.get(_GIVEN) else named
 
 
 def _project(call: Invocation) -> Path:
@@ -193,6 +211,7 @@ def _project(call: Invocation) -> Path:
 def _environments_folder(call: Invocation, project: Path) -> Path:
     replaced = ("POETRY_CACHE_DIR", "XDG_CACHE_HOME")
     env = {**call.env, **{name: own_value(call.env, name) or "" for name in replaced}}
+    env[_ENVIRONMENTS] = _own_environments(call) or ""
     home = (
         env.get("POETRY_CONFIG_DIR") or user_folder(env, "XDG_CONFIG_HOME", ".config") / "pypoetry"
     )

@@ -1,6 +1,7 @@
 """uv and uvx: `uv pip`, projects, scripts and tools."""
 
 import os
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -20,10 +21,13 @@ from keelmirror.ecosystems.installer import (
     generate,
     named_copies,
 )
+from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi import uv_files
-from keelmirror.ecosystems.pypi.installers import common, uv_links, uv_settings
+from keelmirror.ecosystems.pypi.filenames import file_target
+from keelmirror.ecosystems.pypi.installers import common, uv_cache, uv_links, uv_settings
 from keelmirror.ecosystems.pypi.installers.build_inputs import follow
 from keelmirror.ecosystems.pypi.installers.uv_job import UvJob
+from keelmirror.ecosystems.targets import Target
 
 _VALUED = frozenset(
     """--allow-insecure-host --annotation-style --bounds --branch --cache-dir --cert --color -C -P
@@ -49,6 +53,10 @@ _HARMLESS = frozenset(
     ]
 )
 _CHANGING = ("pip install", "pip sync", "sync", "add", "tool install")  # an environment
+_CONSTRAINING = {
+    "UV_CONSTRAINT": ("--constraint", "--constraints", "-c"),
+    "UV_BUILD_CONSTRAINT": ("--build-constraint", "--build-constraints", "-b"),
+}
 _PATIENT = "600"  # seconds
 # Where no checkpoint can be had. Only commands that resolve or install read these. There are two,
 # as a script may set one itself.
@@ -63,6 +71,7 @@ class Uv(Installer):
     ecosystem = "pypi"
     commands = watched_as = ("uv", "uvx")
     pauses = takes_any_cache = True
+    started_as = ("uv",)
     own_options = ("--cache-dir", "--cert", "--link-mode")
     own_variables = ("UV_LINK_MODE",)
     cache_keys = "cache-dir"
@@ -111,14 +120,26 @@ class Uv(Installer):
             "UV_HTTP_TIMEOUT": env.get("UV_HTTP_TIMEOUT") or env.get("HTTP_TIMEOUT") or _PATIENT,
         }
 
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        """It reads no SSL_CERT_DIR of keel's if it is given certificates of its own."""
+        return self.installs(call)
+
+    def may_keep_cache(self, call: Invocation) -> bool:
+        return bool(uv_cache.own_folder(call, _read(call)[1]))
+
     def installs(self, call: Invocation) -> bool:
         command, words = _read(call)
         if command == "venv":
             return words.has("--seed") or "UV_VENV_SEED" in call.env
+        if command == "cache":  # of which keel has two
+            return words.plain[:1] in (["clean"], ["clear"]) and not (call.paused or call.cleared)
         return command not in _HARMLESS and not words.has("-h", "--help")
 
     def manages(self, call: Invocation) -> bool:
-        return _read(call)[0] in ("auth", "cache", "publish", "python", "self")
+        command, words = _read(call)
+        if command == "cache":  # what CI restores at that path must not be taken for vetted
+            return words.plain[:1] == ["dir"]
+        return command in ("auth", "publish", "python", "self")
 
     def lists(self, call: Invocation) -> Iterable[str]:
         return common.named_lists(call)
@@ -129,6 +150,9 @@ class Uv(Installer):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         command, words = _read(call)
+        if command == "cache":
+            linked = uv_links.LinkedCache(cache)
+            return Plan(self.aside(call), prepare=lambda _: linked.hand_over(), offline={})
         cwd = call.cwd / (words.value("--directory") or call.env.get("UV_WORKING_DIR", ""))
         starts = _starts(call, command, words, cwd)
         job, *others = (UvJob(call, command, words, cwd, start) for start in starts)
@@ -148,13 +172,14 @@ class Uv(Installer):
             # The agent has all that was taken out and is allowed, and says why of the rest.
             env["UV_OFFLINE"] = "false"
             dropped.append("--offline")
-        if command.endswith("run"):
-            env |= {"UV_ENV_FILE": _env_files(call, words, access), "UV_NO_ENV_FILE": None}
+        more = []
+        if command.endswith("run"):  # not by its variable, which a uv below it would read too
+            more, env["UV_NO_ENV_FILE"] = _env_files(call, words, access), None
             dropped += ["--env-file", "--no-env-file"]
         installed = job.read()
         plan = Plan(
             env=env,
-            arguments=words.rewritten(dropped),
+            arguments=words.rewritten(dropped, more),
             check=[*(lists := job.checked()), *job.spared(installed), *job.archives],
             prefetch=common.to_prefetch(job.checked(), [*installed, *job.replaced]),
             chooses_files=True,
@@ -177,10 +202,52 @@ class Uv(Installer):
             plan.offline = {"UV_OFFLINE": "true"}
             if (job.root / "uv.lock").is_file():  # elsewhere it would warn
                 plan.offline["UV_NO_SYNC"] = "true"
+        if command in ("pip install", "pip sync") and not (call.paused or call.cleared):
+            _pass_over_links(plan, job, access)
+        if own := call.paused and uv_cache.own_folder(call, words):
+            plan.check.append(uv_cache.contents(own))
         is_patient = call.env.get("UV_HTTP_TIMEOUT") == _PATIENT
         plan.keeps = is_patient and not job.settings.is_set("no-cache")
-        plan.prepare = _choice_of_cache(call, job, plan, uv_links.LinkedCache(cache))
+        choose = not own and _choice_of_cache(call, job, plan, uv_links.LinkedCache(cache))
+
+        def prepare(ending: ExitStack) -> None:
+            for folder in [own] if own else (cache / uv_links.COPIED, cache / uv_links.LINKED):
+                uv_cache.forget_replaced(folder, [it.path for it in job.archives])
+            if choose:
+                choose(ending)
+
+        plan.prepare = prepare if choose or job.archives else None
         return plan
+
+
+def _pass_over_links(plan: Plan, job: UvJob, access: AgentAccess) -> None:
+    """Constraints keep it from the stopped files in a folder of links, as a listing would."""
+    earlier, named, excluded = plan.mend, set(job.wanted.paths), set[str]()
+
+    def mend(holding: Holding, stopped: list[Target]) -> bool:
+        if not any(holding is it for it in job.archives):
+            return bool(earlier and earlier(holding, stopped))
+        file = file_target(holding.path.name)  # uv goes by the name
+        if not file or holding.path in named or re.search(r"[\s,]", str(access.folder)):
+            return False
+        as_named = Holding(holding.path, (Pin(file.release),))
+        is_wanted = file.project in job.wanted.versions
+        if is_wanted and common.staying(as_named, job.wanted.versions).pins:
+            return False
+        excluded.add(f"{file.project}!={file.version}\n")
+        plan.hides_stopped = True
+        return True
+
+    def constrain() -> None:
+        text = "".join(sorted(excluded))
+        path = access.folder / "uv-constraints" / f"{sha256(text.encode()).hexdigest()[:16]}.txt"
+        more: list[str] = []
+        for variable, options in _CONSTRAINING.items():  # an option takes the variable's place
+            own = [] if job.words.has(*options) else job.env.get(variable, "").split()
+            more += (f"{options[0]}={it}" for it in (generate(path, text), *own))
+        plan.arguments = Words(plan.arguments or (), _VALUED).rewritten(more=more)
+
+    plan.mend, plan.after_mending = mend, lambda: constrain() if excluded else None
 
 
 def _may_be(version: str, name: str, files: Sequence[CachedFile]) -> bool:
@@ -231,16 +298,16 @@ def _choice_of_cache(
     return choose
 
 
-def _env_files(call: Invocation, words: Words, access: AgentAccess) -> str:
+def _env_files(call: Invocation, words: Words, access: AgentAccess) -> list[str]:
     """The user's and one more, which gives what uv runs the variables that uv goes without."""
     names = [name for name in ("SSL_CERT_DIR", *_TRIPWIRE.names) if name in call.env]
     text = "".join(f"{name}='{call.env[name]}'\n" for name in names)
     path = access.folder / "uv-env" / sha256(os.fsencode(text)).hexdigest()[:16]
     ours = str(generate(path, text)).replace(" ", "\\ ")
-    own = words.values("--env-file") or [call.env.get("UV_ENV_FILE", "").replace(ours, "")]
+    own = words.values("--env-file") or [call.env.get("UV_ENV_FILE", "")]
     if words.has("--no-env-file") or uv_files.is_true(call.env.get("UV_NO_ENV_FILE")):
         own = []
-    return " ".join([ours, *own]).strip()
+    return [f"--env-file={it}" for it in (ours, *own) if it.strip()]
 
 
 def _read(call: Invocation) -> tuple[str, Words]:

@@ -61,6 +61,14 @@ class _Imports:
     def find_spec(name, path=None, target=None):
         if name.endswith("pip._internal.cli.parser"):
             _hooked().allow_pip_library()
+        elif name == "pip._internal.cli.main" and "PIP_PYTHON" in os.environ:
+            from importlib.machinery import PathFinder
+
+            spec = PathFinder.find_spec(name, path)
+            if spec and hasattr(spec.loader, "exec_module"):
+                _hooked().return_from_pip_main(spec)
+                return spec
+        return None
 
 
 def _start_old_pip(words):

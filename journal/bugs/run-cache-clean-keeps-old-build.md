@@ -1,0 +1,8 @@
+# run-cache-clean-keeps-old-build
+
+- **Found by:** an independent tester of `keel run` and `keel setup`
+- **How it showed:** After `pip cache purge` or `uv cache clean`, a reinstall gave the earlier build.
+- **Cause:** Those commands got the user's own cache.
+- **Fix:** Only the commands that print its path do.
+- **Test:** tests/installers/test_as_without_keel.py::test_a_cache_that_is_cleared_or_turned_off_gives_no_earlier_build
+- **Cost:** They no longer free the user's own cache.

@@ -1,0 +1,8 @@
+# run-pip-no-cache-is-overridden
+
+- **Found by:** an independent tester of `keel run` and `keel setup`
+- **How it showed:** `--no-cache`, or that setting in pip.conf, still gave a cached build.
+- **Cause:** keel added `--cache-dir`, which counts last.
+- **Fix:** It relies on the variable, and adds the option only for `--isolated`.
+- **Test:** tests/installers/test_as_without_keel.py::test_a_cache_that_is_cleared_or_turned_off_gives_no_earlier_build
+- **Cost:** None known.

@@ -1,0 +1,8 @@
+# run-shim-drops-scope-registry
+
+- **Found by:** an independent tester of `keel run` and `keel setup`
+- **How it showed:** npm lost `npm_config_@scope:registry`, and installed a public namesake.
+- **Cause:** dash, which ran the shims, drops variables whose names no shell could set.
+- **Fix:** They run in bash where there is one.
+- **Test:** tests/installers/test_as_without_keel.py::test_a_shim_passes_on_variables_whose_names_no_shell_could_set
+- **Cost:** A machine without `/bin/bash` still depends on its `sh`.
