@@ -54,3 +54,8 @@ The agent appended to a paused installer's log through a descriptor of its own, 
 
 A pnpm 10 by its path with `NODE_OPTIONS` replaced had no check for a proxy in pnpm-workspace.yaml, and is now refused for one. With a lockfile that lacks one of the project's needs,
 it and Yarn 1 may resolve by a cache of their own, which is now judged as if there were no lockfile.
+
+## Not attempted
+
+- **run-restored-cache-by-path-is-trusted.** An npm, uv or Bun that is started by its path names the vetted cache, and what CI restores there is trusted. Only a record of what is in that folder, and not of what was served, would end it.
+- **run-small-differences-break-scripts.** `no_proxy` is unset, and `bunx` gets another `TMPDIR`.

@@ -167,3 +167,14 @@ def test_isolation_keeps_the_environments_in_a_named_cache(trial, name, place):
         script = f"cd cache; test ! -e artifacts/old.whl; {step}"
         trial.keel("run", "--isolate", "--", "sh", "-ec", script, env={name: str(cache)})
     assert sorted(os.listdir(cache / place)) == ["more", "pyvenv.cfg"]
+
+
+def test_pnpm_mends_a_lockfile_with_a_conflict(trial):
+    js = Js(trial, "pnpm")
+    js.publish()
+    js.manifest({js.name: "1.0.0"})
+    trial.run(*js.install)
+    line = "        specifier: 1.0.0\n"
+    conflict = f"<<<<<<< HEAD\n{line}=======\n{line}>>>>>>> main\n"
+    js.lockfile.write_text(js.lockfile.read_text().replace(line, conflict))
+    trial.run(*js.install)

@@ -203,3 +203,40 @@ def test_a_bun_that_runs_from_its_own_cache_is_judged_by_that(trial, command):
     trial.revoke()
     result = sh(trial, script, code=3)
     assert REASON in result.stderr and "it ran" not in result.stdout
+
+
+def test_pip_gives_no_build_of_a_linked_sdist_that_is_stopped_since(trial):
+    py = Python(trial, "pip")
+    trial.victim = f"sha256:{sha256(sdist(trial.dist, py.name, '1.0.0'))}"
+    command = [*py.pip, "wheel", "--no-index", "-f", trial.dist, py.name, "-w"]
+    trial.run(*command, "first")
+    trial.revoke()
+    assert REASON in trial.run(*command, "second", code=3).stderr
+    assert not list(trial.project.glob("second/*"))
+
+
+@pytest.mark.parametrize(("installer", "name"), [("bun", "bun.exe"), ("pnpm10", "pnpm10")])
+def test_an_installer_is_vetted_under_its_other_names(trial, installer, name):
+    js = javascript(trial, installer)
+    (trial.folder / "bin" / name).symlink_to(js.program)
+    shutil.copy(js.publish(), js.project / "local.tgz")
+    js.manifest({js.name: "file:local.tgz"})
+    sh(trial, f"{name} install")
+    js.clean()
+    trial.revoke()
+    assert REASON in sh(trial, f"{name} install", code=3).stderr and not js.versions()
+
+
+def test_a_bun_script_may_not_install_past_the_agent(trial):
+    js = javascript(trial, "bun")
+    js.publish(files=TOOL)
+    js.write("job.ts", f'import "{js.name}@1.0.0/cli.js"')
+    assert "it ran" in sh(trial, "no_proxy=.example bun job.ts").stdout
+    assert "unsafe" in sh(trial, "no_proxy=127.0.0.1 bun job.ts", code=3).stderr
+
+
+def test_a_home_with_a_quote_keeps_the_leased_file_below_uv_run(trial):
+    Python(trial, "uv")
+    env = {"KEEL_HOME": str(trial.folder / "o'brien $x"), "KEEL_AGENT_PORT": "0"}
+    trial.stack.callback(trial.keel, "agent", "--stop", env=env, code=None)
+    assert env["KEEL_HOME"] in trial.run("uv", "run", "printenv", "SSL_CERT_DIR", env=env).stdout

@@ -52,6 +52,18 @@ def test_it_shows_its_change_and_undoes_it_to_the_byte(trial, before):
     assert content() == before
 
 
+@pytest.mark.parametrize(
+    "returning", ["case $- in\n    *i*) ;;\n      *) return;;\nesac", '[ -z "$PS1" ] && return']
+)
+def test_a_shell_that_leaves_its_bashrc_early_is_protected(trial, returning):
+    (file := trial.user / ".bashrc").write_text(before := f"a=1\n{returning}\nb=2\n")
+    trial.keel("setup", "--yes")
+    assert trial.agent in trial.plain("bash", "-c", ". ~/.bashrc; echo $KEEL_PROXY").stdout
+    assert "Nothing to change" in trial.keel("setup", "--yes").stdout
+    trial.keel("setup", "--undo", "--yes")
+    assert file.read_text() == before
+
+
 def test_links_and_later_lines_are_kept(trial):
     (real := trial.project / "bashrc").write_text("a=1")
     (trial.user / ".bashrc").symlink_to(real)

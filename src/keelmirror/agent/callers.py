@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Protocol
 
 from keelmirror.agent.access import Address, peer_socket
+from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import Installer, Invocation, own_value
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, installer_named
 from keelmirror.run.sources import configured_sources, machine_defaults, named_sources
@@ -185,6 +186,17 @@ class ProxyCaller:
                     )
                 return list(find(call._replace(env=self.env | dict(call.env))))
         return []
+
+    def address_for(self, host: str, port: int) -> str:
+        """curl leaves the lookup of a name to its proxy, also if `--resolve` has the answer."""
+        with suppress(OSError):
+            if self.process and (call := self.process.call).name == "curl":
+                given = Words(call.arguments, ["--resolve"]).values("--resolve")
+                entries = (it.lower().removeprefix("+").split(":", 2) for it in given)
+                stated = {(it[0], it[1]): it[2] for it in entries if len(it) == 3}
+                found = stated.get((host, str(port))) or stated.get(("*", str(port))) or host
+                return found.partition(",")[0].strip("[]")
+        return host
 
     def proxy_for(self, scheme: str, authority: str) -> str:
         """The user's own proxy for `host:port`, or nothing."""

@@ -85,6 +85,7 @@ class ProxyListener:
                 proxy = caller.proxy_for(scheme, f"{host}:{port}")
                 # Some clients open no tunnel for an https address, and leave its TLS to the proxy.
                 tls = await trusted_by(caller) if asked["secure"] else None
+                host = host if proxy else caller.address_for(host, port)
                 await forward(connection, host, port, proxy, self._service().withheld, tls)
                 return
             context = None

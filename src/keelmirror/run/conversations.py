@@ -360,6 +360,8 @@ class Conversations:
                     place = Path(request.cwd), request.env, list(map(Path, request.sites))
                     question = HookQuestion(request.how, request.argv, *place)
                     return dict(await toolchain.answer(service, question))
+            if os.pathsep in str(self._access.folder):
+                raise UsageError("KEEL_HOME has a colon, so PATH cannot lead to it; choose another")
             env = environment.baseline(
                 request.env, self._access, self._guard.caches.link, Path(request.cwd)
             )

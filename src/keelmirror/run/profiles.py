@@ -28,6 +28,12 @@ _OURS = re.compile(
     rf"(?:{_EVAL}{_EOL})?(?:{_END}{_EOL})?",
     re.MULTILINE,
 )
+# Debian's .bashrc and others end here in a shell that is not interactive, such as ssh's.
+_RETURNS = re.compile(
+    r"^(case \$- in\s+\*i\*\)\s*;;\s+\*\)\s*return\b|[^#\s].*(\$-|\$\{?PS1).*(&&|\|\|)\s*return\b)",
+    re.M,
+)
+_EARLY = "  # keel setup, for a shell that returns below\n"
 
 
 class Edit(NamedTuple):
@@ -103,11 +109,15 @@ def command(variables: Mapping[str, str]) -> str:
 def edit(path: Path, command: str | None) -> Edit:
     """The change after which a file ends with this command, or has none of ours."""
     rest = (old := _read(path)) or ""
+    rest = re.sub(rf"(?m)^.*{_EARLY}", "", rest)
     created = old is None or _BEGIN + _CREATED in rest
     for found in reversed(list(_OURS.finditer(rest))):
         before, after = rest[: found.start()], rest[found.end() :]
         rest = before + ("\n" if before and after and not before.endswith("\n") else "") + after
     if command is None:
         return Edit(path, old, None if created and not rest else rest)
+    if found_return := _RETURNS.search(rest):
+        line = f"case $- in *i*) ;; *) {command.replace(chr(10), '; ')} ;; esac{_EARLY}"
+        rest = rest[: found_return.start()] + line + rest[found_return.start() :]
     # At the end, so that the shims come before whatever the file puts on PATH.
     return Edit(path, old, f"{rest}\n{_BEGIN}{_CREATED if created else ''}\n{command}\n{_END}\n")

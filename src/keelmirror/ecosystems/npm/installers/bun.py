@@ -43,7 +43,7 @@ _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the 
 
 class Bun(JsInstaller):
     commands = watched_as = ("bun", "bunx")
-    programs = r"bunx?"
+    programs = r"bunx?(\.exe)?"  # as npm installs it
     passive = ".*"  # Node never runs it
     started_as = ("bun",)
     managing = "upgrade"
@@ -78,6 +78,8 @@ class Bun(JsInstaller):
 
     def is_vetted_at_start(self, call: Invocation) -> bool:
         """It copies local and cached files while only its downloads wait for their certificates."""
+        if _is_script(call) and self.exemptions(call):
+            return True
         return _read(call)[0] in (*_ADDS, *_CHANGES) or self.may_keep_cache(call)
 
     def may_keep_cache(self, call: Invocation) -> bool:
@@ -85,26 +87,27 @@ class Bun(JsInstaller):
         return bool(_own_cache(call)) and _read(call)[0] not in (*_ADDS, *_REPAIRS, *_LINKS)
 
     def only_runs(self, call: Invocation) -> bool:
-        return _read(call)[0] not in _COMMANDS
+        return _is_script(call) and not self.exemptions(call)
 
     def installs(self, call: Invocation) -> bool:
         """A script may install what it imports, which the proxy and the cache vet."""
-        if not self.only_runs(call):
+        if not _is_script(call):
             return True
         around = (it / "node_modules" for it in (call.cwd, *call.cwd.parents))
-        return bool(_own_cache(call) and _read(call)[0] not in ("", "pm")) and not any(
-            map(Path.is_dir, around)
-        )
+        return bool(
+            (_own_cache(call) or (call.paused and self.exemptions(call)))
+            and _read(call)[0] not in ("", "pm")
+        ) and not any(map(Path.is_dir, around))
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return _read(call)[0] in (*_ADDS, *_REPAIRS)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         command, words = _read(call)
-        specs = words.plain if call.name == "bunx" else words.plain[1:]
+        specs = words.plain if call.name.startswith("bunx") else words.plain[1:]
         plan, start = Plan(), words.value("--cwd")
         if command not in (*_ADDS, *_REPAIRS):
-            specs = [] if self.only_runs(call) else words.values("--package") or specs[:1]
+            specs = [] if _is_script(call) else words.values("--package") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd, specs)]
             if (own := _own_cache(call)) and not (command == "x" and already_here(call.cwd, specs)):
                 plan.check += bun_cache(own)
@@ -141,6 +144,10 @@ class Bun(JsInstaller):
         return plan
 
 
+def _is_script(call: Invocation) -> bool:
+    return _read(call)[0] not in _COMMANDS
+
+
 def _own_cache(call: Invocation) -> Path | None:
     """The one that a script has named for a paused call, which no stop reaches."""
     named = call.env.get("BUN_INSTALL_CACHE_DIR", "")
@@ -161,7 +168,7 @@ def _global_folder(call: Invocation) -> Path:
 def _read(call: Invocation) -> tuple[str, Words]:
     """Bun takes the first word that is no option for its command."""
     first = Words(call.arguments, _VALUED, stop_at=1)
-    if call.name == "bunx":
+    if call.name.startswith("bunx"):
         return "x", first
     command = "".join(first.plain[:1])
     return command, Words(call.arguments, _VALUED, None if command in (*_ADDS, *_REPAIRS) else 2)

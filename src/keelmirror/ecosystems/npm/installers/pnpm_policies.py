@@ -31,7 +31,7 @@ async def exclude_unlisted(
     """A plan's `follow`, which finds nothing more to check."""
     from keelmirror.ecosystems.npm.layout.left_out import left_out
 
-    with suppress(KeelError):  # then pnpm's own requests will say why
+    with suppress(KeelError, ValueError):  # then pnpm says why, or mends its lockfile
         omitted = await asyncio.to_thread(left_out, lockfile, words, call.env)
         if lacking := await _unlisted(agent, [*{Target("npm", name) for name, _ in omitted}]):
             with suppress(TimeoutError, KeelError):

@@ -257,7 +257,15 @@ function loadAhead(pipe) {
   if (plan.agent) outrankOwnCache()
 }
 
-const [ENTRY, ...ARGS] = process.argv.slice(1)
+// A link may give an installer any name, such as pnpm10.
+function byKnownName(script) {
+  try {
+    if (!recognise(script) && recognise(fs.realpathSync(script))) return fs.realpathSync(script)
+  } catch {} // it is no file, or there are no settings
+  return script
+}
+
+const [ENTRY, ...ARGS] = [byKnownName(process.argv[1]), ...process.argv.slice(2)]
 const filled = ENTRY && SETTINGS.installers
 const [corepack, installer] = filled ? [isCorepack(ENTRY), recognise(ENTRY)] : []
 if (process.env.KEEL_JS_AHEAD) {

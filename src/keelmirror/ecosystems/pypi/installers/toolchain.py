@@ -48,6 +48,16 @@ class PyPIToolchain(Toolchain):
         if question.kind == "file" or any(each.pins for each in holdings):
             await agent.client.refresh()
             await agent.require_clear(holdings)
+        if question.kind == "file" and not question.words[0].lower().endswith(".whl"):
+            # The installer keeps what it builds from this, and will not open it again.
+            pins = holdings[0].pins
+            kept = [Target(digest=digest) for pin in pins for digest in pin.digests]
+            kept += [pin.release for pin in pins if pin.release]
+            verdicts = await agent.client.verdicts(kept) if kept else []
+            stopped = {it.position for it in verdicts if it.state != "unlisted"}
+            await agent.caches["pypi"].note(
+                [], [it for at, it in enumerate(kept) if at not in stopped]
+            )
         return {"clear": True}
 
     async def before_install(self, agent: AgentServices) -> None:

@@ -301,7 +301,8 @@ def _choice_of_cache(
 def _env_files(call: Invocation, words: Words, access: AgentAccess) -> list[str]:
     """The user's and one more, which gives what uv runs the variables that uv goes without."""
     names = [name for name in ("SSL_CERT_DIR", *_TRIPWIRE.names) if name in call.env]
-    text = "".join(f"{name}='{call.env[name]}'\n" for name in names)
+    values = (re.sub(r'[\\"$]', r"\\\g<0>", call.env[name]) for name in names)
+    text = "".join(f'{name}="{value}"\n' for name, value in zip(names, values, strict=True))
     path = access.folder / "uv-env" / sha256(os.fsencode(text)).hexdigest()[:16]
     ours = str(generate(path, text)).replace(" ", "\\ ")
     own = words.values("--env-file") or [call.env.get("UV_ENV_FILE", "")]
