@@ -7,6 +7,8 @@ from keelmirror.ecosystems.cargo import CARGO
 from keelmirror.ecosystems.cargo.installers.arguments import ACCOUNTS, Arguments
 from keelmirror.ecosystems.cargo.installers.home import HOME, is_linked, linked_home
 from keelmirror.ecosystems.cargo.installers.wrapper import (
+    COMPILERS,
+    WRAPPED,
     cargo_above,
     with_wrapper,
     without_wrapper,
@@ -27,13 +29,17 @@ class CargoCli(Installer):
     ecosystem = "cargo"
     commands = ("cargo",)
     pauses = True
+    started_as = COMPILERS
     vetted_again = True  # by then it has also copied the crates of `file:` addresses
     own_variables = ("CARGO_HTTP_PROXY",)
     usual_caches = (".cargo/registry",)
 
     def is_running(self, call: Invocation) -> bool:
         """A compiler stands for a Cargo that meets neither the checkpoint nor keel's wrappers."""
-        return not is_linked(call.env) and cargo_above(call) is not None
+        return not (is_linked(call.env) or WRAPPED in call.env) and cargo_above(call) is not None
+
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        return self.is_running(call)
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {CACHE: cache}

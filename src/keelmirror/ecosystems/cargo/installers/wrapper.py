@@ -2,7 +2,7 @@
 
 Every build first asks rustc for its version, through the wrapper that a variable names. A script
 may replace that one, as for sccache, so the wrapper for workspace members is a second hook.
-`cargo clippy` replaces that too. Its compiler then waits at the leased file, as at its log.
+`cargo clippy` replaces that too. Its compiler is then paused as it starts.
 """
 
 import os
@@ -13,7 +13,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.ecosystems.installer import (
-    CHECKPOINT,
     KEPT,
     LAUNCHER,
     AgentAccess,
@@ -27,9 +26,9 @@ _WRAPPER = "CARGO_BUILD_RUSTC_WRAPPER"
 _FIRST = "RUSTC_WRAPPER"  # which counts before that one, even if it is empty
 _REMEMBERS = "CARGO_CACHE_RUSTC_INFO"  # or a warm target folder answers in rustc's place
 _SECOND = "CARGO_BUILD_RUSTC_WORKSPACE_WRAPPER"
-_LOG = "RUSTC_LOG_OUTPUT_TARGET"  # which a compiler opens as it starts, also if it logs nothing
-_WITHOUT_LOG = f'case "${_LOG}" in */{CHECKPOINT}) unset {_LOG}; esac\n'
-_COMPILERS = "rustc", "clippy-driver"
+WRAPPED = "KEEL_CARGO_WRAPPED"  # is set for a compiler that one of these hooks has started
+_MARKING = f"export {WRAPPED}=1\n"
+COMPILERS = "rustc", "clippy-driver"
 _NAME = "keel-rustc-wrapper"
 _SECOND_NAME = "keel-workspace-wrapper"
 _MEMBERS = "-members"  # after the name of a link: that to the user's wrapper for workspace members
@@ -62,19 +61,17 @@ exec "$@\""""
 def with_wrapper(env: Mapping[str, str], access: AgentAccess) -> Changes:
     ask = shlex.join([sys.executable, "-IS", str(LAUNCHER), "--cargo"])
     words = {"ask": ask, "first": _NAME, "second": _SECOND_NAME, "members": _MEMBERS}
-    path = script(access.folder / "cargo" / _NAME, env, _WITHOUT_LOG + _BODY.format(**words))
-    body = _WITHOUT_LOG + _SECOND_BODY.format(**words, indirect=INDIRECT)
+    path = script(access.folder / "cargo" / _NAME, env, _MARKING + _BODY.format(**words))
+    body = _MARKING + _SECOND_BODY.format(**words, indirect=INDIRECT)
     second = without_wrapper(env)[_SECOND] or script(path.with_name(_SECOND_NAME), env, body)
     kept = {name + KEPT: it for name, it in without_wrapper(env).items()}
     first = {_FIRST: str(path)} if _FIRST in env else {}
-    logs = "RUSTC_LOG" in env or not env.get(_LOG, CHECKPOINT).endswith(CHECKPOINT)
-    log = {_LOG: str(access.leased_log)} if access.leased_log and not logs else {}
-    return {_WRAPPER: str(path), _SECOND: str(second), _REMEMBERS: "0"} | first | log | kept
+    return {_WRAPPER: str(path), _SECOND: str(second), _REMEMBERS: "0"} | first | kept
 
 
 def cargo_above(call: Invocation) -> Invocation | None:
     """The Cargo that is asking a paused compiler for its version."""
-    at = call.parent if call.name in _COMPILERS and "-vV" in call.arguments else 0
+    at = call.parent if call.name in COMPILERS and "-vV" in call.arguments else 0
     with suppress(OSError):
         while at:
             process = Path("/proc", str(at))

@@ -137,14 +137,11 @@ def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Pat
         _link(cache.parents[1] / _OWNERS / home.name, own)
         _furnish(home, own)
     options, shared = env.get("GRADLE_OPTS", ""), env.get("JAVA_OPTS", "")
-    pausing = jvm.pausing(access, f"{jvm.with_options(shared, [])} {options}")
+    pausing = jvm.pausing(access, f"{shared} {options}")
     properties = jvm.properties(env, access, cache) | {_PROPERTY: str(home)} | pausing
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
-    # For a script that replaces Gradle's own variables. Other programs split this one at spaces.
-    again = [it for it in words[-1:] if pausing and it.startswith("-")]
     return {
         HOME: str(home),
-        "JAVA_OPTS": jvm.with_options(shared, again) if again else shared or None,
         "GRADLE_OPTS": jvm.with_options(options, words),
         REPOSITORIES: str(home / "keel-repositories"),
         "GRADLE_RO_DEP_CACHE": None,

@@ -62,14 +62,20 @@ class JvmPlan(Plan):
 
 
 class JvmInstaller(Installer):
-    """One that a script starts by its path meets the checkpoint, as a file of security settings."""
+    """One that a script starts by its path meets the checkpoint, as a file of security settings.
+    If the script has replaced the options that name it, the JVM is paused as it starts.
+    """
 
     ecosystem = "maven"
     pauses = True
+    started_as = ("java",)
     mark: str  # how an argument starts that its script gives to the JVM
 
     def is_running(self, call: Invocation) -> bool:
         return call.name == "java" and any(it.startswith(self.mark) for it in call.arguments)
+
+    def is_vetted_at_start(self, call: Invocation) -> bool:
+        return self.is_running(call) and not "".join(_security_files(call)).endswith(CHECKPOINT)
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {CACHE: cache}
@@ -84,11 +90,16 @@ def pausing(access: AgentAccess, own_options: str) -> dict[str, str]:
     return {_SECURITY: str(access.checkpoint / CHECKPOINT)}
 
 
+def _security_files(call: Invocation) -> list[str]:
+    """Java reads only the last."""
+    first, last = (call.env.get(it, "").split() for it in ("JAVA_TOOL_OPTIONS", LAST_OPTIONS))
+    words = *first, *call.arguments, *last
+    return [it.partition("=")[2] for it in words if it.startswith(f"-D{_SECURITY}=")]
+
+
 def own_security_settings(call: Invocation) -> bytes:
-    """Java reads only the last such file, and a start script names its own before JAVA_OPTS."""
-    words = *call.env.get("JAVA_TOOL_OPTIONS", "").split(), *call.arguments
-    named = (it.partition("=")[2] for it in words if it.startswith(f"-D{_SECURITY}="))
-    own = [it for it in named if not it.endswith(f"/{CHECKPOINT}")]
+    """Those that are named before the checkpoint, as by a start script."""
+    own = [it for it in _security_files(call) if not it.endswith(f"/{CHECKPOINT}")]
     if call.name == "java" and own:
         place = own[-1].removeprefix("=")
         path = unquote(urlsplit(place).path) if place.startswith("file:") else place

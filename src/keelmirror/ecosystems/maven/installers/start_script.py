@@ -1,4 +1,4 @@
-"""Vetting a Gradle whose caller has replaced every variable that leads its JVM to the checkpoint.
+"""Vetting a Gradle whose caller has replaced every variable that pauses its JVM.
 
 Java prints a line for each other variable that it takes options from. But Gradle's start script,
 which is also its wrapper's, runs `uname` before it starts Java. So that command has a shim.
@@ -23,7 +23,7 @@ from keelmirror.ecosystems.toolchain import HookQuestion
 
 QUESTION = "gradle-script"
 _SHIMS = "keel-shims"  # which are passed over in the search for a real program
-_BODY = """case "$JAVA_OPTS $GRADLE_OPTS" in */{checkpoint}*) ;; *)
+_BODY = """case "$GRADLE_OPTS" in */{checkpoint}*) ;; *)
   if tr '\\0' '\\n' 2>/dev/null </proc/$PPID/cmdline | grep -Eq '(^|/)gradlew?$'; then
     xargs -0 {ask} </proc/$PPID/cmdline >/dev/null || {{ kill -KILL $PPID; exit 1; }}
   fi
