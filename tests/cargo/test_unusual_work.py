@@ -30,6 +30,12 @@ def test_a_cargo_without_any_of_keels_wrappers_is_vetted(site, trial, name, comm
         shutil.rmtree(trial.project / "target", ignore_errors=True)
 
 
+def test_a_compiler_that_a_script_starts_shows_its_log(trial):
+    write(trial.project / "a.rs", "fn main() {}")
+    rustc = next(CARGO.parent.glob("env/bin/rustc"))
+    assert "INFO" in trial.run("sh", "-c", f"RUSTC_LOG=info {rustc} --emit=metadata a.rs").stderr
+
+
 def test_versions_that_differ_only_in_build_metadata_are_both_served(site, trial, name):
     old = site.index.add(name, "1.1.0+lib.7", line={"yanked": True})
     files = [old, site.index.add(name, "1.1.0", line={"yanked": True})]

@@ -231,6 +231,13 @@ def test_a_go_that_is_started_by_its_path_asks_about_private_modules(site):
     assert "its own GOPRIVATE" in run(f"GOPRIVATE={private} {command}", 1)
     assert "its own GOPRIVATE" in run(f"GONOPROXY={private} {command}", 3)
     assert not site.heard_of("hidden")
+    # Also where only a public module names it.
+    top = site.proxy.add(f"{HOST}/top", requires=[f"{hidden}@v1.0.0"]).replace("@", "/cmd/say@")
+    for name in ("GOPRIVATE", "GONOPROXY"):
+        script = f"GONOSUMDB=* {name}={private} {trial.folder}/bin/go run {top}"
+        result = trial.run("sh", "-c", script, code=None)
+        assert result.returncode and f"<{hidden} git>" not in result.output
+        assert REASON in result.output or "its own GOPRIVATE" in result.output
 
 
 @pytest.mark.parametrize("how", ["on the web", "on the web, and private", "in a folder"])

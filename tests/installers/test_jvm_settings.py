@@ -74,6 +74,22 @@ def test_a_gradle_whose_script_sets_all_its_variables_is_refused(trial):
     assert trial.run("sh", "-c", f"{own} uname -sr").stdout == trial.plain("uname", "-sr").stdout
 
 
+@pytest.mark.parametrize("java", ["portable", "the distribution's"])
+@pytest.mark.parametrize("installer", ["gradle", "mvn"])
+def test_a_jvm_whose_script_also_reorders_the_path_is_refused(trial, installer, java):
+    home = maven.java().resolve().parents[1] if java == "portable" else "/usr"
+    own = f"PATH=/usr/bin:$PATH JAVA_HOME={home} JAVA_OPTS=-Xmx99m GRADLE_OPTS= MAVEN_OPTS="
+    own += " MAVEN_DEBUG_OPTS= GRADLE_USER_HOME=$PWD/home"
+    start = f"{own} {maven.home(installer)}/bin/{installer}"
+    result = trial.run("sh", "-c", f"{start} --offline validate", code=3)
+    assert "past the shim" in result.stderr and not (trial.project / "home").exists()
+    trial.run("sh", "-c", f"{start} --version")
+
+
+def test_a_start_script_applies_its_defaults_for_an_empty_java_opts(trial):
+    assert trial.run("sh", "-c", 'echo "${JAVA_OPTS:--Xmx2g}"').stdout == "-Xmx2g\n"
+
+
 def test_gradle_finds_the_users_files_in_its_home_and_they_are_judged(trial):
     jar = maven.jar(trial.user / ".gradle/libs/own.jar", {"code": trial.name})
     write(trial.user / ".gradle/company.gradle", "println 'company rules'")

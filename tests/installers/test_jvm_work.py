@@ -132,17 +132,22 @@ def with_a_stopped_loser(trial):
     trial.cluster.revoke(f"{GROUP}:lib:1", f"{GROUP}:parent:1", reason=REASON)
 
 
-def test_maven_is_told_what_to_add_for_a_stopped_version_that_loses(trial):
+def test_maven_does_without_a_stopped_version_that_loses(trial):
     def build(*names, more="", code):
-        maven.maven_project(trial.project, needing("early:1", "lib:2", *names) + more, ["lib"])
+        maven.maven_project(trial.project, needing("early:1", *names) + more, ["lib"])
         return trial.run("mvn", "-B", "compiler:compile", code=code).stderr
 
     with_a_stopped_loser(trial)
+    build("lib:2", code=0)
     said = build(code=1)
     assert f"lib@1: revoked ({REASON}" in said
     rule = said.partition("next: add `")[2].partition("`")[0].replace("VERSION", "2")
     build(more=rule, code=0)
     assert f"parent@1: revoked ({REASON}" in build("child:1", more=rule, code=1)
+    trial.central.add("importer", "1", maven.managing(maven.importing("lib:1")))
+    assert f"lib@1: revoked ({REASON}" in build("importer:1", more=rule, code=1)
+    trial.central.add("all", "1", needing(element("dependency", "parent:1", "<type>pom</type>")))
+    assert f"parent@1: revoked ({REASON}" in build("all:1", more=rule, code=1)
 
 
 def test_gradle_does_without_a_stopped_version_that_loses(trial):

@@ -89,8 +89,8 @@ def test_metadata_of_snapshots_and_groups_is_upstreams_unless_it_is_stopped(site
     site.agent.revoke(f"{GROUP}:{name}:{builds[1]}")
     assert texts(parse_xml(site.get(path).body), ".//buildNumber") == ["1"]
     site.agent.revoke(f"{GROUP}:{name}:1-SNAPSHOT")
-    assert site.get(path).status == 403
-    assert site.get(f"{name}/1-SNAPSHOT/{name}-{builds[2]}.jar").status == 403
+    for build in builds:
+        assert site.get(f"{name}/1-SNAPSHOT/{name}-{build}.jar").status == 403
 
     plugins = "<metadata><plugins><plugin><prefix>p</prefix></plugin></plugins></metadata>"
     maven.write(site.central.at(f"{name}group") / "maven-metadata.xml", plugins)

@@ -5,6 +5,7 @@ import pytest
 from keelmirror.ecosystems.documents import parse_xml
 from keelmirror.ecosystems.maven.pom import texts
 from tests.support import maven
+from tests.support.cluster import eventually
 from tests.support.maven import GROUP, Repository
 
 pytestmark = pytest.mark.xdist_group("maven-pages")
@@ -142,3 +143,69 @@ def test_upstream_may_answer_403_for_what_nobody_asked_for(site, name):
     site.central.failing |= {f"{name}-1.{it}": 403 for it in ("module", "pom.sha1", "jar.sha1")}
     answers = (site.get(f"{name}/1/{name}-1.{it}") for it in ("pom", "jar", "module"))
     assert [it.status for it in answers] == [200, 200, 503]
+
+
+def test_upstream_may_answer_401_for_the_jar_of_a_pom_that_promises_none(site, name):
+    site.central.add(name, "1", AS_POM)
+    site.central.failing[f"{name}-1.jar"] = 401
+    assert site.get(f"{name}/1/{name}-1.pom").status == 200
+
+
+@pytest.mark.parametrize("trouble", ["outage", "stop"])
+def test_gradle_gets_no_pom_whose_optional_jar_cannot_be_had(site, name, trouble, tmp_path):
+    """It would go on without that jar."""
+    maven.jar(site.central.add(name, "1", AS_POM).with_suffix(".jar"), {"code": name})
+    site.central.add(name, "2", AS_POM)
+    for version in (1, 2):
+        file = f"pkg:maven/{GROUP}/{name}@{version}?file_name={name}-{version}.pom"
+        site.keel("fetch", "--to", tmp_path, file)
+    if trouble == "stop":
+        site.agent.revoke(f"pkg:maven/{GROUP}/{name}@1?file_name={name}-1.jar")
+    site.central.failing[name] = 503
+    paths = (f"/maven/org/example/{name}/{it}/{name}-{it}.pom" for it in (1, 2))
+    answers = [site.agent.get(it, User_Agent="Gradle/9").status for it in paths]
+    assert answers == [503 if trouble == "outage" else 403, 200]
+
+
+def test_an_optional_jar_is_admitted_with_its_pom(site, name):
+    maven.jar(site.central.add(name, "1", AS_POM).with_suffix(".jar"), {"code": name})
+    assert site.get(f"{name}/1/{name}-1.pom").status == 200
+    eventually(lambda: f"/org/example/{name}/1/{name}-1.jar" in site.central.downloads)
+
+
+def upstream_deploys(site, name, stamp, number):
+    pom = site.central.add(name, f"1-{stamp}-{number}")
+    newest = f"<timestamp>{stamp}</timestamp><buildNumber>{number}</buildNumber>"
+    page = f"<metadata><versioning><snapshot>{newest}</snapshot></versioning></metadata>"
+    maven.write(pom.with_name(PAGE), page)
+    return f"{name}/1-SNAPSHOT/{pom.stem}.jar"
+
+
+@pytest.mark.parametrize("known", [True, False])
+@pytest.mark.parametrize("stop", ["revoke", "hold"])
+def test_a_stopped_snapshot_spares_upstreams_later_builds(site, name, stop, known):
+    """The clock of the last bad deploy is ahead."""
+    stamps = "20240101.000000", "20240102.000000", "20990101.000000"
+    bad = [upstream_deploys(site, name, it, at) for at, it in enumerate(stamps, 1)]
+    assert not known or site.get(bad[0]).status == 200
+    site.keel(stop, "--yes", "--reason", "it is bad", f"{GROUP}:{name}:1-SNAPSHOT")
+    site.agent.catch_up()
+    assert [site.get(it).status for it in bad] == [403] * 3
+    fixed = upstream_deploys(site, name, "20990101.000001", 4)
+    eventually(lambda: said(site, f"{name}/1-SNAPSHOT", "buildNumber") == ["4"])
+    assert site.get(fixed).status == 200
+    if stop == "hold":
+        site.keel("release", f"{GROUP}:{name}:1-SNAPSHOT")
+        site.agent.catch_up()
+    assert [site.get(it).status for it in bad] == [200 if stop == "hold" else 403] * 3
+    site.central.failing[name] = 503
+    assert site.get(fixed).status == 200
+
+
+def test_a_snapshot_is_stopped_by_name_while_upstream_cannot_say_its_builds(site, name):
+    assert site.get(upstream_deploys(site, name, "20240101.000000", 1)).status == 200
+    unseen = upstream_deploys(site, name, "20990101.000000", 2)
+    site.central.failing[name] = 503
+    site.agent.revoke(f"{GROUP}:{name}:1-SNAPSHOT", code=None)
+    del site.central.failing[name]
+    assert site.get(unseen).status == 403

@@ -78,7 +78,7 @@ def revoke(
     timeout: float,
 ) -> None:
     """Revoke files for good, under every name that their bytes have."""
-    targets = with_builds(gather(texts, lists, ecosystem), timeout)
+    targets = with_builds(gather(texts, lists, ecosystem), timeout, stopping=True)
     for target in targets:
         if target.digest is None and target.version is None and not all_versions:
             raise UsageError(
@@ -126,7 +126,7 @@ def hold(
     A package URL without a version means the whole project, future releases too.
     """
     started = now()
-    targets = with_builds(gather(texts, lists, ecosystem), timeout)
+    targets = with_builds(gather(texts, lists, ecosystem), timeout, stopping=True)
     ops = [Stop("hold", str(target), reason) for target in targets]
     if dry_run:
         _preview(ops, "hold {}", dry_run, as_json, timeout)

@@ -1,6 +1,7 @@
 """Targets on the command line, and how the files that they name are shown."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,13 +11,14 @@ from keelmirror.cli.options import FILE
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.target_lists import read_line, read_targets
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import UsageError
-from keelmirror.verify.leaves import Entry, Leaf, Project
+from keelmirror.errors import KeelError, UsageError
+from keelmirror.verify.leaves import Entry, Project
 
 if TYPE_CHECKING:
     from keelmirror.client.client import Client
 
 SHOWN = 20
+_UPSTREAM_SECONDS = 10
 
 targets_argument = click.argument("texts", metavar="TARGET...", nargs=-1)
 from_option = click.option(
@@ -43,8 +45,11 @@ def gather(
     return list(dict.fromkeys(targets))
 
 
-def with_builds(targets: list[Target], timeout: float) -> list[Target]:
-    """A snapshot stands for its builds. It stays as well if it has files, or an upstream."""
+def with_builds(targets: list[Target], timeout: float, *, stopping: bool = False) -> list[Target]:
+    """A snapshot stands for its builds. It stays as well if it has files, or an upstream.
+
+    For `stopping`, an upstream's builds so far take its place, if upstream can say what they are.
+    """
     series = [
         it
         for it in targets
@@ -54,16 +59,42 @@ def with_builds(targets: list[Target], timeout: float) -> list[Target]:
         return targets
     from keelmirror.cli.connecting import run_with_client
 
-    async def look(client: "Client", _: Path) -> list[list[Leaf]]:
+    async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()
-        await client.refresh(current=True)
-        return await client.lookup([it.whole for it in series], from_upstream=False)
+        now = (await client.refresh(current=True)).dated / 1000
+        found, meant = await client.lookup([it.whole for it in series], from_upstream=False), {}
+        for target, leaves in zip(series, found, strict=True):
+            projects = [it.upstream for it in leaves if type(it) is Project]
+            own = [it for it in leaves if target.includes(it)]
+            builds, is_series = target.builds(leaves), ECOSYSTEMS[target.ecosystem].is_series
+            was_spared = not stopping and any(is_series(it.version or "") for it in builds)
+            rest = [target] * (bool(own) or (any(projects) and not was_spared))
+            if stopping and all(projects) and (so_far := await _builds_so_far(client, target, now)):
+                rest = [*so_far, *[target] * any(type(it) is Entry for it in own)]
+            meant[target] = [*builds, *rest] or [target]
+        return meant
 
-    meant = {}
-    for target, leaves in zip(series, run_with_client(look, timeout), strict=True):
-        stays = any(it.upstream if type(it) is Project else target.includes(it) for it in leaves)
-        meant[target] = [*target.builds(leaves), *[target] * stays] or [target]
+    meant = run_with_client(look, timeout)
     return list(dict.fromkeys(it for target in targets for it in meant.get(target, [target])))
+
+
+async def _builds_so_far(client: "Client", series: Target, now: float) -> list[Target]:
+    """A stop does not wait long for upstream. It has the newest build admitted, so that its bytes
+    are stopped too.
+    """
+    import asyncio
+
+    from keelmirror.wire.queries import UpstreamQuery
+
+    kind, builds = ECOSYSTEMS[series.ecosystem], list[Target]()
+    with suppress(KeelError, ValueError, TimeoutError):
+        async with asyncio.timeout(_UPSTREAM_SECONDS):
+            await client.upstream.learn([kind.name])
+            query = UpstreamQuery(kind.name, "metadata", [str(series)])
+            if page := await client.queries.ask(query, optional=True):
+                builds = kind.builds_so_far(series, page, now)
+                await client.allowed([it for it in builds if not kind.is_series(it.version or "")])
+    return builds
 
 
 def file_fields(entry: Entry) -> dict[str, object]:

@@ -121,6 +121,12 @@ class Ecosystem(ABC):
         """Whether it may have such builds. Stopping it then stops those too."""
         return False
 
+    def builds_so_far(self, series: "Target", page: bytes, now: float) -> "list[Target]":
+        """What to stop in place of an upstream's series, so that its later builds stay allowed.
+        `page` is upstream's answer to the query `metadata`. Nothing if only its name will do.
+        """
+        return []
+
     def is_exact(self, version: str) -> bool:
         """Whether it names one version, and is no tag or range."""
         return self.version_order(version) is not None

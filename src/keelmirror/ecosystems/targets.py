@@ -89,9 +89,12 @@ class Target(Question, frozen=True):
         return self.concerns(leaf) and not isinstance(leaf, wider)
 
     def builds(self, leaves: Sequence[Leaf]) -> "list[Target]":
-        """The releases among its project's leaves that are builds of this version."""
-        series, files = ecosystem(self.ecosystem).series, (it for it in leaves if type(it) is Entry)
-        ours = (it for it in files if self.whole.names(it) and series(it.version) == self.version)
+        """The releases among its project's leaves that are builds of this version, also those that
+        are only stopped by name. Of a project, the releases that have files.
+        """
+        series, whole = ecosystem(self.ecosystem).series, self.whole
+        found = (it for it in leaves if type(it) is Entry or (type(it) is Release and self.version))
+        ours = (it for it in found if whole.includes(it) and series(it.version) == self.version)
         return list(dict.fromkeys(Target.of(it).release for it in ours))
 
     def verdict(self, leaves: Sequence[Leaf]) -> Verdict:

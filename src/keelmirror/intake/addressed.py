@@ -16,7 +16,7 @@ from keelmirror.ecosystems.upstream import (
     pack_document,
 )
 from keelmirror.intake.registry import Registry
-from keelmirror.intake.web import Absent, Blocked, NotFound, Trouble, Web, shown
+from keelmirror.intake.web import Absent, Blocked, NotFound, Trouble, Unauthorized, Web, shown
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry, State
@@ -34,6 +34,9 @@ def _unless_absent(optional: bool) -> Iterator[None]:
         pass
     except Blocked as error:
         if not (optional and error.status == 403):
+            raise
+    except Unauthorized:
+        if not optional:
             raise
 
 

@@ -52,6 +52,10 @@ class Blocked(Trouble):
         self.status = status
 
 
+class Unauthorized(Trouble):
+    """A 401, which some repositories give for what they do not have."""
+
+
 class Absent(KeelError):
     """An upstream does not have something, or it is not to be taken from there."""
 
@@ -335,6 +339,8 @@ class Web:
             raise NotFound(response.url)
         if status in (403, 451):
             raise Blocked(f"HTTP {status}", status)
+        if status == 401:
+            raise Unauthorized("HTTP 401")
         delay = _retry_after(response.headers)
         if status == 429 or (status == 503 and delay is not None):
             seconds = 1 if delay is None else min(max(delay, 0.2), MAX_PAUSE_SECONDS)

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 _NAME = r"(?a)(?=.{3,400}\Z)[\w-]+(\.[\w-]+)*[/:][\w-][\w.+-]*"
 _VERSION = r"(?a)[\w+~-]([\w.+~!@=-]|(?<=\w) (?=\w)){0,127}"
 _BUILD = r"(.*-|)\d{8}\.\d{6}-\d+"
+SO_FAR = r"(.*-|)\d{8}\.\d{6}-0"  # stands for the builds until then: see snapshots.py
 MAX_PLACEHOLDER = 32 << 10  # a jar with only a manifest, a licence and its POM
 _NO_CODE = (".pom", ".module", ".asc", ".sigstore", ".sigstore.json", "-javadoc.jar")
 
@@ -55,7 +56,12 @@ class Maven(Ecosystem):
         return f"{build[1]}SNAPSHOT" if (build := re.fullmatch(_BUILD, version)) else None
 
     def is_series(self, version: str) -> bool:
-        return version.endswith("SNAPSHOT")
+        return version.endswith("SNAPSHOT") or bool(re.fullmatch(SO_FAR, version))
+
+    def builds_so_far(self, series: "Target", page: bytes, now: float) -> "list[Target]":
+        from keelmirror.ecosystems.maven.snapshots import so_far
+
+        return so_far(series, page, now)
 
     def version_order(self, version: str) -> Any | None:
         from keelmirror.ecosystems.maven.versions import order

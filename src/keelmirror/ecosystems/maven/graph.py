@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from weakref import WeakKeyDictionary
 
 from keelmirror.ecosystems.maven.paths import file_of
@@ -16,7 +17,7 @@ from keelmirror.ecosystems.maven.versions import order
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
 from keelmirror.errors import KeelError
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import Entry, State
 
 MAX_POMS = 20_000
 PATIENCE = 120.0
@@ -183,6 +184,17 @@ class _Walk:
                 await asyncio.sleep(0)  # an installer may be waiting for an answer
         for release in batch:
             self._poms[release].set_result(poms.get(release))
+        if jars := [file_of(at, "jar") for at, it in poms.items() if it.own.type == "pom"]:
+            await self._admit(jars)
+
+    async def _admit(self, jars: list[Target]) -> None:
+        """Those that intake has seen beside a POM that promises none. Gradle gets that POM only
+        with its jar, also while upstream is down.
+        """
+        with suppress(KeelError, OSError):
+            leaves = chain(*await self._agent.client.lookup(jars))
+            seen = (it for it in leaves if type(it) is Entry and it.state is State.SEEN)
+            await self._fetch([Target.of(it) for it in seen if not it.dropped])
 
     async def _fetch(self, files: Sequence[Target]) -> None:
         has_served = self._agent.caches["maven"].has_served

@@ -5,13 +5,22 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from aiohttp import web
 
 from keelmirror.ecosystems.locating import Locate, subject_of
-from keelmirror.ecosystems.maven import MAVEN, graph, named_files, set_aside
+from keelmirror.ecosystems.maven import (
+    MAVEN,
+    blocked,
+    graph,
+    named_files,
+    set_aside,
+    snapshots,
+    stopped_poms,
+)
 from keelmirror.ecosystems.maven.metadata import (
     MAX_METADATA,
     XML,
@@ -24,6 +33,7 @@ from keelmirror.ecosystems.maven.metadata import (
 )
 from keelmirror.ecosystems.maven.paths import (
     METADATA,
+    base_version,
     file_at,
     file_of,
     project_at,
@@ -31,6 +41,7 @@ from keelmirror.ecosystems.maven.paths import (
 )
 from keelmirror.ecosystems.maven.versions import order
 from keelmirror.ecosystems.maven.whole_releases import has_no_code, whole, without_pom
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.registry import (
     REVALIDATE,
     Exchange,
@@ -39,7 +50,7 @@ from keelmirror.ecosystems.registry import (
     json_answer,
 )
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refused
+from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 _CENTRAL = "maven2/"
@@ -53,32 +64,47 @@ async def _subject(exchange: Exchange, locate: Locate) -> Target:
 
 async def serve_file(exchange: Exchange) -> web.StreamResponse:
     file = await _subject(exchange, file_at)
-    if snapshot := MAVEN.series(file.version or ""):
-        await _require_clear(exchange, Target("maven", file.project, snapshot))
+    if MAVEN.is_series(series := base_version(file.version or "")):
+        await _require_clear_build(exchange, file, Target("maven", file.project, series))
     if algorithm := exchange.parts["checksum"]:
         return _checksum(await exchange.checksum(file, algorithm))
     gradle = exchange.request.headers.get("User-Agent", "").startswith("Gradle/")
     if is_pom := str(file.filename).endswith(".pom"):
         exchange.in_background(partial(graph.follow, file.release, gradle))
     try:
+        await _require_unblocked(exchange, file)
         response = await exchange.serve_file([file])
     except Refused as error:
         if error.cause is Cause.UNLISTED and (refusal := set_aside.REFUSALS.get(file)):
             raise Refused([refusal]) from None
         if error.cause is Cause.UNAVAILABLE and await _is_needless(exchange, file):
             raise Problem(404, f"{file.release} has only a POM") from None
-        if error.cause is Cause.REVOKED and is_pom and not gradle:
-            step = _way_round(file)
-            raise Refused(
-                it._replace(next_step=step) if it.state in ("revoked", "held") else it
-                for it in error.refusals
-            ) from None
+        if error.cause is Cause.REVOKED and not gradle:
+            raise await stopped_poms.refusal_of(exchange, file, error.refusals) from None
         raise
     if isinstance(response, web.Response) and response.status == 200:
         _add_checksum(response)
         if is_pom and not gradle and isinstance(pom := response.body, bytes):
             await _require_clear_files(exchange, pom)
+    if is_pom and gradle:
+        await _require_optional_jar(exchange, file_of(file, "jar"))
     return response
+
+
+async def _require_optional_jar(exchange: Exchange, jar: Target) -> None:
+    """Gradle takes a jar that the POM does not promise, and goes on without it after any error.
+    So it gets that POM only if the jar can be had.
+    """
+    lacking = {it.position: it.cause for it in await exchange.verdicts([jar, jar.release])}
+    # A release is unlisted while intake has seen one of its files, and not admitted it.
+    may_exist = 0 in lacking and (1 in lacking or lacking[0] is Cause.REVOKED)
+    if may_exist and await has_no_code(exchange, jar.release):
+        try:
+            await exchange.require(jar)
+        except Refused as error:
+            is_needless = error.cause is Cause.UNAVAILABLE and await _is_needless(exchange, jar)
+            if not (is_needless or error.cause is Cause.UNLISTED):
+                raise
 
 
 async def _is_needless(exchange: Exchange, file: Target) -> bool:
@@ -95,33 +121,37 @@ async def _is_needless(exchange: Exchange, file: Target) -> bool:
 async def _require_clear_files(exchange: Exchange, pom: bytes) -> None:
     if not named_files.may_name_files(pom):
         return
-    for path, pins, way_out in await named_files.named_by(pom, exchange.content):
-        targets = [Target(digest=it) for pin in pins for it in pin.digests]
-        if stops := await exchange.stops([*(it.release for it in pins if it.release), *targets]):
-            raise Refused(
-                it._replace(reason=f"{it.reason}; it is in {path}", next_step=way_out)
-                for it in stops
-            )
+    for holding in await named_files.named_by(pom, exchange.content):
+        stops = await _stops_of(exchange, holding)
+        if stops and not (stopped_poms.is_vetted_maven(exchange) and blocked.add_for_all(holding)):
+            raise Refused(stops)
 
 
-def _way_round(pom: Target) -> str:
-    """Maven also needs the POMs of versions that lose, and asks for them as for a BOM's."""
-    group, _, name = pom.project.partition("/")
-    names = f"<groupId>{group}</groupId><artifactId>{name}</artifactId>"
-    rule = (
-        f"<dependencies><dependency>{names}<version>VERSION</version></dependency></dependencies>"
-    )
-    return (
-        f"add `<dependencyManagement>{rule}</dependencyManagement>` to pom.xml with a good VERSION,"
-        " even if you already depend on one. If it is a parent or a BOM, or a plug-in needs it,"
-        " change the version of what names it"
-    )
+async def _require_unblocked(exchange: Exchange, file: Target) -> None:
+    """Maven asks here too, and can say only that a folder is in its way."""
+    for holding in blocked.in_place_of(file) if stopped_poms.is_vetted_maven(exchange) else ():
+        if stops := await _stops_of(exchange, holding):
+            raise Refused(stops)
+
+
+async def _stops_of(exchange: Exchange, holding: Holding) -> list[Refusal]:
+    path, pins, way_out = holding
+    targets = [Target(digest=it) for pin in pins for it in pin.digests]
+    stops = await exchange.stops([*(it.release for it in pins if it.release), *targets])
+    return [it._replace(reason=f"{it.reason}; it is in {path}", next_step=way_out) for it in stops]
 
 
 async def _require_clear(exchange: Exchange, snapshot: Target) -> None:
-    """A stop of an upstream's snapshot also covers the builds that the catalog has yet to see."""
     if stops := await exchange.stops([snapshot]):
         raise Refused(stops)
+
+
+async def _require_clear_build(exchange: Exchange, file: Target, snapshot: Target) -> None:
+    """A stop of an upstream's snapshot also covers the builds that the catalog has yet to see."""
+    await _require_clear(exchange, snapshot)
+    known = await exchange.builds(snapshot)
+    if stops := await exchange.stops(snapshots.standing_for(file, known)):
+        raise Refused([stops[0]._replace(package=str(file.release))])
 
 
 def _add_checksum(response: web.Response) -> None:
@@ -203,7 +233,7 @@ async def _snapshot(exchange: Exchange, snapshot: Target) -> bytes | None:
     await _require_clear(exchange, snapshot)
     known, said, trouble = [], None, None
     with suppress(Refused):  # asking upstream will say why
-        known = await exchange.builds(snapshot)
+        known = [*filterfalse(snapshots.stands_for_others, await exchange.builds(snapshot))]
     try:
         if said := await exchange.ask_upstream("metadata", [snapshot], optional=bool(known)):
             named = [Target("maven", snapshot.project, it) for it in builds_in(snapshot, said)]

@@ -2,17 +2,19 @@
 
 Maven also keeps what it installs, and what it copies from `file:` repositories. They are renamed
 and not erased, since a hold may end, and since they show why Maven now lacks them. A POM that
-names a stopped local file is set aside too, so that Maven asks for it and is refused.
+names a stopped local file, which cannot be blocked, is set aside too, so that Maven asks for it and
+is refused.
 """
 
 import asyncio
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from keelmirror.ecosystems.maven import named_files
+from keelmirror.ecosystems.maven import blocked, named_files, stopped_poms
 from keelmirror.ecosystems.maven.holdings import local_file, repository_files
 from keelmirror.ecosystems.maven.installers.jvm import REPOSITORY
 from keelmirror.ecosystems.maven.paths import path_of
@@ -33,12 +35,15 @@ def _names_files(pom: Path) -> bool:
 
 def arrived(cache: Path, has_served: Callable[[Target], bool], since: float) -> list[Holding]:
     """What Maven has copied into its repository by itself, after that time."""
-    found = []
+    found, served = [], []
     for path, file, installed in repository_files(cache / REPOSITORY):
         with suppress(FileNotFoundError):  # it was just taken out
-            is_ours = installed or _MARK in path.name or has_served(file)
-            if not is_ours and path.stat().st_ctime >= since:
-                found.append(local_file(path, file))
+            if not (installed or _MARK in path.name) and path.stat().st_ctime >= since:
+                if has_served(file):
+                    served.append(file)
+                else:
+                    found.append(local_file(path, file))
+    stopped_poms.require_none_used(served, since)
     return found
 
 
@@ -62,11 +67,17 @@ async def review(agent: AgentServices) -> None:
         return await asyncio.to_thread(read_bytes, root / path_of(pom))
 
     files, refusals = await asyncio.to_thread(suspects), {}
+    blocks, absent = await asyncio.to_thread(_records, root)
+    await stopped_poms.forget_absences(agent, root, absent)
     named = {at: await named_files.named_by(pom, read) for at, pom in naming.items()}
     holdings = [*(it for _, it in files), *(it for each in named.values() for it in each)]
+    holdings += (it for _, it in blocked.needed())
     stopped = await agent.stopped(holdings) if holdings else {}
-    for file, (path, pins, _) in files:
-        pins += tuple(pin for it in named.get(path, ()) for pin in it.pins)
+    blocked.lift(blocks, {pin for it in holdings for pin in it.pins}, stopped)
+    # A stopped copy goes first, since it has the place of a block.
+    for file, (path, pins, _) in sorted(files, key=lambda it: it[1].path in named):
+        found = (it for it in named.get(path, ()) if not stopped.keys().isdisjoint(it.pins))
+        pins += tuple(pin for it in found if not blocked.add_for_all(it) for pin in it.pins)
         usual = path.with_name(file.filename or "")
         if refusal := next(filter(None, map(stopped.get, pins)), None):
             refusals[file] = refusal
@@ -75,6 +86,16 @@ async def review(agent: AgentServices) -> None:
             _move(path, usual)
     REFUSALS.clear()
     REFUSALS.update(refusals)
+
+
+def _records(root: Path) -> tuple[list[Path], list[Path]]:
+    """The blocks, and Maven's records of the POMs that it did not get."""
+    blocks, absent = [], list[Path]()
+    for folder, _, names in os.walk(root):
+        if blocked.MARK in names:
+            blocks.append(Path(folder))
+        absent += (Path(folder, it) for it in names if it.endswith(f".pom{blocked.FAILED}"))
+    return blocks, absent
 
 
 def _move(path: Path, to: Path) -> None:

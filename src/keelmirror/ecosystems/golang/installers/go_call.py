@@ -88,9 +88,7 @@ class GoCall:
         """Whether the checkpoint can have it ask the agent about private modules."""
         settings = self._settings
         is_open = settings.reads_checkpoint and not settings.env.get("GONOPROXY")
-        return bool(is_open and settings.routing.direct) and (
-            self._is_routed or self._chooses_private
-        )
+        return bool(is_open and settings.routing.direct) and (self._is_routed or self._chooses)
 
     @property
     def _is_routed(self) -> bool:
@@ -102,14 +100,6 @@ class GoCall:
         """Whether it may choose versions. `go list -m` alone names only the main module."""
         is_main = self._words == ["list"] and "m" in self._flags
         return (self._resolves or self._flag("mod") == "mod") and not is_main
-
-    @property
-    def _chooses_private(self) -> bool:
-        named = [it.partition("@")[0] for it in self._words if "@" in it]
-        private = any(matches(self._settings.routing.direct, it) for it in named)
-        with suppress(Unreadable):  # the plan says what is wrong with it
-            return self._chooses and (private or not named or self._project is not None)
-        return True
 
     @property
     def sources(self) -> list[str]:
@@ -223,4 +213,4 @@ class GoCall:
         direct = settings.routing.direct
         if not direct or settings.get("GONOPROXY") == NONE or self._lifts_exemptions:
             return None
-        return "GOPRIVATE or GONOPROXY" if self._chooses_private else None
+        return "GOPRIVATE or GONOPROXY"

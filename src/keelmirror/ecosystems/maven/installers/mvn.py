@@ -12,7 +12,7 @@ from keelmirror.ecosystems.installer import (
     Invocation,
     Plan,
 )
-from keelmirror.ecosystems.maven import MAVEN
+from keelmirror.ecosystems.maven import MAVEN, blocked
 from keelmirror.ecosystems.maven.installers import jvm
 
 if TYPE_CHECKING:
@@ -43,9 +43,12 @@ class Mvn(jvm.JvmInstaller):
         for file in files:
             group, _, artifact = file.project.partition("/")
             folder = cache / jvm.REPOSITORY / group.replace(".", "/") / artifact
-            yield folder / (MAVEN.series(file.version) or file.version)
+            yield from blocked.without_blocks(folder / (MAVEN.series(file.version) or file.version))
             lists = [*folder.glob("maven-metadata-*"), folder / "resolver-status.properties"]
             yield from (it for it in lists if it.name != "maven-metadata-local.xml")
+
+    def furnish(self, cache: Path) -> None:
+        blocked.restore(cache / jvm.REPOSITORY)
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return _options(env, access, jvm.properties(env, access, Path(env[jvm.CACHE])) | _RESOLVER)
@@ -62,12 +65,11 @@ class Mvn(jvm.JvmInstaller):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.mvn_build import plan
-        from keelmirror.ecosystems.maven.set_aside import arrived
 
         properties = jvm.properties(call.env, access, cache) | _RESOLVER
         env = _options(call.env, access, properties)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
-        return plan(call, access, properties, env).watching(cache, arrived)
+        return plan(call, access, properties, env)
 
 
 def _options(env: Mapping[str, str], access: AgentAccess, properties: dict[str, str]) -> Changes:

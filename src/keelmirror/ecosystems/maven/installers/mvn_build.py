@@ -10,7 +10,7 @@ from xml.etree.ElementTree import Element, tostring
 
 from keelmirror.ecosystems.documents import parse_xml
 from keelmirror.ecosystems.installer import AgentAccess, Changes, Invocation, generate
-from keelmirror.ecosystems.maven import named_files
+from keelmirror.ecosystems.maven import blocked, named_files
 from keelmirror.ecosystems.maven.graph import Wanted
 from keelmirror.ecosystems.maven.holdings import local_files, local_repository
 from keelmirror.ecosystems.maven.installers import jvm, wrappers
@@ -23,6 +23,7 @@ from keelmirror.ecosystems.maven.projects import (
     system_files,
     varies,
 )
+from keelmirror.ecosystems.maven.set_aside import arrived
 from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes, read_text
 
 _SETTINGS = ("-s", "--settings"), ("-gs", "--global-settings")
@@ -30,6 +31,7 @@ _WRAPPED = "org.apache.maven.wrapper.MavenWrapperMain"
 _MAIN_CLASSES = "org.codehaus.plexus.classworlds.launcher.Launcher", _WRAPPED
 _EMPTY = read_pom(b"<project/>")
 _WRAPPER = ".mvn/wrapper/maven-wrapper.properties"
+_PAST_THE_REPOSITORY = re.compile("purge-local-repository|localRepositoryDirectory")
 _START_UP = "/usr/local/etc/mavenrc", "/etc/mavenrc"
 # Maven's script would read these files after keel has set MAVEN_OPTS, which they may replace.
 _AFTER_START_UP = """ours=$1; shift; set -a
@@ -138,6 +140,11 @@ class Build:
         yield from local_files(files)
         yield from self._distribution()
 
+    def keeps_its_repository(self) -> bool:
+        """The dependency plug-in can empty the local one, or copy through another."""
+        poms = (tostring(it.document, "unicode") for each in self._models for it in each.chain)
+        return not any(map(_PAST_THE_REPOSITORY.search, (*self._words, *poms)))
+
     def _distribution(self) -> Iterator[Holding]:
         call = self._call
         if call.name == "mvnw":
@@ -190,6 +197,10 @@ def plan(
     named_files.GIVEN.append(build.given | places)
     wanted = Wanted(projects=list(build.projects.values()))
     result = jvm.JvmPlan(wanted, env=env, arguments=arguments, check=list(build.holdings()))
+    repository = Path(properties["maven.repo.local"])
+    blocks = blocked.Blocks(repository if build.keeps_its_repository() else None)
+    result.mend = lambda it, _: blocks.add(it)
+    result.watching(repository.parent, lambda *given: [*blocks.end(given[2]), *arrived(*given)])
     scripts = filter(os.path.isfile, (*_START_UP, f"{call.env.get('HOME')}/.mavenrc"))
     if not call.env.get("MAVEN_SKIP_RC") and (found := list(scripts)):
         start = ["-c", _AFTER_START_UP, "sh", env["MAVEN_OPTS"] or "", *found, "--"]

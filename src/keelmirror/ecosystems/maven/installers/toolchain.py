@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from pathlib import Path
 
 from keelmirror.ecosystems.installer import Invocation, Plan
 from keelmirror.ecosystems.maven.installers import gradle_cache, start_script
@@ -41,6 +42,8 @@ class MavenToolchain(Toolchain):
             return {}
         if question.words[0].startswith("cache:"):
             return {"route": route_to(question.words[0].removeprefix("cache:"), question.env)}
+        if question.words[0].startswith("flat:"):
+            return {"stopped": await _stopped_in(agent, question.words[0].removeprefix("flat:"))}
         holdings, optional, wanted = await asyncio.to_thread(read_question, question)
         if wanted:
             agent.in_background(self.prefetch(agent, JvmPlan(wanted)))
@@ -58,3 +61,12 @@ class MavenToolchain(Toolchain):
         await review(agent)
         await gradle_cache.review(agent)
         await version_lists.review(agent)
+
+
+async def _stopped_in(agent: AgentServices, folder: str) -> list[str]:
+    from keelmirror.ecosystems.maven.holdings import local_files
+
+    files = await asyncio.to_thread(local_files, [Path(folder)])
+    await agent.client.refresh()
+    stopped = await agent.stopped(files)
+    return sorted(str(it.path) for it in files if not stopped.keys().isdisjoint(it.pins))
