@@ -36,6 +36,40 @@ def test_a_compiler_that_a_script_starts_shows_its_log(trial):
     assert "INFO" in trial.run("sh", "-c", f"RUSTC_LOG=info {rustc} --emit=metadata a.rs").stderr
 
 
+def test_a_cargo_with_its_own_home_vendors_no_stopped_crate(site, trial, name):
+    site.index.add(name)
+    cargo.project(trial.project, {name: "1"})
+    write(trial.project / "home/config.toml", (trial.user / ".cargo/config.toml").read_text())
+    script = f"CARGO_HOME=$PWD/home {CARGO} vendor --respect-source-config"
+    trial.run("sh", "-c", script)
+    shutil.rmtree(vendored := trial.project / "vendor")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    assert REASON in trial.run("sh", "-c", script, code=3).output and not vendored.exists()
+
+
+def test_a_program_and_a_plugin_get_their_own_arguments(trial):
+    cargo.project(trial.project, {})
+    say = 'print!("{}", std::env::args().skip(1).collect::<Vec<_>>().join(" "))'
+    write(trial.project / "src/main.rs", f"fn main() {{ {say} }}")
+    write(trial.project / ".cargo/config.toml", '[alias]\ntask = "run -q --"')
+    write(trial.dist / "cargo-say", '#!/bin/sh\nshift; printf %s "$*"')
+    env, words = {"PATH": f"{trial.env['PATH']}:{trial.dist}"}, "x --offline --frozen --config a"
+    for command in ("run -q", "--offline r -q --bin app", "task", "say"):
+        assert trial.run("cargo", *command.split(), *words.split(), env=env).stdout == words
+
+
+@pytest.mark.parametrize("own", [None, "[env]\nOWN = 'a'\n", "[build]\nrustflags = []\n"])
+def test_cargo_reads_the_settings_that_a_script_writes_to_its_home(trial, own):
+    (settings := trial.user / ".cargo/config.toml").unlink()
+    if own:
+        write(settings, own)
+    cargo.project(project := trial.user / "project", {})
+    write(project / "src/main.rs", 'fn main() { print!(env!("WRITTEN")) }')
+    script = """printf '[env.WRITTEN]\nvalue = "yes"' >> $CARGO_HOME/config.toml; cargo run -q"""
+    assert trial.run("sh", "-ec", script, cwd=project).stdout == "yes"
+    assert own or "WRITTEN" in settings.read_text()
+
+
 def test_versions_that_differ_only_in_build_metadata_are_both_served(site, trial, name):
     old = site.index.add(name, "1.1.0+lib.7", line={"yanked": True})
     files = [old, site.index.add(name, "1.1.0", line={"yanked": True})]

@@ -266,6 +266,8 @@ class Web:
                 await asyncio.sleep(0.05 * 2**failures)
             except Blocked as error:
                 raise Blocked(f"{shown(url)}: {error}", error.status) from None
+            except Unauthorized as error:
+                raise Unauthorized(f"{shown(url)}: {error}") from None
             except Trouble as error:
                 raise Trouble(f"{shown(url)}: {error}") from None
 

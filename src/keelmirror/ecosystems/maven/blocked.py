@@ -34,7 +34,9 @@ class Blocks:
         self.files[folder := self._repository / path_of(file)] = holding
         if not _make(folder):
             del self.files[folder]
-        return folder in self.files
+            return False
+        Path(f"{folder}{FAILED}").unlink(missing_ok=True)  # so that it asks the agent again
+        return True
 
     def end(self, since: float) -> list[Holding]:
         """Gives those that Maven has tried without asking the agent, which would have said why."""
@@ -81,10 +83,10 @@ def in_place_of(file: Target) -> list[Holding]:
     return [it for _, it in needed() if _file_in(it) == file]
 
 
-def restore(repository: Path) -> None:
-    """Once the cache has been emptied."""
+def restore(cache: Path) -> None:
+    """Once it has been emptied."""
     for folder, _ in needed():
-        if folder.is_relative_to(repository):
+        if folder.is_relative_to(cache):
             _make(folder)
 
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from keelmirror.ecosystems.maven import blocked, named_files, stopped_poms
 from keelmirror.ecosystems.maven.holdings import local_file, repository_files
-from keelmirror.ecosystems.maven.installers.jvm import REPOSITORY
+from keelmirror.ecosystems.maven.installers import local_repositories
 from keelmirror.ecosystems.maven.paths import path_of
 from keelmirror.ecosystems.pins import Holding, by_identity, read_bytes
 from keelmirror.ecosystems.targets import Target
@@ -33,10 +33,10 @@ def _names_files(pom: Path) -> bool:
     return named_files.may_name_files(read_bytes(pom))
 
 
-def arrived(cache: Path, has_served: Callable[[Target], bool], since: float) -> list[Holding]:
+def arrived(root: Path, has_served: Callable[[Target], bool], since: float) -> list[Holding]:
     """What Maven has copied into its repository by itself, after that time."""
     found, served = [], []
-    for path, file, installed in repository_files(cache / REPOSITORY):
+    for path, file, installed in repository_files(root):
         with suppress(FileNotFoundError):  # it was just taken out
             if not (installed or _MARK in path.name) and path.stat().st_ctime >= since:
                 if has_served(file):
@@ -49,8 +49,16 @@ def arrived(cache: Path, has_served: Callable[[Target], bool], since: float) -> 
 
 async def review(agent: AgentServices) -> None:
     """Set aside those that are stopped, and put back those that no longer are."""
-    cache = agent.caches["maven"]
-    root, naming = cache.folder / REPOSITORY, dict[Path, bytes]()
+    folder, refusals = agent.caches["maven"].folder, dict[Target, Refusal]()
+    await asyncio.to_thread(local_repositories.erase_abandoned, folder)
+    for root in local_repositories.all_in(folder):
+        refusals |= await _review(agent, root)
+    REFUSALS.clear()
+    REFUSALS.update(refusals)
+
+
+async def _review(agent: AgentServices, root: Path) -> dict[Target, Refusal]:
+    cache, naming = agent.caches["maven"], dict[Path, bytes]()
 
     def suspects() -> list[tuple[Target, Holding]]:
         found = []
@@ -84,8 +92,7 @@ async def review(agent: AgentServices) -> None:
             _move(path, usual.with_stem(usual.stem + _MARK))
         elif not usual.exists():
             _move(path, usual)
-    REFUSALS.clear()
-    REFUSALS.update(refusals)
+    return refusals
 
 
 def _records(root: Path) -> tuple[list[Path], list[Path]]:

@@ -8,7 +8,7 @@ _VALUED = (
     *("--config", "--color", "--explain", "-C", "-Z", "--manifest-path", "--path", "--root"),
     *("--version", "--vers", "--index", "--registry", "--git", "--branch", "--tag", "--rev"),
     *("--bin", "--example", "--features", "-F", "--target", "--target-dir", "--profile"),
-    *("--jobs", "-j", "--package", "-p", "--sync", "-s", "--message-format"),
+    *("--jobs", "-j", "--package", "-p", "--sync", "-s", "--message-format", "--lockfile-path"),
 )
 ACCOUNTS = ("login", "logout", "owner", "search", "yank", "uninstall", "config")
 _IDLE = (
@@ -19,9 +19,11 @@ _IDLE = (
 
 class Arguments(Words):
     def __init__(self, arguments: Sequence[str]) -> None:
-        super().__init__(arguments, _VALUED)
-        self.all = arguments
-        plain = self.plain[1:] if arguments[:1] and arguments[0].startswith("+") else self.plain
+        toolchain = int(bool(arguments) and arguments[0].startswith("+"))
+        runs = Words(arguments, _VALUED).plain[toolchain:][:1] in (["run"], ["r"])
+        # The next plain word begins the program's own arguments.
+        super().__init__(arguments, _VALUED, stop_at=toolchain + 2 if runs else None)
+        self.all, plain = arguments, self.plain[toolchain:]
         self.command, *self.operands = plain or [""]
 
     @property

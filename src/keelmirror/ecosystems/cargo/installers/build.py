@@ -151,7 +151,7 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         }
         if build.installs_program and not settings.get("install", "root"):
             result.env["CARGO_INSTALL_ROOT"] = call.env.get("CARGO_INSTALL_ROOT", str(home))
-        result.arguments = _arguments(given, access)
+        result.arguments = _arguments(given, words, access)
         if result.settled and result.prefetch:
             result.folders = _folders(result.check[0].path, settings) if build.is_replaced else {}
             result.follow = result.wait_for_cache if result.folders else None
@@ -258,8 +258,12 @@ def _variables(call: Invocation, settings: CargoSettings, access: AgentAccess) -
     return changes
 
 
-def _arguments(words: Arguments, access: AgentAccess) -> list[str]:
-    result, options = list(words.all), words.all[: words.end]
+def _arguments(words: Arguments, expanded: Arguments, access: AgentAccess) -> list[str]:
+    """Those of a plug-in, and of a program that an alias runs, stay as they are."""
+    end = min(words.end, len(words.all) - len(expanded.all[expanded.end :]))
+    if expanded.command not in _BUILT_IN and words.command in words.all:
+        end = words.all.index(words.command)
+    result, options = list(words.all), words.all[: max(end, 0)]
     if ours := [at for at, it in enumerate(options) if it.partition("=")[0] == "--config"]:
         after = ours[-1] + (2 if options[ours[-1]] == "--config" else 1)
         result[after:after] = ["--config", f"http.proxy={json.dumps(access.url)}"]

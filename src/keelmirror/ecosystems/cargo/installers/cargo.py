@@ -29,7 +29,7 @@ class CargoCli(Installer):
     ecosystem = "cargo"
     commands = ("cargo",)
     pauses = True
-    started_as = COMPILERS
+    started_as = ("cargo", *COMPILERS)
     vetted_again = True  # by then it has also copied the crates of `file:` addresses
     own_variables = ("CARGO_HTTP_PROXY",)
     usual_caches = (".cargo/registry",)
@@ -39,7 +39,7 @@ class CargoCli(Installer):
         return not (is_linked(call.env) or WRAPPED in call.env) and cargo_above(call) is not None
 
     def is_vetted_at_start(self, call: Invocation) -> bool:
-        return self.is_running(call)
+        return self.is_running(call) or _vendors_from_own_home(call)
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {CACHE: cache}
@@ -86,6 +86,12 @@ class CargoCli(Installer):
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.cargo.installers.build import in_own_home, plan
 
-        if cargo := cargo_above(call):
+        if cargo := call if _vendors_from_own_home(call) else cargo_above(call):
             return Plan(check=in_own_home(cargo))
         return plan(call, access, cache)
+
+
+def _vendors_from_own_home(call: Invocation) -> bool:
+    """That takes crates, and starts no compiler."""
+    is_own = call.paused and call.name == "cargo" and not is_linked(call.env)
+    return is_own and Arguments(call.arguments).command == "vendor"

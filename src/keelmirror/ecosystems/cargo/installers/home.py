@@ -6,6 +6,7 @@ it has resolved and before it builds, to the checkpoint. So it is vetted however
 
 import os
 import re
+import shutil
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import lru_cache
@@ -36,6 +37,8 @@ def linked_home(
 ) -> str:
     """Cargo will look for settings from the folder `start` upwards."""
     own = own_home(env, cwd)
+    if is_linked(env) and _keeps_written_settings(Path(env[HOME]), own):
+        return env[HOME]
     stamps: list[int] = []
     with suppress(OSError):
         stamps += [own.stat().st_mtime_ns]
@@ -44,6 +47,19 @@ def linked_home(
     if not os.path.isdir(home := _make(own, is_above, cache, access.checkpoint, *stamps)):
         home = _make.__wrapped__(own, is_above, cache, access.checkpoint)
     return home
+
+
+def _keeps_written_settings(home: Path, own: Path) -> bool:
+    """A script may write them into keel's home. They move to the user's, where they would have
+    gone without keel, unless that has some. Then the newer count.
+    """
+    with suppress(OSError):
+        if (written := _config_in(home)) and not written.is_symlink():
+            if users := _config_in(own):
+                return written.stat().st_mtime_ns >= users.stat().st_mtime_ns
+            own.mkdir(parents=True, exist_ok=True)
+            shutil.move(written, own)
+    return False
 
 
 def lost_settings(env: Mapping[str, str], cwd: Path, start: Path) -> Path | None:

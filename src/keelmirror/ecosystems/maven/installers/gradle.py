@@ -6,7 +6,7 @@ import os
 import re
 import shlex
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -20,7 +20,12 @@ from keelmirror.ecosystems.installer import (
     authority,
     own_value,
 )
-from keelmirror.ecosystems.maven.installers import gradle_cache, jvm, start_script
+from keelmirror.ecosystems.maven.installers import (
+    gradle_cache,
+    jvm,
+    local_repositories,
+    start_script,
+)
 from keelmirror.ecosystems.maven.installers.gradle_cache import HOMES
 
 HOME = "GRADLE_USER_HOME"
@@ -56,7 +61,9 @@ class Gradle(jvm.JvmInstaller):
     def furnish(self, cache: Path) -> None:
         _furnish(cache / f"{HOMES}plain", None)
         for link in (cache.parents[1] / _OWNERS).glob("*"):
-            _furnish(cache / link.name, link.readlink()) if link.exists() else link.unlink()
+            with suppress(FileNotFoundError):  # another command was quicker
+                own = link.readlink()
+                _furnish(cache / link.name, own) if os.path.isdir(own.parent) else link.unlink()
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         settings = _settings(env, access, Path(env[jvm.CACHE]), _own_home(env))
@@ -89,6 +96,8 @@ class Gradle(jvm.JvmInstaller):
         check, wanted = read_build(start, relocks)
         if wrapper := _wrapped_project(call):
             check += distribution(wrapper / "gradle/wrapper/gradle-wrapper.properties")
+        if call.paused:  # its script may have written settings since
+            self.furnish(cache)
         env = {} if call.paused else _settings(call.env, access, cache, own)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
         # Nothing counts before this home, and no other script runs before this one.
@@ -131,14 +140,12 @@ def _own_home(env: Mapping[str, str]) -> Path:
 
 
 def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Path) -> Changes:
-    home = cache / f"{HOMES}plain"
-    if os.path.isdir(own) and _kept_in(own):
-        home = cache / f"{HOMES}{sha256(bytes(own)).hexdigest()[:16]}"
-        _link(cache.parents[1] / _OWNERS / home.name, own)
-        _furnish(home, own)
+    home = _home_for(own, cache)
     options, shared = env.get("GRADLE_OPTS", ""), env.get("JAVA_OPTS", "")
     pausing = jvm.pausing(access, f"{shared} {options}")
-    properties = jvm.properties(env, access, cache) | {_PROPERTY: str(home)} | pausing
+    named = jvm.own_repository(env, "JAVA_OPTS", "GRADLE_OPTS")
+    repository = local_repositories.in_place_of(cache, named)
+    properties = jvm.properties(env, access, repository) | {_PROPERTY: str(home)} | pausing
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
     return {
         HOME: str(home),
@@ -147,6 +154,17 @@ def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Pat
         "GRADLE_RO_DEP_CACHE": None,
         "KEEL_LAUNCHER": str(LAUNCHER),
     }
+
+
+def _home_for(own: Path, cache: Path) -> Path:
+    """Also for one that is empty or missing, since a script may yet put settings there."""
+    home = cache / f"{HOMES}{sha256(bytes(own)).hexdigest()[:16]}"
+    if os.path.isdir(own.parent):
+        with nullcontext() if _kept_in(own) else suppress(OSError):  # a full disk
+            _link(cache.parents[1] / _OWNERS / home.name, own)
+            _furnish(home, own)
+            return home
+    return cache / f"{HOMES}plain"
 
 
 def _kept_in(own: Path) -> list[Path]:

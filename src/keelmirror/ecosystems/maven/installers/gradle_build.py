@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 from urllib.request import proxy_bypass_environment  # type: ignore[attr-defined]
@@ -17,7 +18,7 @@ from keelmirror.ecosystems.maven.holdings import (
     local_repository,
     repository_files,
 )
-from keelmirror.ecosystems.maven.installers import gradle, jvm
+from keelmirror.ecosystems.maven.installers import gradle, jvm, local_repositories
 from keelmirror.ecosystems.maven.lockfiles import VERIFICATION, read_lockfile, verified_in
 from keelmirror.ecosystems.maven.paths import base_version
 from keelmirror.ecosystems.maven.pom import Dependency
@@ -91,16 +92,16 @@ def read_question(question: HookQuestion) -> tuple[list[Holding], Files, Wanted 
     Each word is a kind, a colon, and a path or an address.
     """
     holdings, optional, wanted = list[Holding](), Files(), None
-    vetted = Path(question.env[jvm.CACHE], jvm.REPOSITORY).resolve()
+    is_vetted = partial(local_repositories.is_vetted, Path(question.env[jvm.CACHE]))
     for kind, _, place in (it.partition(":") for it in question.words):
         if kind == "build":
             lockfiles, wanted = read_build(Path(place))
             holdings += lockfiles
         elif kind == "url":
             _note(Path(question.env[gradle.REPOSITORIES]), place)
-        elif kind == "repository" and Path(place).resolve() != vetted:
+        elif kind == "repository" and not is_vetted(Path(place)):
             holdings += local_repository(Path(place))
-        elif kind == "filtered" and Path(place).resolve() != vetted:
+        elif kind == "filtered" and not is_vetted(Path(place)):
             files = [(file, local_file(at, file)) for at, file, _ in repository_files(Path(place))]
             borrowed = _borrowed(it.path for _, it in files)
             holdings += (it for _, it in files if it.path.name in borrowed)

@@ -19,7 +19,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
     unsafe,
 )
-from keelmirror.ecosystems.maven.installers import trust_store
+from keelmirror.ecosystems.maven.installers import local_repositories, trust_store
 from keelmirror.ecosystems.pins import Holding, Unreadable, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices
@@ -29,11 +29,11 @@ if TYPE_CHECKING:
     from keelmirror.ecosystems.maven.graph import Wanted
 
 CACHE = "KEEL_JVM_CACHE"
-REPOSITORY = "repository"  # Maven's local one, in that folder
 LAST_OPTIONS = "_JAVA_OPTIONS"  # which count after those of the command line
 _START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
 _SECURITY = "java.security.properties"
 STORE = "javax.net.ssl.trustStore"
+_VALUE = r"""(?:"([^"]*)|'([^']*)|([^\s"']*))"""
 _CLOCK_TICK = 0.02  # by which the times of files lag
 
 Unserved = Callable[[Path, Callable[[Target], bool], float], list[Holding]]
@@ -113,7 +113,17 @@ def past_the_shim(installer: str, setting: str) -> Refused:
     return unsafe(f"this {installer}", why, "put `keel run --` in front of it")
 
 
-def properties(env: Mapping[str, str], access: AgentAccess, cache: Path) -> dict[str, str]:
+def own_repository(env: Mapping[str, str], *variables: str, stated: str = "") -> Path | None:
+    """The local repository that the user has `stated` or has in these, unless it is the usual."""
+    names = "JAVA_TOOL_OPTIONS", *variables, LAST_OPTIONS
+    options = " ".join(with_options(env.get(it, ""), []) for it in names)
+    found = re.findall(rf"-D{local_repositories.PROPERTY}={_VALUE}", options)
+    named = stated or "".join(found[-1] if found else ())
+    path = Path(env.get("PWD", "/"), named)
+    return path if named and path != user_home(env, options) / ".m2/repository" else None
+
+
+def properties(env: Mapping[str, str], access: AgentAccess, repository: Path) -> dict[str, str]:
     host, _, port = access.url.removeprefix("http://").partition(":")
     return {
         **{f"{scheme}.proxyHost": host for scheme in ("http", "https")},
@@ -122,7 +132,7 @@ def properties(env: Mapping[str, str], access: AgentAccess, cache: Path) -> dict
         STORE: trust_store.joined(Path(env["SSL_CERT_FILE"]), *_own_store(env), access.ca.parent),
         f"{STORE}Type": "JKS",
         f"{STORE}Password": trust_store.PASSWORD,
-        "maven.repo.local": str(cache / REPOSITORY),
+        local_repositories.PROPERTY: str(repository),
     }
 
 
@@ -130,7 +140,7 @@ def _own_store(env: Mapping[str, str]) -> tuple[Path | None, str]:
     """The one that Java would trust without keel, and its password."""
     names = "JAVA_TOOL_OPTIONS", "JAVA_OPTS", "MAVEN_OPTS", "GRADLE_OPTS"
     options = " ".join(with_options(env.get(it, ""), []) for it in names)
-    found = re.findall(rf"""-D{STORE}(Password)?=(?:"([^"]*)|'([^']*)|([^\s"']*))""", options)
+    found = re.findall(rf"-D{STORE}(Password)?={_VALUE}", options)
     stated = {name: "".join(value) for name, *value in found}
     paths = [Path(env.get("PWD", "/"), stated[""])] if stated.get("") else []
     if not paths and (java := shutil.which("java", path=_java_path(env))):

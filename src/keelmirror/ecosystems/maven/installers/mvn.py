@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import product
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,7 +14,7 @@ from keelmirror.ecosystems.installer import (
     Plan,
 )
 from keelmirror.ecosystems.maven import MAVEN, blocked
-from keelmirror.ecosystems.maven.installers import jvm
+from keelmirror.ecosystems.maven.installers import jvm, local_repositories
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.maven.installers.mvn_build import Build
@@ -40,18 +41,20 @@ class Mvn(jvm.JvmInstaller):
 
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
         """With the project's list of versions, which would choose the same one again."""
-        for file in files:
+        for repository, file in product(local_repositories.all_in(cache), files):
             group, _, artifact = file.project.partition("/")
-            folder = cache / jvm.REPOSITORY / group.replace(".", "/") / artifact
+            folder = repository / group.replace(".", "/") / artifact
             yield from blocked.without_blocks(folder / (MAVEN.series(file.version) or file.version))
             lists = [*folder.glob("maven-metadata-*"), folder / "resolver-status.properties"]
             yield from (it for it in lists if it.name != "maven-metadata-local.xml")
 
     def furnish(self, cache: Path) -> None:
-        blocked.restore(cache / jvm.REPOSITORY)
+        blocked.restore(cache)
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
-        return _options(env, access, jvm.properties(env, access, Path(env[jvm.CACHE])) | _RESOLVER)
+        named = jvm.own_repository(env, "MAVEN_OPTS")
+        repository = local_repositories.in_place_of(Path(env[jvm.CACHE]), named)
+        return _options(env, access, jvm.properties(env, access, repository) | _RESOLVER)
 
     def installs(self, call: Invocation) -> bool:
         return {"-v", "--version", "-version", "-h", "--help"}.isdisjoint(call.arguments)
@@ -66,10 +69,11 @@ class Mvn(jvm.JvmInstaller):
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.ecosystems.maven.installers.mvn_build import plan
 
-        properties = jvm.properties(call.env, access, cache) | _RESOLVER
+        repository = (build := _build(call)).local_repository(cache)
+        properties = jvm.properties(call.env, access, repository) | _RESOLVER
         env = _options(call.env, access, properties)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
-        return plan(call, access, properties, env)
+        return plan(call, build, access, properties, env)
 
 
 def _options(env: Mapping[str, str], access: AgentAccess, properties: dict[str, str]) -> Changes:

@@ -13,7 +13,7 @@ from keelmirror.ecosystems.installer import AgentAccess, Changes, Invocation, ge
 from keelmirror.ecosystems.maven import blocked, named_files
 from keelmirror.ecosystems.maven.graph import Wanted
 from keelmirror.ecosystems.maven.holdings import local_files, local_repository
-from keelmirror.ecosystems.maven.installers import jvm, wrappers
+from keelmirror.ecosystems.maven.installers import jvm, local_repositories, wrappers
 from keelmirror.ecosystems.maven.pom import Model, properties_in, read_pom, texts
 from keelmirror.ecosystems.maven.projects import (
     REPOSITORIES,
@@ -140,6 +140,18 @@ class Build:
         yield from local_files(files)
         yield from self._distribution()
 
+    def local_repository(self, cache: Path) -> Path:
+        """The vetted one that stands for the user's. A paused call has one already."""
+        call, name = self._call, local_repositories.PROPERTY
+        stated = Model([_EMPTY], self.given).expand(self.defined.get(name, ""))
+        named = jvm.own_repository({**call.env, "PWD": str(call.cwd)}, "MAVEN_OPTS", stated=stated)
+        repository = local_repositories.in_place_of(cache, named)
+        if call.paused and (given := Path(self.given.get(name, ""))).name != repository.name:
+            return cache / given.name if local_repositories.is_vetted(cache, given) else repository
+        if named and not local_repositories.is_vetted(cache, named):
+            local_repositories.begin(repository, named)
+        return repository
+
     def keeps_its_repository(self) -> bool:
         """The dependency plug-in can empty the local one, or copy through another."""
         poms = (tostring(it.document, "unicode") for each in self._models for it in each.chain)
@@ -170,9 +182,9 @@ def _definitions(words: list[str]) -> Iterator[tuple[str, str]]:
 
 
 def plan(
-    call: Invocation, access: AgentAccess, properties: Mapping[str, str], env: Changes
+    call: Invocation, build: Build, access: AgentAccess, properties: Mapping[str, str], env: Changes
 ) -> jvm.JvmPlan:
-    build, arguments = Build(call), list(call.arguments)
+    arguments = list(call.arguments)
     for option, settings in build.settings.items():
         if copy := _without_proxies(settings, access):
             if call.paused:
@@ -197,10 +209,10 @@ def plan(
     named_files.GIVEN.append(build.given | places)
     wanted = Wanted(projects=list(build.projects.values()))
     result = jvm.JvmPlan(wanted, env=env, arguments=arguments, check=list(build.holdings()))
-    repository = Path(properties["maven.repo.local"])
+    repository = Path(properties[local_repositories.PROPERTY])
     blocks = blocked.Blocks(repository if build.keeps_its_repository() else None)
     result.mend = lambda it, _: blocks.add(it)
-    result.watching(repository.parent, lambda *given: [*blocks.end(given[2]), *arrived(*given)])
+    result.watching(repository, lambda *given: [*blocks.end(given[2]), *arrived(*given)])
     scripts = filter(os.path.isfile, (*_START_UP, f"{call.env.get('HOME')}/.mavenrc"))
     if not call.env.get("MAVEN_SKIP_RC") and (found := list(scripts)):
         start = ["-c", _AFTER_START_UP, "sh", env["MAVEN_OPTS"] or "", *found, "--"]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.installer import EVICTED
 from keelmirror.ecosystems.listing import offered
-from keelmirror.ecosystems.maven.installers import gradle_cache, jvm
+from keelmirror.ecosystems.maven.installers import gradle_cache, local_repositories
 from keelmirror.ecosystems.maven.metadata import read_metadata
 from keelmirror.ecosystems.maven.paths import METADATA, release_of
 from keelmirror.ecosystems.maven.pom import texts
@@ -28,7 +28,7 @@ def _listed_in(path: Path) -> tuple[Target, ...]:
 
 def _lists(cache: Path) -> Iterator[tuple[Path, tuple[Target, ...]]]:
     gradles = cache.glob(f"{gradle_cache.HOMES}*/caches/modules-*/resources-*/*/*/{METADATA}")
-    for path in (*gradles, *cache.glob(f"{jvm.REPOSITORY}/**/maven-metadata-*.xml")):
+    for path in (*gradles, *cache.glob(f"{local_repositories.USUAL}*/**/maven-metadata-*.xml")):
         with suppress(*READ_ERRORS):  # its installer says what is wrong with it
             if path.name != "maven-metadata-local.xml" and (releases := _listed_in(path)):
                 yield path, releases

@@ -1,0 +1,76 @@
+"""Maven and Gradle in the scripts of CI jobs, which name repositories and write settings."""
+
+import shutil
+
+import pytest
+
+from tests.support import maven
+from tests.support.cluster import running_cluster
+from tests.support.maven import GROUP, Repository, needing, write
+from tests.support.paths import REASON, Trial
+from tests.support.tools import GRADLE, MVN
+
+pytestmark = pytest.mark.xdist_group("jvm-jobs")
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with Repository(tmp_path_factory.mktemp("central")).with_plugins().served() as central:
+        options = {"mirrors": 1, "workers": 1, "upstream": f"maven={central.url}"}
+        with running_cluster(tmp_path_factory.mktemp("keel"), **options) as cluster:
+            yield cluster, central
+
+
+@pytest.fixture
+def trial(site, tmp_path):
+    trial = Trial(site[0], tmp_path / "machine", "maven")
+    trial.central = site[1]
+    with trial.stack:
+        maven.equip(trial, trial.central.url)
+        maven.maven_project(trial.project, "")
+        yield trial
+
+
+def installing(trial, name):
+    """Maven's words for installing lib 1-SNAPSHOT with a class of this name."""
+    jar = maven.jar(trial.dist / f"{name}.jar", {f"lib/{name}.class": maven.class_file(name)})
+    names = f"-DgroupId={GROUP} -DartifactId=lib -Dversion=1-SNAPSHOT -Dpackaging=jar"
+    return f"-B install:install-file -Dfile={jar} {names}"
+
+
+@pytest.mark.parametrize("named_in", ["an argument", "MAVEN_OPTS"])
+def test_jobs_with_a_repository_each_do_not_share_what_they_install(trial, named_in):
+    def mvn(job, words, code=0):
+        option = f"-Dmaven.repo.local={trial.dist / job}"
+        if named_in == "an argument":
+            return trial.run("mvn", option, *words.split(), code=code)
+        env = {"MAVEN_OPTS": f"{trial.env['MAVEN_OPTS']} {option}"}
+        return trial.run("sh", "-c", f"{MVN} {words}", env=env, code=code)
+
+    for job in ("first", "second"):
+        mvn(job, installing(trial, job))
+    trial.central.add(trial.name)
+    maven.maven_project(trial.project, needing("lib:1-SNAPSHOT", f"{trial.name}:1.0.0"), ["first"])
+    mvn("first", "-B compiler:compile")
+    maven.maven_project(trial.project, needing(f"{trial.name}top:1.0.0"))
+    trial.central.add(f"{trial.name}top", more=needing(f"{trial.name}:1.0.0"))
+    trial.cluster.revoke(f"{GROUP}:{trial.name}:1.0.0", reason=REASON)
+    assert REASON in mvn("first", "-B compiler:compile", code=1).output
+    shutil.rmtree(trial.dist / "first")
+    maven.maven_project(trial.project, needing("lib:1-SNAPSHOT"))
+    assert "lib:jar:1-SNAPSHOT" in mvn("first", "-B compiler:compile", code=1).output
+
+
+def test_a_gradle_whose_script_replaces_its_options_finds_what_maven_has_installed(trial):
+    maven.gradle_project(trial.project, [f"'{GROUP}:lib:1-SNAPSHOT'"], "mavenLocal()")
+    script = f"mvn {installing(trial, 'own')}; GRADLE_OPTS= {GRADLE} gather"
+    trial.run("sh", "-ec", script)
+    assert [it.name for it in trial.project.glob("out/*")] == ["lib-1-SNAPSHOT.jar"]
+
+
+def test_gradle_reads_the_settings_that_its_script_has_just_written(trial):
+    maven.gradle_project(trial.project, [], "", "println flavour")
+    (trial.user / ".gradle").rename(kept := trial.dist / "kept")
+    write(kept / "init.d/own.gradle", "allprojects { ext.flavour = central }")
+    script = f"mv {kept} {trial.user}/.gradle; {GRADLE} -q gather"
+    assert trial.central.url in trial.run("sh", "-ec", script).stdout
