@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.installers.test_lost_variables import held
 from tests.support import cargo
 from tests.support.cargo import write
 from tests.support.paths import REASON
@@ -45,6 +46,16 @@ def test_a_cargo_with_its_own_home_vendors_no_stopped_crate(site, trial, name):
     shutil.rmtree(vendored := trial.project / "vendor")
     site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
     assert REASON in trial.run("sh", "-c", script, code=3).output and not vendored.exists()
+
+
+def test_a_cargo_without_keels_variables_is_refused_for_its_lockfile(site, trial, name):
+    site.index.add(name)
+    cargo.project(trial.project, {name: "1"})
+    trial.run("cargo", "generate-lockfile")
+    site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
+    program, manifest = next(CARGO.parent.glob("env/bin/cargo")), trial.project / "Cargo.toml"
+    command = program, "check", "--offline", "--manifest-path", manifest
+    assert REASON in held(trial, "cleared", *command, code=3).stderr
 
 
 def test_a_program_and_a_plugin_get_their_own_arguments(trial):

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.serialization import pkcs12
 
 from keelmirror.ecosystems.installer import AgentAccess
 from keelmirror.ecosystems.maven.installers import jvm
+from tests.installers.test_lost_variables import held
 from tests.support import maven
 from tests.support.cluster import run, running_cluster
 from tests.support.maven import GROUP, Repository, needing, write
@@ -74,16 +75,27 @@ def test_a_gradle_whose_script_sets_all_its_variables_is_refused(trial):
     assert trial.run("sh", "-c", f"{own} uname -sr").stdout == trial.plain("uname", "-sr").stdout
 
 
-@pytest.mark.parametrize("java", ["portable", "the distribution's"])
 @pytest.mark.parametrize("installer", ["gradle", "mvn"])
-def test_a_jvm_whose_script_also_reorders_the_path_is_refused(trial, installer, java):
-    home = maven.java().resolve().parents[1] if java == "portable" else "/usr"
+def test_a_jvm_whose_script_also_reorders_the_path_is_refused(trial, installer):
+    home = maven.java().resolve().parents[1]
     own = f"PATH=/usr/bin:$PATH JAVA_HOME={home} JAVA_OPTS=-Xmx99m GRADLE_OPTS= MAVEN_OPTS="
     own += " MAVEN_DEBUG_OPTS= GRADLE_USER_HOME=$PWD/home"
     start = f"{own} {maven.home(installer)}/bin/{installer}"
     result = trial.run("sh", "-c", f"{start} --offline validate", code=3)
     assert "past the shim" in result.stderr and not (trial.project / "home").exists()
     trial.run("sh", "-c", f"{start} --version")
+
+
+@pytest.mark.parametrize("how", ["replaced", "cleared"])
+def test_a_gradle_that_has_lost_the_leased_library_is_noticed(trial, how):
+    trial.central.add(trial.name)
+    trial.keel("fetch", "--to", trial.dist, release := f"{GROUP}:{trial.name}:1.0.0")
+    trial.cluster.revoke(release, reason=REASON)
+    write(trial.project / "gradle.lockfile", f"{release}=runtimeClasspath\n")
+    (main,) = maven.home("gradle").glob("lib/gradle-gradle-cli-main-*.jar")
+    start = maven.java(), "-Dorg.gradle.appname=gradle", "-jar", main, "-g", trial.dist
+    said = held(trial, how, *start, "-p", trial.project, "--offline", code=3).stderr
+    assert ("its own home" if how == "replaced" else REASON) in said
 
 
 def test_a_start_script_applies_its_defaults_for_an_empty_java_opts(trial):

@@ -71,11 +71,9 @@ async def serve(
         bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
         leased = bundle.folder and bundle.folder / CHECKPOINT
         start = in_library_path(folder.run / AT_START)
-        log = Checkpoint(folder.run / "checkpoint-log", b"")
-        emptied = log.folder and log.folder / CHECKPOINT
         wants = Checkpoint(folder.run / "checkpoint-list", _NOT_VETTED, replaces=True)
         listed = wants.folder and wants.folder / CHECKPOINT
-        leases = checkpoint.folder, leased, emptied, start.folder, listed
+        leases = checkpoint.folder, leased, start.folder, listed
         access = AgentAccess(agent.url, public, folder.run, *leases)
         talks = Conversations(agent, access, guard, services.switch)
         stack.push_async_callback(talks.vetter.close)
@@ -91,7 +89,6 @@ async def serve(
                 guard.watch(lambda: services.current),
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
-                log.serve(talks.paused),
                 wants.serve(talks.paused_at_list),
                 start.serve(talks.paused_at_start, talks.any_to_vet_at_start),
             ]

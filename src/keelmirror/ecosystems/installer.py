@@ -69,7 +69,6 @@ class AgentAccess(NamedTuple):
     # The same as one file, for settings that replace all that a program trusts. Its reader finds
     # its own certificates there too.
     leased_bundle: Path | None = None
-    leased_log: Path | None = None  # the same for a program that empties the file as it opens it
     at_start: Path | None = None  # for LD_LIBRARY_PATH: it pauses programs before their code runs
     # A list of requirements, for a `hooked` installer that has no hook. Unless that is vetted, it
     # finds an invalid line there.

@@ -26,7 +26,8 @@ _SPARES = 3
 _BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
 # The portable builds of Node and Bun load it. Where it is part of the C library, little else does.
 _LIBRARY = "libdl.so.2"
-_OF_DISTRIBUTIONS = "libuv.so.1"  # which their builds of Node load
+_CXX = "libstdc++.so.6"
+_OF_DISTRIBUTIONS = "libuv.so.1", _CXX  # which their builds of Node, and of Java and rustc, load
 # The header of a 32-bit library for no processor. A loader passes over it, as over any other's.
 _FOREIGN_LIBRARY = b"\x7fELF\1\1\1".ljust(16, b"\0") + struct.pack("<HHI16xHH8x", 3, 0, 1, 52, 32)
 _EVENTS: WeakSet[asyncio.Event] = WeakSet()  # of all checkpoints, since they share one signal
@@ -139,13 +140,15 @@ class Checkpoint:
 
 def in_library_path(folder: Path) -> Checkpoint:
     """For LD_LIBRARY_PATH. The dynamic loader waits there, and then takes the system's library."""
-    with suppress(OSError):
-        ctypes.CDLL(_LIBRARY)  # or a later import could leave the agent waiting for itself
-    checkpoint = Checkpoint(folder, _FOREIGN_LIBRARY.ljust(1024, b"\0"), _LIBRARY)
-    (link := folder / _OF_DISTRIBUTIONS).unlink(missing_ok=True)
-    if platform.libc_ver()[0] == "glibc":  # musl would fail on it, and never looks for the other
+    for name in (_LIBRARY, _CXX):
         with suppress(OSError):
-            link.symlink_to(_LIBRARY)
+            ctypes.CDLL(name)  # or a later import could leave the agent waiting for itself
+    checkpoint = Checkpoint(folder, _FOREIGN_LIBRARY.ljust(1024, b"\0"), _LIBRARY)
+    for link in map(folder.joinpath, _OF_DISTRIBUTIONS):
+        link.unlink(missing_ok=True)
+        if platform.libc_ver()[0] == "glibc":  # musl would fail on it, and never wants the other
+            with suppress(OSError):
+                link.symlink_to(_LIBRARY)
     return checkpoint
 
 

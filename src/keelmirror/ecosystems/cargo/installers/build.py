@@ -114,6 +114,8 @@ def plan(call: Invocation, access: AgentAccess, cache: Path) -> Plan:
     build = _Build(call, cache)
     given, words, settings, home = build.given, build.words, build.settings, build.home
     result = _for_project(words, build.cwd)
+    if call.cleared:
+        return Plan(check=result.check)
     # If it resolves after all, the checkpoint judges the lockfile that it has then written.
     is_settled = result.settled and bool(access.checkpoint)
     is_locked = words.has("--locked", "--frozen") or call.paused or is_settled

@@ -30,6 +30,7 @@ class CargoCli(Installer):
     commands = ("cargo",)
     pauses = True
     started_as = ("cargo", *COMPILERS)
+    watched_as = ("cargo",)
     vetted_again = True  # by then it has also copied the crates of `file:` addresses
     own_variables = ("CARGO_HTTP_PROXY",)
     usual_caches = (".cargo/registry",)

@@ -68,7 +68,7 @@ class JvmInstaller(Installer):
 
     ecosystem = "maven"
     pauses = True
-    started_as = ("java",)
+    started_as = watched_as = ("java",)
     mark: str  # how an argument starts that its script gives to the JVM
 
     def is_running(self, call: Invocation) -> bool:

@@ -148,14 +148,15 @@ class Build:
         repository = local_repositories.in_place_of(cache, named)
         if call.paused and (given := Path(self.given.get(name, ""))).name != repository.name:
             return cache / given.name if local_repositories.is_vetted(cache, given) else repository
-        if named and not local_repositories.is_vetted(cache, named):
+        if named and not (call.cleared or local_repositories.is_vetted(cache, named)):
             local_repositories.begin(repository, named)
         return repository
 
     def keeps_its_repository(self) -> bool:
         """The dependency plug-in can empty the local one, or copy through another."""
         poms = (tostring(it.document, "unicode") for each in self._models for it in each.chain)
-        return not any(map(_PAST_THE_REPOSITORY.search, (*self._words, *poms)))
+        leaves_it = any(map(_PAST_THE_REPOSITORY.search, (*self._words, *poms)))
+        return not (self._call.cleared or leaves_it)
 
     def _distribution(self) -> Iterator[Holding]:
         call = self._call
