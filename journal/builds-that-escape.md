@@ -127,3 +127,34 @@ maven-java-opts-drop-script-defaults, which so stays open: no value is empty for
 
 It is opened with `O_TRUNC`, so it has a leased file of its own: at the shared one it would erase the settings that a Go is about to read.
 Keel's wrappers unset it, so that only a compiler outside them waits. It also covers a script that replaces both wrappers by itself.
+
+## Java and rustc wait at the leased library
+
+The hooks in `JAVA_OPTS` and `RUSTC_LOG_OUTPUT_TARGET` each changed what other programs do, and a script that put `/usr/bin` first and
+set Gradle's three variables met no hook at all. Meanwhile Bun and npm had got a leased library in `LD_LIBRARY_PATH`. `LD_DEBUG=libs`
+showed what each program looks for there:
+
+| Program | Looks for, besides libc and libm |
+|---|---|
+| conda-forge's Java 21 | `libdl.so.2`, `libpthread.so.0`, `librt.so.1` |
+| Debian's Java 17 | `libz.so.1`, `libstdc++.so.6`, `libgcc_s.so.1` |
+| Cargo, rustc and clippy-driver 1.96 | `libdl.so.2` and others |
+
+With `libdl.so.2` alone the leak stayed, since `/usr/bin` first also chooses Debian's Java. `libz.so.1` was rejected because git, curl and the
+assembler load it, so `libstdc++.so.6` is leased too. Every C++ program below `keel run` now waits for the agent as it starts. Both old hooks are
+deleted. The suite has only the portable Java; Debian's was run by the bug's script.
+
+- Gained as well: a Maven whose script replaces both its variables is refused, and so is `cargo vendor` from a job's own home, which starts no compiler.
+- Lost: a script that replaces `LD_LIBRARY_PATH` outright, or a musl system, no longer has these two hooks. Gradle keeps the shim of `uname`,
+  and the launcher's search among its descendants now includes Java and Cargo. Clippy with its own home, wrapper and library path has none.
+- A distribution's Cargo was not run. It may load neither library, and then its `cargo vendor` is not seen.
+
+**A Go with its own `GOPRIVATE`** was led to the agent only if its command line named a private module, or it had a project. But a public
+module can require a private one. Any such Go that chooses versions is now led there. With its own `GONOPROXY`, which the checkpoint cannot
+override, it is refused, also for a public module that needs nothing private.
+
+**Two paths of the matrix pass by refusing:** a Maven or Gradle that a script starts by its path with its own cache. A paused JVM has read its
+options, so its cache cannot be moved. Judging that cache where it lies would mean erasing from the user's folder or refusing for unused files,
+and Gradle's init script would have to be written into it. They stay refused, and the refusal names the way that works.
+
+The init script's fallback for an older agent had already been deleted.

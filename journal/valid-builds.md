@@ -56,9 +56,9 @@ Not changed:
 - A Go by its path with its own `GOPRIVATE` tried to get a revoked private module from its repository, for `go install PUBLIC@VERSION` of a
   module that requires it. No repository answered in that trial.
 
-## What stays open
+## What stayed open at first
 
-None of these was tried in code.
+None of these was tried in code. [The next entry](unused-stops-in-maven.md) fixes all three.
 
 - **maven-losing-pom-fails-build.** Maven asks in the same way for a loser's POM, a parent and a BOM, and the last two are the payload.
   Lending every POM breaks P1. A made-up POM without dependencies would fail as a parent, but import as an empty BOM with exit 0, and

@@ -55,7 +55,21 @@ def test_a_cargo_without_keels_variables_is_refused_for_its_lockfile(site, trial
     site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
     program, manifest = next(CARGO.parent.glob("env/bin/cargo")), trial.project / "Cargo.toml"
     command = program, "check", "--offline", "--manifest-path", manifest
-    assert REASON in held(trial, "cleared", *command, code=3).stderr
+    result = held(trial, "cleared", *command, code=None)
+    assert "ended -9" in result.stdout and REASON in result.stderr
+
+
+@pytest.mark.parametrize("source", ["a folder", "a registry"])
+def test_a_first_install_is_recorded_in_the_users_home(site, trial, name, source):
+    cargo.project(trial.project, {})
+    site.index.add(name, files={"src/main.rs": "fn main() {}"})
+    settings = (trial.user / ".cargo/config.toml").rename(trial.dist / "config.toml")
+    shutil.rmtree(trial.user / ".cargo")
+    what = "--path ." if source == "a folder" else f"{name}@1.0.0"
+    trial.run("sh", "-c", f"{CARGO} install -q --debug --config {settings} {what}")
+    assert ("app" if source == "a folder" else name) in (
+        trial.user / ".cargo/.crates.toml"
+    ).read_text()
 
 
 def test_a_program_and_a_plugin_get_their_own_arguments(trial):

@@ -74,3 +74,16 @@ def test_gradle_reads_the_settings_that_its_script_has_just_written(trial):
     write(kept / "init.d/own.gradle", "allprojects { ext.flavour = central }")
     script = f"mv {kept} {trial.user}/.gradle; {GRADLE} -q gather"
     assert trial.central.url in trial.run("sh", "-ec", script).stdout
+
+
+def test_a_proxy_that_is_switched_off_refuses_no_maven(trial):
+    proxy = "<proxies><proxy><active>false</active><host>127.0.0.1</host></proxy></proxies>"
+    write(trial.user / ".m2/settings.xml", f"<settings>{proxy}</settings>")
+    trial.run("sh", "-c", f"{MVN} -B validate")
+
+
+def test_with_a_space_in_keels_home_maven_must_be_started_by_name(trial):
+    """Its script splits options at spaces, so only a shim can give it the vetted repository."""
+    trial.env["KEEL_HOME"] = str(trial.folder / "My Service")
+    trial.run("mvn", "-B", "validate")
+    assert "past the shim" in trial.run("sh", "-c", f"{MVN} -B validate", code=3).stderr

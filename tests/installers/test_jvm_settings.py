@@ -94,8 +94,9 @@ def test_a_gradle_that_has_lost_the_leased_library_is_noticed(trial, how):
     write(trial.project / "gradle.lockfile", f"{release}=runtimeClasspath\n")
     (main,) = maven.home("gradle").glob("lib/gradle-gradle-cli-main-*.jar")
     start = maven.java(), "-Dorg.gradle.appname=gradle", "-jar", main, "-g", trial.dist
-    said = held(trial, how, *start, "-p", trial.project, "--offline", code=3).stderr
-    assert ("its own home" if how == "replaced" else REASON) in said
+    result = held(trial, how, *start, "-p", trial.project, "--offline", code=None)
+    assert "ended -9" in result.stdout
+    assert ("its own home" if how == "replaced" else REASON) in result.stderr
 
 
 def test_a_start_script_applies_its_defaults_for_an_empty_java_opts(trial):

@@ -87,6 +87,9 @@ def before_resolving(link: Path, call: Invocation) -> list[Holding]:
     if for_members and wrapper.INDIRECT in call.env and wrapper.has_second(call.env):
         why = "behind the script's own RUSTC_WRAPPER, `build.rustc-workspace-wrapper` would be lost"
         raise unsafe("this cargo", why, "name that wrapper in RUSTC_WORKSPACE_WRAPPER")
+    if build.installs_program:
+        with suppress(OSError):  # the links to its records may lead nowhere yet
+            build.home.mkdir(parents=True, exist_ok=True)
     stated = wrapper.stated(call.env, call.cwd)
     wrapper.lead_to(link, named if stated is None else stated, for_members)
     return in_own_home(call)

@@ -81,9 +81,9 @@ def _is_inside(path: Path, folder: Path) -> bool:
 @lru_cache(maxsize=64)
 def _make(own: Path, is_above: bool, cache: Path, checkpoint: Path | None, *_stamps: int) -> str:
     """If the user's home `is_above` the working folder, Cargo reads its settings in any case."""
-    text, names = "", {"bin"}
+    text, names = "", {"bin", *_RECORDS}
     with suppress(OSError):
-        names.update(os.listdir(own), _RECORDS)
+        names.update(os.listdir(own))
         config = _config_in(own)
         text = config.read_text(errors="replace") if config else ""
     # Lists that are read twice are joined.

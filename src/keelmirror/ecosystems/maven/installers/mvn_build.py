@@ -223,7 +223,8 @@ def plan(
 
 def _without_proxies(settings: Element, access: AgentAccess) -> Path | None:
     """A private copy, if they name a proxy, which would count before the agent."""
-    if settings.find("proxies/proxy") is None:
+    switches = (it.findtext("active", "") for it in settings.iterfind("proxies/proxy"))
+    if all(it.strip().lower() == "false" for it in switches):
         return None
     for proxies in settings.findall("proxies"):
         settings.remove(proxies)

@@ -1,0 +1,8 @@
+# maven-gradle-system-path-gets-revoked
+
+- **Found by:** an independent tester of the fixes.
+- **How it showed:** A Gradle by its path, with `/usr/bin` first on `PATH` and its own variables and home, got a revoked jar with exit 0.
+- **Cause:** Its last hook was a shim on `PATH`.
+- **Fix:** The JVM waits at the leased library. See [the design](../builds-that-escape.md).
+- **Test:** tests/installers/test_jvm_settings.py::test_a_jvm_whose_script_also_reorders_the_path_is_refused
+- **Cost:** Programs that load `libstdc++` wait for the agent as they start; not measured.
