@@ -24,3 +24,5 @@ Each came from reading the code. Each was first shown by a test, which fails on 
 The simulator had slow and stalled disks, but no such links. `StormWithSlowLinks` adds them, and requires signed writes while a minority's links stall.
 `tests/cluster/test_seeded_recovery.py` runs backups, a restore and a repair among kills on real processes, and checks every confirmed publish and decision.
 Each disaster leaves the last decisions on one mirror only.
+
+That run found one bug: [a backup failed during an election](bugs/authority-backup-fails-during-election.md).

@@ -2,9 +2,11 @@
 
 import shutil
 from random import Random
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from keelmirror.authority import backup
 from keelmirror.wire.writes import Stop
 from tests.support.authority import copy_disk, healthy, publish, status, upload, write
 from tests.support.cluster import eventually
@@ -47,6 +49,7 @@ class Run:
         self.cluster.start(victim)
 
     def back_up(self):
+        self.cluster.leader()
         self.on_replica(self.replicas[0], "backup", self.folder)
 
     def leave_one_mirror_ahead(self):
@@ -93,6 +96,11 @@ class Run:
             assert said.get("error", "allowed") == state, target
             item = self.items[target]
             assert state != "allowed" or (out / item.entry.filename).read_bytes() == item.content
+
+
+async def test_a_backup_waits_for_an_election():
+    caller = Mock(read=AsyncMock(side_effect=[ConnectionError()] * 3 + [b""]))
+    assert await backup._leader(caller, ["first", "second"]) == "second"
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import Collection
 from contextlib import closing, suppress
 from itertools import islice
@@ -36,6 +37,7 @@ FORMAT = 3
 LABEL = "keel-backup"
 ORIGIN = "origin.json"
 RETRY_SECONDS = 2
+ELECTION_SECONDS = 30
 NAMED = 20
 
 
@@ -165,11 +167,15 @@ async def _count(origin: OriginStore, view: View) -> _Lacking:
 
 async def _leader(caller: Caller, replicas: list[str]) -> str:
     """A follower may not have applied the last confirmed writes yet."""
-    for url in replicas:
-        with suppress(*NODE_FAILURES):
-            await caller.read(url, writes.LEADER, patience=3)
-            return url
-    raise KeelError("no backup was made: no replica leads. Look at `keel status`")
+    deadline = time.monotonic() + ELECTION_SECONDS
+    while True:
+        for url in replicas:
+            with suppress(*NODE_FAILURES):
+                await caller.read(url, writes.LEADER, patience=3)
+                return url
+        if time.monotonic() > deadline:
+            raise KeelError("no backup was made: no replica leads. Look at `keel status`")
+        await asyncio.sleep(RETRY_SECONDS / 8)
 
 
 async def restore(
