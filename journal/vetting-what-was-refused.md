@@ -59,3 +59,5 @@ it and Yarn 1 may resolve by a cache of their own, which is now judged as if the
 
 - **run-restored-cache-by-path-is-trusted.** An npm, uv or Bun that is started by its path names the vetted cache, and what CI restores there is trusted. Only a record of what is in that folder, and not of what was served, would end it.
 - **run-small-differences-break-scripts.** `no_proxy` is unset, and `bunx` gets another `TMPDIR`.
+- **run-wrapper-script-inherits-the-verdict** and **run-native-pnpm-hands-its-plan-on.** A plan reaches a program for which it was not made. It would have to carry its folder and arguments.
+- **run-bundle-overrides-sessions-ca** and **run-stop-of-local-tarball-breaks-bystanders.**

@@ -82,7 +82,7 @@ def test_pip_does_not_fall_back_on_the_users_other_sources(cluster, tmp_path):
     cluster.revoke("pkg:pypi/linked@1.0")
     (tmp_path / "pip.conf").write_text(f"[install]\nfind-links = {archive.parent}\n")
     variables = {"PIP_CONFIG_FILE": str(tmp_path / "pip.conf")}
-    refused = python_install(cluster, "pip", tmp_path / "site", "linked", env=variables, code=1)
+    refused = python_install(cluster, "pip", tmp_path / "site", "linked", env=variables, code=3)
     assert "linked@1.0: revoked" in refused.stderr and "Traceback" not in refused.stderr
     assert not (tmp_path / "site").exists()
     control = [*PYTHON_INSTALLERS["pip"], "--no-index", "--target", tmp_path / "site", "linked"]

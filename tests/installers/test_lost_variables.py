@@ -18,6 +18,8 @@ import os, signal, subprocess, sys, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 how, *command = sys.argv[1:]
 env = {name: os.environ[name] for name in ("HOME", "XDG_CONFIG_HOME") if name in os.environ}
+# For root, Yarn 1 would otherwise share these with every test on the machine.
+env |= dict.fromkeys(["XDG_CACHE_HOME", "XDG_DATA_HOME"], os.environ["HOME"] + "/own")
 if how == "replaced":
     env = {**os.environ, "NODE_OPTIONS": "", "LD_LIBRARY_PATH": "/opt/lib"}
 env |= {"LD_PRELOAD": "/dev/stdin", "PATH": os.environ["OWN_PATH"]}
