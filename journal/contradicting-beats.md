@@ -35,10 +35,16 @@ overtaken the client's, the replicas' index clears it too. So their answer now c
 later than both decides, by whether its records lead from the client's head. A suspect beat whose date is yet to come is cleared at once. A settled suspicion stays in the file, so that another process does not raise it again.
 `test_a_suspicion_that_no_replica_settled_outlasts_its_process` in `tests/client/test_history.py` shows both outcomes.
 
+Missing records were then taken for records that lead elsewhere, and so for a fork. But any mirror can leave them out, and an honest one does when the client asks
+from its facts' version and not its head's, or for only 16 KiB. So one answer could lock a client out of a sound cluster for good. Taking such a beat would bring
+the leak back. Now it is rejected, and the client refuses until some mirror's records settle the matter either way. It asks for 1 MiB of them, from the head that it had at the sighting.
+From then on the replicas' index clears nothing, since whichever history this is has overtaken that head. The suspicion keeps that head, because another process of the home may take
+the beat unawares. See `test_a_beat_without_records_leaves_a_suspicion_to_the_next`.
+
 ## Cost, and what is left
 
 - Machines that saw a contradiction are down until `keel repair`, also for valid files.
 - A client refuses until a repair, without a fork, if four things meet: a replica's fast clock was put back, a mirror replays a beat from before, its date has passed and the replicas do not answer first,
-  and the next beat comes without the records that link it.
+  and no mirror has the records since its head, or they exceed 1 MiB (some 13,000 versions). A real fork looks exactly the same then.
 - A client that saw none of the other history before that overtook its own cannot tell.
 - Retiring one key of a beat that has a bare majority ends the refusal, as it drops such a head.

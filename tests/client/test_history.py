@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.client.freshness import Link
 from keelmirror.client.trusted import Trusted
 from keelmirror.disk import seal
 from keelmirror.errors import BadAnswer
@@ -132,6 +133,44 @@ async def test_a_suspicion_that_no_replica_settled_outlasts_its_process(tmp_path
     with suppress(BadAnswer):
         show(third, head(statement(200, 99, clock.wall())))
     assert bool(third.fork) == forked != is_fresh(third)
+
+
+@pytest.mark.parametrize("then", ["its own history", "another history", "a repair"])
+async def test_a_beat_without_records_leaves_a_suspicion_to_the_next(tmp_path, then):
+    clock, own = HandClock(START + 90_000), Record(5, b"r" * 32, b"", b"")
+    first, unaware = (Trusted(TRUSTING, tmp_path, clock) for _ in range(2))
+    show(first, head(statement(50, 5, record=own.hash)))
+    show(first, head(RIVALS["an earlier index, signed later"]))
+    sixth = Record(6, b"r" * 32, own.hash if then == "its own history" else b"x" * 32, b"")
+    seventh, dated = sixth.next(b"r" * 32, []), clock.wall()
+    unlinked = head(statement(98, 6, dated, record=sixth.hash))
+    with pytest.raises(BadAnswer, match="may have lost"):
+        show(first, unlinked)
+    ask_time(first, clock, dated, index=98)  # which any history that has overtaken would say
+    show(unaware, unlinked)
+    await first.sync()
+    await unaware.sync()
+
+    second = Trusted(TRUSTING, tmp_path, clock)
+    assert "may have lost" in second.staleness(second.head)
+    with pytest.raises(BadAnswer, match="may have lost"):
+        show(second, head(says := statement(99, 7, dated, record=seventh.hash), records=[seventh]))
+    if then == "a repair":
+        says = statement(dated, dated, dated, record=b"n" * 32)
+    with suppress(BadAnswer):
+        show(second, head(says, records=[sixth, seventh]))
+    await second.sync()
+    first.reload()
+    for trusted in (first, second, Trusted(TRUSTING, tmp_path, clock)):
+        assert bool(trusted.fork) == (then == "another history") != is_fresh(trusted)
+
+
+async def test_a_suspicious_client_asks_for_the_records_since_its_own_beat(tmp_path):
+    link = Link(TRUSTING, tmp_path, 30, HandClock(START + 90_000))
+    show(link.trusted, head(statement(50, 5)))
+    show(link.trusted, head(RIVALS["an earlier index, signed later"]))
+    assert link.known().version == 5 and link.known().record_bytes >= 1 << 20
+    await link.close()
 
 
 async def test_a_replay_from_before_a_clock_was_put_back_leaves_no_suspicion(tmp_path):

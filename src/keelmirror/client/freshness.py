@@ -103,6 +103,9 @@ class Link:
     # Taking beats in.
 
     def known(self, record_bytes: int = messages.PUSHED_RECORD_BYTES) -> Known:
+        if (suspicion := self.trusted.open_suspicion()) and (head := suspicion.head):
+            # As many records as a mirror will send, since they settle it.
+            return Known.of(self.trusted.root.version, head.version, frames.LIMITS[frames.HEAD])
         return Known.of(self.trusted.root.version, self.facts.version, record_bytes)
 
     def take(self, content: memoryview, *, pushed: bool = False) -> Statement:

@@ -31,17 +31,23 @@ class Suspicion(Packed, frozen=True):
     fork: Fork
     dated: int
     is_open: bool = True
+    head: Statement | None = None  # the client's, at the time
+    is_overtaken: bool = False  # a later beat has come without the records that would settle it
 
     def joined(self, other: "Suspicion | None") -> "Suspicion":
-        if other is None or (other.fork, other.dated) == (self.fork, self.dated):
-            return self if other is None or other.is_open else other
-        return other if other.is_open and not self.is_open else self
+        if other is None:
+            return self
+        if (other.fork, other.dated) == (self.fork, self.dated):
+            return max(self, other, key=lambda it: (not it.is_open, it.is_overtaken))
+        return max(self, other, key=lambda it: (it.is_open, it.is_overtaken))
 
 
-def leads(old: Statement, new: Statement, records: Sequence[Record]) -> bool:
-    """Whether the records show that two beats are of one history."""
+def leads(old: Statement, new: Statement, records: Sequence[Record]) -> bool | None:
+    """Whether two beats are of one history, or None if the records stop short of the old one."""
     previous, wanted = {record.hash: record.previous for record in records}, new.record
-    while wanted != old.record and wanted in previous:
+    for _ in range(new.version - old.version):
+        if wanted not in previous:
+            return None
         wanted = previous[wanted]
     return wanted == old.record
 

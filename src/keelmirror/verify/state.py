@@ -20,6 +20,10 @@ FORKED = (
     "the cluster has signed beats that contradict each other, so it has lost saved writes"
     " and needs `keel repair`"
 )
+UNSETTLED = (
+    "the cluster may have lost saved writes: one of its beats suggests so, and no mirror has shown"
+    " that the later ones follow this client's own. If that lasts, it needs `keel repair`"
+)
 
 Roots = Iterable[tuple[int, bytes]]
 
@@ -93,17 +97,23 @@ class TrustedState:
     def _weigh(
         self, says: Statement, signers: tuple[bytes, ...], records: Sequence[Record]
     ) -> None:
-        """Unless the replicas have settled a suspicion at once, the next later beat does."""
+        """Unless the replicas have settled a suspicion at once, the records of a later beat do."""
         head, suspicion = self.head, self.open_suspicion()
         if head is None:
             return
         if may_be_signed_again(says, head):
             if not self.fork:
-                self._suspicion = suspicion or Suspicion(Fork.of(head, says, signers), says.dated)
+                fork = Fork.of(head, says, signers)
+                self._suspicion = suspicion or Suspicion(fork, says.dated, head=head)
                 if not self._is_just_suspected(self._clocks.since_boot()):
                     self._suspected = self._clocks.since_boot()
         elif suspicion and says.index > head.index and says.dated >= suspicion.dated:
-            self._settle(suspicion, forked=not leads(head, says, records))
+            is_repaired = says.version >= suspicion.fork.repaired
+            if (follows := is_repaired or leads(suspicion.head or head, says, records)) is None:
+                # Any mirror can leave records out, so another may still clear it.
+                self._suspicion = replace(suspicion, is_overtaken=True)
+                raise BadAnswer(UNSETTLED)
+            self._settle(suspicion, forked=not follows)
 
     def _clear_if_misdated(self) -> None:
         """A beat whose date is yet to come is from before a fast clock was put back."""
@@ -118,8 +128,12 @@ class TrustedState:
 
     def _is_just_suspected(self, now: int) -> bool:
         """Later, another history may have overtaken the head, and an index shows nothing."""
-        since = self._suspected
+        since = None if self._is_overtaken() else self._suspected
         return since is not None and 0 <= now - since < beats.lifetime_ms(self._max_age)
+
+    def _is_overtaken(self) -> bool:
+        suspicion = self.open_suspicion()
+        return bool(suspicion and suspicion.is_overtaken)
 
     def _take_head(self, says: Statement, signers: Iterable[bytes]) -> None:
         signers = tuple(sorted(signers))
@@ -276,6 +290,8 @@ class TrustedState:
             return "no mirror has sent a beat"
         if self.fork:
             return FORKED
+        if self._is_overtaken():
+            return UNSETTLED
         if now is None:
             return "this machine's clock is not known to be right, and no mirror could ask the time"
         if self.may_have_gone_back(says):
