@@ -12,7 +12,13 @@ from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import HttpError
-from keelmirror.wire.frames import INLINE_LIMIT, PROGRESS_BYTES, read_at_least, read_frames
+from keelmirror.wire.frames import (
+    INLINE_LIMIT,
+    PROGRESS_BYTES,
+    ByteStream,
+    read_at_least,
+    read_frames,
+)
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import MAX_BATCH, Pull
 from keelmirror.wire.replies import AllArrived
@@ -24,15 +30,22 @@ async def read_small(
     caller: Caller, url: str, pull: Pull, patience: float
 ) -> AsyncGenerator[list[tuple[bytes, memoryview]]]:
     """Digests and contents as they arrive. The node leaves out what it does not have."""
-    wanted = set(pull.digests)
     async with caller.open(url, messages.BLOB_BATCH, pull, patience=patience) as response:
-        async for arrived in read_frames(AllArrived(response), patience, _LIMITS):
-            hashed = [(sha256(content).digest(), content) for _, content in arrived]
-            good = {digest: content for digest, content in hashed if digest in wanted}
-            wanted.difference_update(good)
-            yield list(good.items())
-            if len(good) < len(hashed):
-                raise BadAnswer("a node sent bytes that were not asked for")
+        async for arrived in blobs_in(AllArrived(response), pull, patience):
+            yield arrived
+
+
+async def blobs_in(
+    answer: ByteStream, pull: Pull, patience: float
+) -> AsyncGenerator[list[tuple[bytes, memoryview]]]:
+    wanted = set(pull.digests)
+    async for arrived in read_frames(answer, patience, _LIMITS):
+        hashed = [(sha256(content).digest(), content) for _, content in arrived]
+        good = {digest: content for digest, content in hashed if digest in wanted}
+        wanted.difference_update(good)
+        yield list(good.items())
+        if len(good) < len(hashed):
+            raise BadAnswer("a node sent bytes that were not asked for")
 
 
 async def read_large(

@@ -31,9 +31,12 @@ class RequestQueues:
     """`pull` asks the source, and raises ConnectionError if that is at fault."""
 
     def __init__(
-        self, pull: Callable[[list[bytes]], AsyncGenerator[Contents]], tasks: Tasks
+        self,
+        pull: Callable[[list[bytes]], AsyncGenerator[Contents]],
+        tasks: Tasks,
+        lanes: int = LANES,
     ) -> None:
-        self._pull, self._tasks = pull, tasks
+        self._pull, self._tasks, self._lanes = pull, tasks, lanes
         self._queue: deque[_Order] = deque()
         self._busy = 0
 
@@ -45,7 +48,7 @@ class RequestQueues:
         Returns when they have been delivered, or the source has nothing more.
         """
         self._queue.append(order := _Order(digests, pending, deliver))
-        if self._busy < LANES:
+        if self._busy < self._lanes:
             self._busy += 1
             self._tasks.start(self._drive())
         await order.done.wait()

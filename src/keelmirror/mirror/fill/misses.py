@@ -13,22 +13,28 @@ from typing import NamedTuple
 from keelmirror.blobs.store import DiskTrouble, Spool
 from keelmirror.errors import BadAnswer
 from keelmirror.mirror.fill.lanes import Contents, RequestQueues
-from keelmirror.mirror.fill.peer_health import SLOW_PACE, STALL_SECONDS, PeerHealth
+from keelmirror.mirror.fill.peer_health import (
+    QUIET_SECONDS,
+    PeerHealth,
+    WatchedAnswer,
+)
 from keelmirror.mirror.owners import Owners, Source
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import FETCHED
-from keelmirror.node.pulling import fill, read_large, read_small
+from keelmirror.node.pulling import blobs_in, fill, read_large
 from keelmirror.node.serving import Arrival
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import messages
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import MAX_BATCH, Pull
+from keelmirror.wire.replies import AllArrived
 
 log = logging.getLogger(__name__)
 
 PATIENCE = 10
+CROWDED_PATIENCE = 120  # on a full link, for a source that is busy with earlier requests
 FASTER = 4  # times, for a slow replica to be kept in place of a source that others share
 
 # Blobs that have arrived, and how many have ended, well or not.
@@ -78,7 +84,7 @@ class SmallMisses:
         # A direct request never joins one that may be waiting for the very peer that sent it.
         self._waiting: dict[bool, dict[bytes, list[Inbox]]] = {False: {}, True: {}}
         self._lanes: dict[tuple[Source, bool], RequestQueues] = {}
-        self._trial: asyncio.Task[None] | None = None
+        self._trials: dict[Source, RequestQueues] = {}
 
     async def fetch(self, digests: list[bytes], direct: bool) -> AsyncGenerator[list[Arrival]]:
         inbox: Inbox = asyncio.Queue()
@@ -106,33 +112,27 @@ class SmallMisses:
             for inbox, ended in news.items():
                 inbox.put_nowait(([(d, contents[d]) for d in ended if d in contents], len(ended)))
 
+        def try_rival(left: Callable[[], list[bytes]], rival: Source) -> asyncio.Task[None]:
+            """From the other end, so that no byte is wasted."""
+            trials = self._trials_of(rival)
+            return self._tasks.start(trials.order(left()[::-1], pending, lambda got: end(got, got)))
+
         async def attempt(source: Source, digests: list[bytes], step: int) -> None:
             def left() -> list[bytes]:
                 return [digest for digest in digests if digest in pending]
 
             lanes = self._lanes_to(source, first=not step)
             work = self._tasks.start(lanes.order(digests, pending, lambda got: end(got, got)))
-            watch = partial(self._neighbours.until_stalled, source.url, work, lambda: len(left()))
-            while await watch(None if step else lambda: self._neighbours.received[source.url]):
-                # One at a time, since each takes a connection beside the lanes.
-                is_free = not self._trial or self._trial.done()
-                if is_free and (rival := self._neighbours.rival_of(source.url)):
-                    trial = self._try(rival, left()[::-1], lambda got: end(got, got))
-                    self._trial = self._tasks.start(trial)
-                    await watch(None)
-                    break
+            await self._stay_with(source.url, work, left, partial(try_rival, left), first=not step)
             # After a stall the next owner goes straight to a replica, or it would stall there too.
             await climb(left(), step + 1, stalled=not work.done())
             if left():
                 await work
 
         async def climb(digests: list[bytes], step: int, stalled: bool = False) -> None:
-            groups, view = defaultdict(list), self._guarded.signed_catalog.view
+            groups = defaultdict(list)
             for digest in digests:
-                # At the first step, the asker has only just looked at the catalog.
-                if step < len(routes[digest]) and (
-                    not step or self._guarded.size(view(), digest) is not None
-                ):
+                if step < len(routes[digest]):
                     groups[routes[digest][step]].append(digest)
             await asyncio.gather(
                 *(
@@ -153,21 +153,50 @@ class SmallMisses:
         finally:
             end(list(pending), {})
 
-    async def _try(
-        self, rival: Source, digests: list[bytes], deliver: Callable[[Contents], None]
+    async def _stay_with(
+        self,
+        url: str,
+        work: asyncio.Task[None],
+        left: Callable[[], list[bytes]],
+        try_rival: Callable[[Source], asyncio.Task[None]],
+        first: bool,
     ) -> None:
-        """Beside a source that trickles, and only for as long as this one does not."""
-        received = self._neighbours.received
-        since, had = time.monotonic(), received[rival.url]
-        with suppress(ConnectionError):
+        """Until the work ends, or it is time to ask the next source as well.
+
+        On a full link every source is silent for long, and each further one brings another copy.
+        So while bytes come from others, a replica's pace has to tell whose fault a silence is.
+        """
+        health, tried = self._neighbours, False
+        crowded = partial(health.may_be_crowded_out, url, time.monotonic())
+        while True:
+            received = (lambda: health.received[url]) if first and not tried else None
+            trickles = await health.until_stalled(url, work, lambda: len(left()), received)
+            if work.done() or not left():
+                return
+            if (trickles or (first and crowded())) and (rival := health.rival_of(url)):
+                trial, tried = try_rival(rival), True
+                while crowded() and not (trial.done() or work.done() or health.is_link_slow()):
+                    await asyncio.wait([trial], timeout=QUIET_SECONDS)
+            if not (trickles or (health.is_link_slow() and crowded())):
+                return
+
+    def _trials_of(self, rival: Source) -> RequestQueues:
+        """One request at a time, since each takes a share of the link."""
+        if rival not in self._trials:
+            self._trials[rival] = RequestQueues(partial(self._try, rival), self._tasks, lanes=1)
+        return self._trials[rival]
+
+    async def _try(self, rival: Source, digests: list[bytes]) -> AsyncGenerator[Contents]:
+        """Beside a source that is slow, and only for as long as this one is not."""
+        slow = self._tasks.start(self._neighbours.rest_if_it_trickles(rival.url))
+        try:
             async with aclosing(self._pull(rival, digests)) as arrivals:
                 async for arrived in arrivals:
-                    deliver(arrived)
-                    if (passed := time.monotonic() - since) >= STALL_SECONDS:
-                        if received[rival.url] - had < SLOW_PACE * passed:
-                            self._neighbours.rest()
-                            return
-                        since, had = time.monotonic(), received[rival.url]
+                    yield arrived
+                    if slow.done():
+                        raise ConnectionError  # which ends the orders that wait, too
+        finally:
+            slow.cancel()
 
     def _lanes_to(self, source: Source, first: bool) -> RequestQueues:
         """A second owner asks the first. In shared lanes, two could wait for each other."""
@@ -176,13 +205,20 @@ class SmallMisses:
         return self._lanes[source, first]
 
     async def _pull(self, source: Source, digests: list[bytes]) -> AsyncGenerator[Contents]:
-        version = self._guarded.signed_catalog.view().version
-        request = Pull(digests, climb=True, version=version, direct=source.direct)
+        view = self._guarded.signed_catalog.view
+        # Some may have been revoked while they waited for their turn.
+        digests = [it for it in digests if self._guarded.size(view(), it) is not None]
+        if not digests:
+            return
+        request = Pull(digests, climb=True, version=view().version, direct=source.direct)
         direct, indirect = self._waiting[True], self._waiting[False]
         try:
-            async with aclosing(read_small(self._caller, source.url, request, PATIENCE)) as it:
-                async for arrived in it:
-                    self._neighbours.received[source.url] += sum(len(a[1]) for a in arrived)
+            async with self._caller.open(
+                source.url, messages.BLOB_BATCH, request, patience=PATIENCE
+            ) as reply:
+                self._neighbours.note_received(source.url, 0)
+                answer = WatchedAnswer(self._neighbours, source.url, AllArrived(reply), PATIENCE)
+                async for arrived in blobs_in(answer, request, CROWDED_PATIENCE):
                     yield await self._store(
                         [a for a in arrived if a[0] in direct or a[0] in indirect]
                     )

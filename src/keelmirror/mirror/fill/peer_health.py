@@ -2,14 +2,17 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from keelmirror.mirror.owners import Owners, Source
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.wire.calls import NODE_FAILURES
+from keelmirror.wire.frames import ByteStream
 from keelmirror.wire.http import Caller
 
 log = logging.getLogger(__name__)
@@ -19,6 +22,7 @@ STALL_SECONDS = 2  # without progress, before even a healthy node is passed over
 SLOW_PACE = 256 << 10  # bytes a second for as long, below which a replica is tried
 LONG_SECONDS = 15  # unless the rest takes less than this, as a few tiny files do
 NEAR_SLOW_SECONDS = 6  # for a mirror of the region, which may be finding a faster source itself
+CROWDED_SECONDS = 25  # of one source's silence on a full link: less than a client's timeout
 REST_SECONDS = 30  # after a replica was slow too
 NEAR_PROBE_SECONDS = 0.25
 FAR_PROBE_SECONDS = 1
@@ -31,7 +35,8 @@ class PeerHealth:
         self.suspects: set[str] = set()
         self.received: Counter[str] = Counter()  # bytes of small blobs, by source
         self._probes: dict[str, asyncio.Task[bool]] = {}
-        self._resting_until = 0.0
+        self._heard: dict[str, float] = {}  # when each source of small blobs last sent anything
+        self._resting_until = self._flowed = -math.inf
 
     def route(self, digest: bytes, direct: bool) -> Sequence[Source]:
         """Suspects come last. One paused owner would otherwise slow nearly every lockfile."""
@@ -50,6 +55,37 @@ class PeerHealth:
     def rest(self) -> None:
         """A rival was slow too, so the link is shared, and each further copy would slow it more."""
         self._resting_until = time.monotonic() + REST_SECONDS
+
+    async def rest_if_it_trickles(self, url: str) -> None:
+        """Watch a rival, and return only then."""
+        while True:
+            had = self.received[url]
+            await asyncio.sleep(STALL_SECONDS)
+            if 0 < self.received[url] - had < SLOW_PACE * STALL_SECONDS:
+                return self.rest()
+
+    def note_received(self, url: str, size: int) -> None:
+        self.received[url] += size
+        self._flowed = self._heard[url] = time.monotonic()
+
+    def is_link_slow(self) -> bool:
+        """It stays so after a rest, while the next rival is tried."""
+        return time.monotonic() < self._resting_until + LONG_SECONDS
+
+    def may_be_crowded_out(self, url: str, asked: float = -math.inf) -> bool:
+        """Whether a source's silence may be due to the bytes that others are sending.
+
+        A mirror of this region sends a blob only once it has all of it, but its probes are prompt.
+        """
+        now, lately = time.monotonic(), LONG_SECONDS if self.is_link_slow() else STALL_SECONDS
+        if now - self._flowed >= lately:
+            return False
+        if self._is_neighbour(url):
+            return url not in self.suspects
+        return now - max(self._heard.get(url, asked), asked) < CROWDED_SECONDS
+
+    def _is_neighbour(self, url: str) -> bool:
+        return url in self._ranks.near and url not in self._ranks.replicas
 
     def suspect(self, url: str) -> None:
         """Avoid a node until it shows that it is well. No client's request waits to find out."""
@@ -90,8 +126,7 @@ class PeerHealth:
         """
         quiet, began, whole = 0.0, time.monotonic(), left()
         since, had = began, received() if received else 0
-        is_neighbour = url in self._ranks.near and url not in self._ranks.replicas
-        window = NEAR_SLOW_SECONDS if is_neighbour else STALL_SECONDS
+        window = NEAR_SLOW_SECONDS if self._is_neighbour(url) else STALL_SECONDS
         while quiet < STALL_SECONDS:
             if received and (passed := time.monotonic() - since) >= window:
                 ends_soon = left() * (since + passed - began) < LONG_SECONDS * (whole - left())
@@ -110,3 +145,25 @@ class PeerHealth:
                     self.suspect(url)
                     break
         return False
+
+
+@dataclass
+class WatchedAnswer:
+    """Counts a source's bytes, and ends its silence after `patience`, unless the link is full."""
+
+    health: PeerHealth
+    url: str
+    answer: ByteStream
+    patience: float
+
+    async def readany(self) -> bytes:
+        while True:
+            try:
+                async with asyncio.timeout(self.patience):
+                    chunk = await self.answer.readany()
+            except TimeoutError:
+                if not (self.health.is_link_slow() and self.health.may_be_crowded_out(self.url)):
+                    raise
+            else:
+                self.health.note_received(self.url, len(chunk))
+                return chunk
