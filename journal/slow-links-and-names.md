@@ -43,7 +43,6 @@ The locks of the cache of files are awaited for 2 s, once. A command then does w
 That also dropped the erasure of a revoked file, in silence. No such file is released, since each release has its own verdict, but it stayed on the disk. The erasure is now
 tried again after each later lookup and at the close, which warns if it still fails. After that, the next refusal of the file erases it.
 
-## Still open: a short surge
+## A short surge
 
-load-short-surge-starves-installs was not attempted. Giving the oldest waiter every second turn is the likely fix, but it works against the order that
-[ends an overload](overload-that-feeds-itself.md), and only a measurement on six quiet cores can weigh the two.
+That has [its own entry](serving-the-overdue.md).

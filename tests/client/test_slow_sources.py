@@ -4,6 +4,7 @@ import asyncio
 import selectors
 import socket
 import threading
+from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from keelmirror.client.race import Job, Race
 from keelmirror.client.survey import LoadSurvey
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
+from keelmirror.wire.pool import WAITED
 
 TIMEOUT, FILE = 30, 900_000
 
@@ -148,3 +150,27 @@ async def test_names_that_do_not_resolve_delay_no_other(shared_cluster, monkeypa
         outcomes = await asyncio.gather(*calls, return_exceptions=True)
         await caller.close()
     assert {type(it) for it in outcomes[1:]} == {ConnectionError}
+
+
+@pytest.mark.parametrize("timeout", [30, 120])
+def test_a_retry_keeps_its_place_in_a_mirrors_queue_and_a_hedge_stays_behind(simulate, timeout):
+    claims = defaultdict(list)
+
+    class Queued(Transfer):
+        async def attempt(self, attempt):
+            claims[attempt.place.url].append(int(WAITED.get()))
+            await super().attempt(attempt)
+
+    places = list((job := Queued(STALLED, STALLED, busy=True)).kinds)
+    simulate(Race(job, places, timeout, None, LoadSurvey(job, places)).run())
+    assert claims == {"mirror-0": [0, 15], "mirror-1": [0, 10]}
+
+
+@pytest.mark.parametrize(("kind", "arrives"), [(SLOW, True), (STALLED, False)])
+def test_time_in_which_the_client_was_suspended_is_no_mirrors_silence(simulate, kind, arrives):
+    async def suspend():
+        await asyncio.sleep(5)
+        asyncio.get_running_loop().now += 2 * TIMEOUT
+
+    (done, _), seconds = simulate(Transfer(kind).run(), suspend())
+    assert done == arrives and (arrives or seconds == pytest.approx(3 * TIMEOUT, abs=1))

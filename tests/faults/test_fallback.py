@@ -136,8 +136,11 @@ def test_tls_connections_given_up_at_any_moment_log_nothing(make_cluster, caplog
 
 @pytest.mark.parametrize("hints", [False, True])
 async def test_a_silent_region_is_left_without_a_turn_for_each_of_its_mirrors(
-    start, lockfile, frozen, valve, tmp_path, hints
+    start, lockfile, frozen, valve, tmp_path, monkeypatch, hints
 ):
+    # Only the first hedge is prompt, or on a busy machine the good mirror would be hedged too.
+    for name in ("race.HEDGE_GROWTH", "race.LONGEST_HEDGE", "probes.PATIENCE"):
+        monkeypatch.setattr(f"keelmirror.client.{name}", 600)
     cluster, _ = await start(mirrors=1)
     good = cluster.url(M0) if hints else valve(cluster.url(M0)).url
     with lying_mirror(cluster, M0) as neighbour:

@@ -104,6 +104,19 @@ async def test_a_backlog_waits_for_newcomers_and_is_then_served():
     assert order.index("new") < 5 and order[-1] == "again" and len(order) == 52
 
 
+async def test_retries_go_in_order_of_age_and_share_the_turns_with_newcomers(monkeypatch):
+    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: 0))
+    admission, order = Admission(), []
+
+    async def ask(waited):
+        late = {"Priority": "u=7", "Keel-Waited": waited}
+        await admission.admit(SimpleNamespace(headers={} if waited == "new" else late))
+        order.append(waited)
+
+    await asyncio.gather(*map(ask, ["new", "0", "junk", "9", "27", "18", "12", "new", "new"]))
+    assert order == ["new", "27", "new", "18", "new", "12", "9", "0", "junk"]
+
+
 async def test_the_backlog_is_bounded():
     admission = Admission()
     crowd = (download(admission, lambda: None, late=True) for _ in range(2 * MAX_LATE))

@@ -197,6 +197,16 @@ class BlobStore:
         """
         return self._state.epoch()
 
+    @_healing
+    def unmap_evicted(self) -> None:
+        """Every lookup does so too. Until then, an evicted pack's space stays in use."""
+
+    def capacity(self, weight: int) -> int:
+        """The bytes that a cache of this weight may have, by its budget and its disk."""
+        assert self._budget is not None
+        with naming_disk_trouble(self.folder):
+            return min(self._budget, self._disk_room(weight)) if self._reserve else self._budget
+
     def own_file(self, digest: bytes) -> str:
         """Where a large blob is if it is here."""
         name = digest.hex()
@@ -470,8 +480,7 @@ class BlobStore:
         while self._budget is not None:
             packs = index.packs()
             weight = sum(pack.weight for pack in packs)
-            budget = min(self._budget, self._disk_room(weight)) if self._reserve else self._budget
-            if weight <= budget:
+            if weight <= (budget := self.capacity(weight)):
                 return
             # The newest arrival stays, even if it is larger than the budget: its reader is coming.
             fresh = [pack for pack in packs if not pack.protected][:-1]

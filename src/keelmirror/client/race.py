@@ -16,9 +16,10 @@ from keelmirror.client.survey import BRIEF, Survey
 from keelmirror.errors import KeelError
 from keelmirror.wire.calls import NODE_FAILURES, Body, HttpError, describe
 from keelmirror.wire.frames import PROGRESS_BYTES
-from keelmirror.wire.pool import IS_LATE
+from keelmirror.wire.pool import IS_LATE, WAITED
 
 TICK = 0.25  # seconds of silence before another place is asked
+HEDGE_GROWTH, LONGEST_HEDGE = 1.5, 1.0  # of that silence, with each place
 LOOK = 0.05  # how often it looks for silence, at first
 PATIENCE = 5.0  # an attempt gets this long without progress, or half the timeout if that is more
 FIRST_PLACES = 4  # may be asked at once, and after them one more each second
@@ -26,6 +27,8 @@ FIRST_PLACES = 4  # may be asked at once, and after them one more each second
 PROMPT = 1.5
 BUSY_SECONDS = 10  # before one more overloaded mirror is tried
 SILENT_BUSY_SHARE = 1 / 7  # of the timeout, for the same, once it is late and none has answered
+USUAL_TIMEOUT = 30  # by which mirrors judge how long a caller has waited
+HEDGE_BEHIND = 5  # seconds by which a hedge stays behind, or two mirrors would serve it at once
 TRIES_OF_A_STEP = 4  # whose bytes put the timeout off
 SURVEY_SHARE = 0.3  # of the timeout without progress, after which all mirrors are asked for hints
 LATE_SHARE = 0.4  # and after which all places are tried
@@ -103,6 +106,7 @@ class Race:
         self._untried = list(places)
         self._again: dict[Endpoint, float] = {}  # from when each may be asked again
         self._tries: Counter[Endpoint] = Counter()
+        self._first_tried: dict[Endpoint, float] = {}
         self._results: dict[Endpoint, BaseException | None] = {}
         self._prompt: set[Endpoint] = set()  # whose last answer came at once, and was not "busy"
         self._repeats = 0
@@ -138,6 +142,7 @@ class Race:
         shared = call.progressed  # from before this began
         self._progressed -= wasted
         job, progress, ticked = self._job, self._job.progress, self._started
+        latest = self._progressed  # from when the timeout counts
         try:
             while not job.done():
                 now = time.monotonic()
@@ -147,7 +152,8 @@ class Race:
                     progress, self._progressed = job.progress, now
                     self._unproved, self._flowed = 0, now
                 call.progressed = max(call.progressed, self._flowed)
-                latest = call.progressed if call.progressed > shared else self._progressed
+                if call.progressed > shared:
+                    latest = max(latest, call.progressed)
                 left = latest + self._timeout - now
                 if self._troubled and self._tries:
                     self._follow_hints(now)
@@ -170,8 +176,12 @@ class Race:
                     await asyncio.wait(awaited, timeout=pause, return_when="FIRST_COMPLETED")
                 else:
                     await asyncio.sleep(pause)
-                if time.monotonic() - now > pause + 2 * LOOK:
+                if (late := time.monotonic() - now - pause) > 2 * LOOK:
                     Race._starved = time.monotonic()
+                if (
+                    late > PROMPT
+                ):  # this process was suspended or starved, which is no place's fault
+                    latest, self._progressed = latest + late, self._progressed + late
                 for task in [task for task in self._running if task.done()]:
                     self._collect(task, rounds)
             call.progressed = time.monotonic()
@@ -291,8 +301,16 @@ class Race:
         (context := copy_context()).run(
             IS_LATE.set, IS_LATE.get() or now - self._progressed >= TICK
         )
+        context.run(WAITED.set, self._waited_for(place, now))
         self._running[asyncio.create_task(self._job.attempt(attempt), context=context)] = attempt
         self._launched, self._wanted = now, False
+
+    def _waited_for(self, place: Endpoint, now: float) -> float:
+        """The seconds that a retry may claim in an overloaded mirror's queue."""
+        since = max(self._first_tried.setdefault(place, now), self._progressed)
+        waited = (now - since) * min(1, USUAL_TIMEOUT / self._timeout)
+        is_hedge = place is not next(iter(self._first_tried))
+        return max(0, waited - HEDGE_BEHIND * is_hedge)
 
     def _receiving(self, now: float) -> bool:
         return bool(self._totals) and now - self._heard < TICK
@@ -320,7 +338,7 @@ class Race:
                 self._troubled = self._pending = True
             if self._pending:
                 return
-            first, self._hedge = self._hedge == TICK, min(1.0, self._hedge * 1.5)
+            first, self._hedge = self._hedge == TICK, min(LONGEST_HEDGE, self._hedge * HEDGE_GROWTH)
             if first and self._needs_probes():
                 self._search, self._launched = self._probes.send(self._untried), now
             else:

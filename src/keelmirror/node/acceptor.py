@@ -4,9 +4,11 @@ A handshake costs milliseconds. Taken in order of arrival, a long queue has the 
 only with callers who have given up, while they call again. So the kernel's queue is kept empty, the
 newest caller goes first, and between handshakes the callers who are in get their answers.
 A mirror takes hedges and retries last, or they would bury new callers long after an overload.
+Whoever has been passed over for long is overdue, and is not left until it gives up.
 """
 
 import asyncio
+import math
 import socket
 import ssl
 import time
@@ -18,9 +20,10 @@ from aiohttp import web
 
 from keelmirror.node.connections import Connection, ConnectionTable, descriptor_shares
 from keelmirror.node.metrics import ACCEPTED
+from keelmirror.node.overdue import Overdue
 from keelmirror.node.tls import secure
 from keelmirror.wire import hints
-from keelmirror.wire.calls import LATE_PROTOCOL
+from keelmirror.wire.calls import LATE_PROTOCOL, WAITED_PROTOCOLS
 from keelmirror.wire.hints import Hint
 
 BACKLOG = 4096
@@ -31,6 +34,9 @@ BETWEEN_TURNS = 24  # of the loop, between two handshakes
 BETWEEN_SECONDS = 0.01  # of work, after which fewer will do
 NO_ROOM_SECONDS = 0.05
 GREETING_SECONDS = 10  # the kernel keeps a caller that has said nothing yet
+NEW_SECONDS = 3
+OVERDUE_SECONDS = 10
+LEAVING_SECONDS = 13  # a client calls again after 15, so its handshake might be in vain
 HELLO_BYTES = 4096
 _ESTABLISHED = b"\1"
 
@@ -47,7 +53,8 @@ class Acceptor:
         self._hint = hint
         self._server, self._table, self._tls = server, table, tls
         self._loop = asyncio.get_running_loop()
-        self._waiting: deque[socket.socket] = deque()
+        self._waiting: deque[tuple[float, socket.socket]] = deque()  # with when each arrived
+        self._overdue: Overdue[socket.socket] = Overdue()
         self._late: deque[socket.socket] = deque()
         self._arrived = asyncio.Event()
         self._tasks = {asyncio.create_task(self._admit())}
@@ -69,7 +76,8 @@ class Acceptor:
     def close(self) -> None:
         for listener in self._listeners:
             self._loop.remove_reader(listener.fileno())
-        for each in (*self._listeners, *self._waiting, *self._late):
+        self._age(math.inf)
+        for each in (*self._listeners, *self._late):
             each.close()
         for task in self._tasks:
             task.cancel()
@@ -94,30 +102,68 @@ class Acceptor:
             if self._hint and hints.is_question(opening):
                 _give_hint(caller, self._hint())
                 continue
-            (self._late if LATE_PROTOCOL.encode() in opening else self._waiting).append(caller)
-            if len(self._waiting) + len(self._late) > room:
-                max(self._late, self._waiting, key=len).popleft().close()
+            self._enqueue(caller, opening)
+            if self._queued() > room:
+                self._turn_one_away()
+
+    def _enqueue(self, caller: socket.socket, opening: bytes) -> None:
+        if LATE_PROTOCOL.encode() not in opening:
+            self._waiting.append((time.monotonic(), caller))
+        elif waited := [it for it, name in WAITED_PROTOCOLS.items() if name.encode() in opening]:
+            self._overdue.add(caller, time.monotonic(), waited[0])
+        else:
+            self._late.append(caller)
+
+    def _queued(self) -> int:
+        return len(self._waiting) + len(self._overdue) + len(self._late)
+
+    def _turn_one_away(self) -> None:
+        """The oldest of the longest queue."""
+        if len(self._late) >= max(len(self._waiting), len(self._overdue)):
+            self._late.popleft().close()
+        elif len(self._waiting) >= len(self._overdue):
+            self._waiting.popleft()[1].close()
+        else:
+            self._overdue.take_oldest().close()
 
     async def _admit(self) -> None:
         while await self._arrived.wait():
-            room = all(self._admit_newest() for _ in range(1 if self._tls else PLAIN_PER_TURN))
-            if not (self._waiting or self._late):
+            room = all(self._admit_next() for _ in range(1 if self._tls else PLAIN_PER_TURN))
+            if not self._queued():
                 self._arrived.clear()
             await asyncio.sleep(0 if room else NO_ROOM_SECONDS)
-            if self._tls and (self._waiting or self._late):
+            if self._tls and self._queued():
                 await _give_way()
 
-    def _admit_newest(self) -> bool:
+    def _age(self, now: float) -> None:
+        while self._waiting and self._waiting[0][0] <= now - OVERDUE_SECONDS:
+            arrived, caller = self._waiting.popleft()
+            self._overdue.add(caller, arrived)
+        self._late.extendleft(self._overdue.take_arrived_before(now - LEAVING_SECONDS))
+
+    def _take_next(self) -> socket.socket | None:
+        self._age(now := time.monotonic())
+        newcomers = bool(self._waiting) and self._waiting[-1][0] > now - NEW_SECONDS
+        oldest_first = self._overdue.has_turn(newcomers)
+        while self._queued():
+            if self._overdue and (oldest_first or not self._waiting):
+                caller = self._overdue.take_oldest()
+            else:
+                caller = self._waiting.pop()[1] if self._waiting else self._late.pop()
+            if not _has_left(caller):
+                return caller
+            caller.close()
+        return None
+
+    def _admit_next(self) -> bool:
         """False if there is no room."""
-        while (waiting := self._waiting or self._late) and _has_left(waiting[-1]):
-            waiting.pop().close()
-        if not waiting:
-            return True
-        if not self._table.make_room():
+        if self._queued() and not self._table.make_room():
             return False
+        if not (caller := self._take_next()):
+            return True
         ACCEPTED.inc()
         connection = Connection(self._server, self._table)
-        task = connection.opening = asyncio.create_task(self._open(waiting.pop(), connection))
+        task = connection.opening = asyncio.create_task(self._open(caller, connection))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return True

@@ -22,6 +22,9 @@ RESOLVED_SECONDS = 60
 # How a caller that has been waiting says so, which lets an overloaded mirror serve others first.
 LATE_PRIORITY = "u=7"  # in the header Priority (RFC 9218)
 LATE_PROTOCOL = "keel-late"  # beside http/1.1 in ALPN, where it shows before the handshake
+# How a retry says for how many seconds it has been waiting, so that it keeps its place.
+WAITED_HEADER = "Keel-Waited"
+WAITED_PROTOCOLS = {15: "keel-waited-15", 10: "keel-waited-10"}  # few, since each takes a context
 _NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name
 
 SignedTime = Callable[[], int]  # the newest that a process knows of, in milliseconds, or 0
@@ -109,9 +112,9 @@ def undated_context(ca: str) -> ssl.SSLContext:
 
 
 @cache
-def late_tls_context(ca: str, dated: bool = True) -> ssl.SSLContext:
+def late_tls_context(ca: str, dated: bool = True, *others: str) -> ssl.SSLContext:
     context = _context(ca, dated)
-    context.set_alpn_protocols(["http/1.1", LATE_PROTOCOL])
+    context.set_alpn_protocols(["http/1.1", LATE_PROTOCOL, *others])
     return context
 
 

@@ -19,7 +19,7 @@ from keelmirror.wire import calls
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.frames import read_whole
 from keelmirror.wire.messages import decode, encode
-from keelmirror.wire.pool import IS_LATE, Pool
+from keelmirror.wire.pool import IS_LATE, WAITED, Pool
 from keelmirror.wire.replies import Reply
 
 T = TypeVar("T")
@@ -89,8 +89,9 @@ class Caller:
                 connection = await self._pool.connect(url)
                 if connection.closed or connection.transport.is_closing():
                     raise ConnectionError("the connection was closed at once")
-                if IS_LATE.get() or time.monotonic() - began > LATE_SECONDS:
+                if (connecting := time.monotonic() - began) > LATE_SECONDS or IS_LATE.get():
                     fields["Priority"] = calls.LATE_PRIORITY
+                    fields[calls.WAITED_HEADER] = str(int(WAITED.get() + connecting))
                 reply = connection.reply = Reply(connection.resume, has_body=method != "HEAD")
                 head = self._head(method, url, path, fields)
                 if body is None or isinstance(body, bytes):

@@ -24,6 +24,7 @@ SLOW_DIAL_SECONDS = 0.05
 UNSENT_BYTES = 128 << 10
 
 IS_LATE = ContextVar("is_late", default=False)  # whether this task's calls are hedges or retries
+WAITED = ContextVar("waited", default=0.0)  # seconds, if they are retries
 
 
 class PooledConnection(asyncio.Protocol):
@@ -190,7 +191,8 @@ class Pool:
 
     def _context(self) -> ssl.SSLContext:
         if IS_LATE.get():
-            return calls.late_tls_context(self._ca, dated=not self._signed_time)
+            waited = [name for it, name in calls.WAITED_PROTOCOLS.items() if it <= WAITED.get()]
+            return calls.late_tls_context(self._ca, not self._signed_time, *waited[:1])
         return (calls.undated_context if self._signed_time else calls.tls_context)(self._ca)
 
     async def _dial(self, url: str) -> PooledConnection:

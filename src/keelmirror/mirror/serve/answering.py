@@ -10,7 +10,7 @@ from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.mirror.access.census import CensusTaker
 from keelmirror.mirror.access.log import AccessLog
-from keelmirror.mirror.serve.admission import Admission, is_late
+from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.proof_cache import ProofCache, check_size
 from keelmirror.mirror.serve.pushing import Heads
 from keelmirror.node.body_writer import BodyWriter
@@ -55,7 +55,7 @@ class Answerer:
         await self._signed_catalog.briefly(INDEX_SECONDS, index=ask.index)
         if not (ask.files or ask.prove or ask.blobs):
             return web.Response(body=self._head(self._signed_catalog.view(), ask) + END)
-        await self._admission.enter(late=is_late(request))
+        await self._admission.admit(request)
         return await self._answer(request, ask)
 
     def _head(self, view: View, ask: Ask) -> bytes:
@@ -139,6 +139,8 @@ class Answerer:
         """Call it now and then: a view keeps an evicted pack on disk."""
         self._follow_store()
         self._doubtful = {}
+        with suppress(DiskTrouble):
+            self._guarded.store.unmap_evicted()
 
     def _follow_store(self) -> None:
         if (epoch := self._guarded.store.epoch()) != self._epoch:

@@ -1,0 +1,37 @@
+# Serving the overdue
+
+## The problem
+
+[Newest first](overload-that-feeds-itself.md) is what ends an overload: each handshake helps someone who is still there. But it also decides who of a backlog is served, and those who came
+first came last. After a surge of 12 s, installs timed out although all could have been served within 30 s.
+
+## Options
+
+| | |
+|---|---|
+| Order of arrival | Not built. In a long overload it serves only those who are about to leave, which was the first collapse. |
+| Every second turn for whoever has been at the door longest | Not enough, by reading. A client calls again after 15 s, and a mirror sheds a request after 8 s, so the longest waits would start anew. |
+| Clients never give a connection up | Not built. A connection that has died silently would cost the whole timeout. |
+| That second turn, and retries say how long they have waited | Kept. |
+
+A caller is overdue after 10 s at the door, or if it comes back with such a claim. The overdue go oldest first. They have every second turn while new callers come, and all turns otherwise.
+
+- One that has been at the door for 13 s goes last. It is about to call again, so its handshake might be in vain. With a retry's 15 s that also leaves out those who are about to time out.
+- A hedge claims 5 s less, or two mirrors would reach the same install at the same moment. A first call to a further mirror claims nothing, so the last resort jumps no queue.
+- No request or connection is added. A false claim gains no more than hiding that one is late did before.
+
+## Numbers
+
+`compare surge --rivals 8 --processes 5 --times 3 --seconds 12`, on six cores. Capacity was 10 to 12 installs a second. Each figure is one run.
+
+| | Before | After |
+|---|---|---|
+| Backlog, s | 24, 12 | 18, 22, 15, 24 |
+| Installs refused, % | 1, 12 | 0, 0, 0, 0 |
+| Median wait 10 s afterwards, s | 0.39, 0.39 | 0.49, 0.72, 0.55, 0.36 |
+| Its p99, s | 0.6, 1.0 | 2.3, 15.7, 1.3, 2.1 |
+
+In the first two runs after the change a caller counted as new for 1 s. We took the wait of 15.7 s for one that had missed that second and so fell behind the whole backlog. It is now 3 s.
+The price is that new installs share the mirror with the backlog, and their slowest wait doubles meanwhile.
+
+A client of 0.3.0 makes no claim, so it is overdue only from 10 to 13 s of its first call.
