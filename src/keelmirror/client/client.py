@@ -400,9 +400,9 @@ class Client:
             # Absence and holds do not roll forward, and the head may have moved since their proof.
             findings, prefixes = lookup.evidence.findings, lookup.prefixes
             passing = [no for no in refusals if no.state in ("unlisted", "held")]
-            if any(no.state == "revoked" for no in refusals):
-                passing = []
             proved = [findings[prefixes[no.position]].version for no in passing]
+            if any(no.state == "revoked" for no in refusals):  # not before that was proved
+                proved = [max(it.version for it in findings.values())] if passing else []
             raise Refused(refusals, min([decision.head.version, *proved]))
         return decision
 

@@ -108,15 +108,16 @@ class Lookup:
         has every write saved so far. With `insist`, nothing is called unlisted without one.
         """
         states = {no.state for no in self._refusals()} if self.proved else set()
-        if "unlisted" not in states and (self.doomed or "held" not in states):
+        if "unlisted" not in states and "held" not in states:
             return
         absent = insist and "unlisted" in states and not self.doomed
         # Where the proof was slow to come, so will the time be.
         slow = 2 * (self._link.clock.since_boot() - self.started) / 1000 if absent else 0
         left = max(self._deadline() - time.monotonic(), BRIEFLY * absent)
         seconds = min(max(CATCH_UP, slow), left)
-        current = await self._link.catch_up(self.started, seconds, insist=absent, again=absent)
-        self._current = current or not insist
+        if "unlisted" in states or not self.doomed:
+            current = await self._link.catch_up(self.started, seconds, insist=absent, again=absent)
+            self._current = current or not insist
         self.evidence.require_head()
         if not self.evidence.stands():
             await self.prove()
