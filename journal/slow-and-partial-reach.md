@@ -75,10 +75,10 @@ The run with 120 mirrors was then repeated with eleven cores for each, side by s
 | `81958b2` | 1.4 | 8 | 0.083 | 11.7 |
 
 The same eight installs were refused as unlisted in both, and neither run broke a promise. So with enough cores the recovery is no worse. At this
-light load most of a mirror's CPU is spent on other things than files, and it is a quarter more than before. That is still untraced.
+light load most of a mirror's CPU is spent on other things than files, and it is a quarter more than before. The cause [was found later](what-a-mirror-spends.md).
 
-## Still open
+## A first attempt at small files
 
 Eight cold mirrors behind 1.6 Mbit/s, each asked for the same 300 files of 30 kB, deliver none of those installs in 130 s. The link needs 45 s, and carries three
 times their size. Under 0.3.0 all eight exit 6. By reading, no file of a request ends within 2 s, which counts as a stall, so source after source is asked for the rest.
-Waiting 8 s after any trickle changed nothing, and was taken out.
+Waiting 8 s after any trickle changed nothing, and was taken out. [The second attempt](small-files-on-a-full-link.md) worked.

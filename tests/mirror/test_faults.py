@@ -24,6 +24,7 @@ from keelmirror.wire.messages import Time, TimeAsk, decode
 from keelmirror.wire.writes import Set
 from tests.support.blobs import on_disk
 from tests.support.cluster import eventually
+from tests.support.faults import never_hedge
 from tests.support.folders import contents_under
 from tests.support.mirrors import LARGE, File, contents, files
 from tests.support.peers import BadPeer, reconfigure
@@ -66,10 +67,11 @@ async def test_a_miss_is_fetched_once_however_many_workers_wait_for_it(start):
 async def test_a_fleet_takes_each_blob_from_the_origin_once(start):
     cluster, probe = await start(mirrors=6, regions=2)
     some, names = files("fleet", 200), cluster.names("mirror")
+    never_hedge(cluster, *names)
     await probe.publish(some, names)
     for fetched in await asyncio.gather(*(probe.fetch(name, some) for name in names)):
         assert fetched.blobs == contents(some)
-    assert probe.metric(A, "blobs_served") < 200 * len(names) / 2  # hedges may add some
+    assert eventually(lambda: (n := probe.metric(A, "blobs_served")) >= 200 and n) == 200
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
@@ -282,10 +284,7 @@ async def test_a_mirror_notices_damage_to_a_large_blob_by_itself(start):
     for _ in range(2):
         assert await probe.get(M0, file.path) == file.data
     spoil(cluster.data(M0) / "blobs", file.data)
-    try:
-        assert await probe.get(M0, file.path) == file.data
-    except aiohttp.ClientError:  # on a busy machine the hash ends late, and cuts the download
-        assert await probe.get(M0, file.path) == file.data
+    assert await probe.get(M0, file.path) == file.data
     assert probe.metric(M0, "blobs_fetched") == 2
 
 

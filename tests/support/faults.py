@@ -34,6 +34,14 @@ class WrongClock:
         new.replace(self._link)
 
 
+def never_hedge(cluster, *names):
+    """Restart mirrors so that what they fetch does not depend on the machine's speed."""
+    hook = str(Path(__file__).with_name("patient_mirror"))
+    path = os.pathsep.join(filter(None, (hook, os.environ.get("PYTHONPATH"))))
+    cluster.prefixes.update(dict.fromkeys(names, ("env", f"PYTHONPATH={path}")))
+    cluster.restart(*names)
+
+
 class SlowDisk:
     """The syncs of a node, from its next start on. Each waits for as long as `set` last said."""
 

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 from contextlib import contextmanager
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -54,13 +55,14 @@ class Load:
 
     def carry_on(self, rounds=2):
         """Return once every installer and writer has begun and finished more work."""
-        goals = [done + rounds for done in self._rounds]
+        before = list(self._rounds)
 
-        def reached():
+        def reached(more):
             assert not self.failures, self.failures
-            return all(done >= goal for done, goal in zip(self._rounds, goals, strict=True))
+            return all(now - then >= more for now, then in zip(self._rounds, before, strict=True))
 
-        eventually(reached, 2 * PATIENCE, "more installs and writes")
+        for more in (*range(2, rounds, 2), rounds):  # so that the deadline grows with the work
+            eventually(partial(reached, more), 2 * PATIENCE, "more installs and writes")
 
     async def _install(self, client):
         began = time.monotonic()

@@ -36,6 +36,7 @@ BLOB_ROUTE = messages.BLOB + "{digest:[0-9a-fA-F]{64}}"
 WRITE_BYTES = 1 << 20  # the catalog is looked at again after this much of a batch
 VERSION_SECONDS = 1  # how long to wait for a version that the asker already has
 HASH_SECONDS = 0.15  # how long a download waits for a large blob to be hashed before it starts
+HASH_FIRST_BYTES = 16 << 20  # up to this it waits to the end, so that damage cuts no download
 MAX_AWAITING = 5000  # answers that wait for misses. Further ones leave theirs out
 MIN_WINDOW, MAX_WINDOW = 128 << 10, 32 << 20  # bytes of misses that one answer has asked for
 LARGE_FILES = 2  # descriptors that a large download opens
@@ -286,7 +287,8 @@ class BlobService:
         digest, status, examined = blob.digest, os.fstat(fd), None
         if not blob_integrity.is_marked(status) or status.st_size != blob.size:
             examined = self._guarded.examine(digest, fd)
-            await asyncio.wait([examined], timeout=HASH_SECONDS)
+            patience = HASH_SECONDS if blob.size > HASH_FIRST_BYTES else None
+            await asyncio.wait([examined], timeout=patience)
             if examined.done() and not examined.result():
                 return False
         self.note_use([digest])

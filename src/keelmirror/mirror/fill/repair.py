@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 PATIENCE = 5
 BUSY_PAUSE = 0.1
-FULL_SHARE = 0.7  # of the budget; beyond it a copy would only push out another blob
+FULL_SHARE = 0.7  # of its capacity; beyond it a copy would only push out another blob
 
 
 async def serve_holdings(store: BlobStore, request: web.Request) -> web.Response:
@@ -63,8 +63,8 @@ async def _take(guarded: GuardedBlobStore, caller: Caller, url: str, offered: li
     allowed = [Blob(digest, size) for digest, size in sizes if size is not None]
     if not allowed:
         return False
-    room = guarded.signed_catalog.config.cache_bytes * FULL_SHARE
-    room -= (await asyncio.to_thread(store.usage)).bytes
+    used = (await asyncio.to_thread(store.usage)).bytes
+    room = await asyncio.to_thread(store.capacity, used) * FULL_SHARE - used
     blobs = [blob for blob in allowed if (room := room - blob.size) > 0]
     await copy_blobs(guarded, NodeSource(guarded, caller, url, PATIENCE), blobs)
     return len(await asyncio.to_thread(store.missing, missing)) < len(missing)
