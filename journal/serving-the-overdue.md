@@ -34,4 +34,14 @@ A caller is overdue after 10 s at the door, or if it comes back with such a clai
 In the first two runs after the change a caller counted as new for 1 s. We took the wait of 15.7 s for one that had missed that second and so fell behind the whole backlog. It is now 3 s.
 The price is that new installs share the mirror with the backlog, and their slowest wait doubles meanwhile.
 
+## Recovery after an outage
+
+The [run with an outage of 110 s](slow-and-partial-reach.md#recovery-after-an-outage-of-110-s) was repeated with this change and [that for full links](small-files-on-a-full-link.md), once each.
+
+- With 36 mirrors each, side by side on six cores, writes were saved again after 3.0 s against 3.9 before, the median wait was 0.16 s against 0.13, and neither broke a promise.
+- With 120 mirrors on six cores both overloaded the cores. Before, 34 of 104 later installs failed. **After, the run had not ended in 11 minutes and was stopped**; tests shared its cores for the last five.
+  Earlier code has done much the same there, so this neither shows nor rules out a regression. It needs eleven cores.
+
+A longer surge than 12 s was not measured.
+
 A client of 0.3.0 makes no claim, so it is overdue only from 10 to 13 s of its first call.

@@ -494,7 +494,7 @@ class BlobStore:
     def _disk_room(self, weight: int) -> int:
         # Not measured each time: an evicted pack's space returns only when its views have gone.
         if time.monotonic() > self._room_until:
-            disk = os.statvfs(self.folder)
+            disk = os.statvfs(self.folder if self._state.index else self.folder.parent)
             self._room = weight + disk.f_bavail * disk.f_frsize - self._reserve
             self._room_until = time.monotonic() + ROOM_SECONDS
         return max(self._room, 0)
