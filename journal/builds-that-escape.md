@@ -158,3 +158,8 @@ options, so its cache cannot be moved. Judging that cache where it lies would me
 and Gradle's init script would have to be written into it. They stay refused, and the refusal names the way that works.
 
 The init script's fallback for an older agent had already been deleted.
+
+**Below `go run`,** a Go without `GOENV` met no hook, since the shim took `TEST_TELEMETRY_DIR` away so that compilers would not pause. The commands that
+run programs now keep it, and a `-toolexec` takes it from the compilers alone. With a `-toolexec` of the user's, each compiler pauses.
+
+**Java reads the leased file's path as a URL,** so with `%2F` in it, it found nothing and went on. Such a path is no longer named, and the JVM waits at the library.

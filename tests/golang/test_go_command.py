@@ -208,6 +208,24 @@ def test_a_go_below_another_keeps_the_users_settings(site):
     assert site.go("generate").split() == ["a.test", "own"]
 
 
+def test_the_build_cache_in_the_users_file_of_settings_counts(site):
+    site.trial.env.pop("GOCACHE", None)
+    site.go("env", "-w", f"GOCACHE={site.trial.dist}")
+    assert site.go("env", "GOCACHE").strip() == str(site.trial.dist)
+
+
+def test_a_go_below_another_is_vetted_without_its_file_of_settings(site):
+    victim = site.proxy.add(f"{HOST}/victim")
+    golang.project(service := site.trial.dist / "service", [victim], site.proxy)
+    site.trial.run("go", "mod", "vendor", cwd=service)
+    site.cluster.revoke(f"pkg:golang/{victim}", reason=REASON)
+    golang.project(site.project, [])
+    script = f"cd {service}; GOENV=off go list -deps ."
+    write(site.project / "generate.go", f'package main\n\n//go:generate sh -c "{script}"\n')
+    result = site.trial.run("go", "generate", code=None)
+    assert result.returncode and REASON in result.output
+
+
 def test_a_go_that_is_started_by_its_path_asks_about_private_modules(site):
     trial, hidden = site.trial, f"{HOST}/hidden/lib.git"
     for name, text in module_files(hidden, "git").items():

@@ -82,6 +82,13 @@ def test_a_proxy_that_is_switched_off_refuses_no_maven(trial):
     trial.run("sh", "-c", f"{MVN} -B validate")
 
 
+def test_maven_is_vetted_with_an_escape_in_the_path_of_keels_home(trial):
+    trial.env["KEEL_HOME"] = str(trial.folder / "feature%2Fx")
+    trial.run("sh", "-c", f"{MVN} -B validate")
+    result = trial.run("sh", "-c", f"{MVN} -B validate -Dmaven.repo.local={trial.dist}", code=3)
+    assert "past the shim" in result.stderr
+
+
 def test_with_a_space_in_keels_home_maven_must_be_started_by_name(trial):
     """Its script splits options at spaces, so only a shim can give it the vetted repository."""
     trial.env["KEEL_HOME"] = str(trial.folder / "My Service")

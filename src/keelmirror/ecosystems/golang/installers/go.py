@@ -49,7 +49,7 @@ class Go(Installer):
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         settings = GoSettings(env, Path("/", env.get("PWD", "")))
-        changes = settings.proxies()
+        changes = settings.proxies() | settings.with_saved_cache()
         if env.get("GONOPROXY"):  # or the checkpoint does it, since a script may yet set GOPRIVATE
             changes |= settings.without_exemptions()
         if access.checkpoint:
@@ -73,8 +73,12 @@ class Go(Installer):
         return {name: own_value(call.env, name) for name in ("GOENV", "SSL_CERT_DIR", _TELEMETRY)}
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
-        plan = _read(call).plan(cache / MODULES)
-        plan.env[_TELEMETRY] = own_value(call.env, _TELEMETRY)  # each compiler would pause too
+        plan = (go := _read(call)).plan(cache / MODULES)
+        # Each compiler would pause too. But a program that it runs may start a Go without GOENV.
+        if not go.runs_programs:
+            plan.env[_TELEMETRY] = own_value(call.env, _TELEMETRY)
+        elif flags := go.flags_with_tools_under(f"/usr/bin/env -u {_TELEMETRY}"):
+            plan.env["GOFLAGS"] = flags
         return plan
 
 

@@ -60,6 +60,15 @@ class GoCall:
     def installs(self) -> bool:
         return self._command not in _PASSIVE
 
+    @property
+    def runs_programs(self) -> bool:
+        return self._command in ("run", "generate", "test", "tool")
+
+    def flags_with_tools_under(self, command: str) -> str:
+        """For GOFLAGS. Empty if that has a `-toolexec` already. An argument counts before it."""
+        flags = self._settings.get("GOFLAGS")
+        return "" if "-toolexec" in flags else f"{flags} '-toolexec={command}'".strip()
+
     def _flag(self, name: str) -> str:
         flags = self._settings.get("GOFLAGS")
         usual = re.findall(rf"""(?<![^\s'"])--?{name}=([^\s'"]*)""", flags)

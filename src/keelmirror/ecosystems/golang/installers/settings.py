@@ -85,6 +85,13 @@ class GoSettings:
         value = ",".join(dict.fromkeys([*asked, *folders, *["direct"] * bool(agent.direct)]))
         return {"GOPROXY": value, _GIVEN: value, f"GOPROXY{KEPT}": self._own_variable or None}
 
+    def with_saved_cache(self) -> Changes:
+        """The baseline names the usual GOCACHE, which would count before one in the user's file."""
+        own = self.env | {"XDG_CACHE_HOME": own_value(self.env, "XDG_CACHE_HOME") or ""}
+        usual = user_folder(own, "XDG_CACHE_HOME", ".cache") / "go-build"
+        saved = self._saved("GOCACHE")
+        return {"GOCACHE": saved} if saved and self.env.get("GOCACHE") == str(usual) else {}
+
     def without_exemptions(self) -> Changes:
         direct = self.routing.direct
         return {"GONOPROXY": NONE, f"GONOPROXY{KEPT}": direct} if direct else {}

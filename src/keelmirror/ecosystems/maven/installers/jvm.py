@@ -87,6 +87,8 @@ class JvmInstaller(Installer):
 def pausing(access: AgentAccess, own_options: str) -> dict[str, str]:
     if not access.checkpoint or f"-D{_SECURITY}=" in with_options(own_options, []):
         return {}
+    if re.search("[%#?]", str(access.checkpoint)):  # Java reads it as a URL, and would not find it
+        return {}
     return {_SECURITY: str(access.checkpoint / CHECKPOINT)}
 
 
