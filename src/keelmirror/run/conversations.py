@@ -444,6 +444,9 @@ class Conversations:
 
 
 def _is_shell_script(program: Path) -> bool:
+    """Also one without a `#!` line, if it can be run. Node needs neither for its scripts."""
+    if not os.access(program, os.X_OK) or program.suffix in (".js", ".cjs", ".mjs"):
+        return False
     with suppress(OSError, KeelError), open_regular(program) as file:
         return bool(re.match(rb"#!.*\b(ba|da|k|z)?sh\b|(?!#!|\x7fELF)", file.read(256)))
     return False
