@@ -51,6 +51,22 @@ out the versions that were published. A record under the ticket would have misse
 file's own date has only whole seconds. The cost: a version that is published while the first attempt is on its way is left out
 as well, so the command lists it.
 
+## What else has a date
+
+A later tester found five more ways to destroy or free something that came after a command's start. All had one cause: only
+people's holds and releases were dated, and only some commands asked.
+
+- **Publishes, advisories and removals are dated too.** We thought of dating them in the leader's memory alone, which costs no leaf. But an
+  election is the commonest reason to wait, and the next leader would know nothing. So they share the 64 records, whose joining
+  keeps the error a share of a decision's age however many there are.
+- **A person who is asked has seen the preview.** So the preview's version counts, and not the start. With `--yes` nobody has seen anything.
+- **A revocation of named versions stays undated**, since it is the urgent write and a date costs a round trip. It can undo a decision only after it
+  has become a proposal, and then only by a second attempt. That attempt already says when the first was sent.
+
+`keel release PROJECT` can mean two things once `--all-versions` awaits a second person: the project's hold, or those proposals. Ending both
+would let the runbook's last step drop a revocation again. So it ends the hold if there is one, and otherwise the proposals. They are marked by the
+range of all versions, which changes no verdict. `via` was the first choice, but merges tell holds apart by it.
+
 ## Older leaders
 
 A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by

@@ -91,3 +91,20 @@ def test_a_second_attempt_ends_no_wider_hold_than_the_first(offline):
     offline.write(op)
     offline.write(op)
     assert "1" in held(offline)
+
+
+@pytest.mark.parametrize(
+    "changes, is_held",
+    [
+        ([advise(), advise(versions=("1", "2"))], True),
+        ([advise(Range("2")), advise(Range("0.5"))], True),
+        ([advise(Range("0.5"), versions=("1",))], True),
+        ([advise(Range("1", "3")), replace(advise(Range("1", "3")), reason="reworded")], False),
+    ],
+)
+def test_an_overruled_version_is_held_once_its_advisory_names_it_anew(offline, changes, is_held):
+    offline.write(*(Take(add("a", it).entry) for it in VERSIONS), advise(Range("0.5")))
+    offline.write(overrule(f"{PROJECT}@1"))
+    for change in changes:
+        offline.write(change)
+    assert ("1" in held(offline)) == is_held

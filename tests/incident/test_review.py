@@ -1,9 +1,5 @@
 """`keel review`: why things are stopped, and deciding on what intake holds."""
 
-import os
-import pty
-import subprocess
-
 import pytest
 
 from keelmirror.node.stops import PAGE_ITEMS
@@ -12,7 +8,7 @@ from keelmirror.wire.writes import MAX_ADVISED, MAX_OPS, Advise
 from tests.support.cluster import KEEL
 from tests.support.holds import Holds
 from tests.support.operating import token
-from tests.support.terminal import on_terminal
+from tests.support.terminal import answering_late, on_terminal
 
 
 @pytest.fixture
@@ -171,32 +167,27 @@ def test_a_release_ends_no_persons_hold_and_a_removals_only_by_name(holds):
     assert holds.states(*targets) == ["allowed", "held", "allowed", "allowed"]
 
 
-def answering_late(holds, option, meanwhile):
-    """Say yes only after something else has happened. Returns the exit code."""
-    ours, theirs = pty.openpty()
-    env, command = holds.cluster.environment(), [*KEEL, "review", option]
-    with subprocess.Popen(command, env=env, stdin=theirs, stderr=subprocess.PIPE) as process:
-        try:
-            asked = b""
-            while b"[y/N]" not in asked:
-                asked += (more := process.stderr.read1())
-                assert more, asked
-            meanwhile()
-            os.write(ours, b"y\n")
-            return process.wait(120)
-        finally:
-            os.close(ours)
-            os.close(theirs)
-
-
 def test_what_is_held_while_it_asks_is_not_decided_on(holds):
     holds.admit("lib", "1", "2", "3")
     holds.advise("lib", "MAL-1", "1")
-    assert answering_late(holds, "--release", lambda: holds.advise("lib", "MAL-2", "2")) == 1
+    assert (
+        answering_late(
+            holds.cluster, ["review", "--release"], lambda: holds.advise("lib", "MAL-2", "2")
+        )
+        == 1
+    )
     assert holds.states(*versions("lib", 1, 2)) == ["held", "held"]
-    assert answering_late(holds, "--revoke", lambda: holds.advise("lib", "MAL-2", "2", "3")) == 0
+    assert (
+        answering_late(
+            holds.cluster, ["review", "--revoke"], lambda: holds.advise("lib", "MAL-2", "2", "3")
+        )
+        == 0
+    )
     assert holds.states(*versions("lib", 1, 2, 3)) == ["revoked", "revoked", "held"]
-    assert answering_late(holds, "--release", lambda: holds.advise("new", "MAL-3")) == 0
+    assert (
+        answering_late(holds.cluster, ["review", "--release"], lambda: holds.advise("new", "MAL-3"))
+        == 0
+    )
     assert holds.states("pkg:pypi/lib@3", "pkg:pypi/new@1") == ["allowed", "held"]
 
 

@@ -70,3 +70,16 @@ def test_revoking_what_a_feed_holds_learns_its_digest(make_site, tmp_path):
     site.upstream.after("/feed.json", 2)
     site.cluster.revoke("pkg:npm/advised@1.0.0")
     eventually(lambda: site.keel("check", copy, code=None).returncode == 3)
+
+
+def test_revoking_what_a_feed_holds_says_if_upstream_could_not_be_asked(make_site, tmp_path):
+    site, copy = make_site(feed="/feed.json"), npm_tarball(tmp_path, "disguise")
+    site.upstream.add_npm("advised", data=copy.read_bytes())
+    site.upstream.advisories = [advisory("MAL-1", "npm", "advised", ["1.0.0"])]
+    site.upstream.twists["/npm/.*"] = lambda said: said._replace(status=503)
+    site.becomes("pkg:npm/advised@1.0.0", "held")
+    words = "revoke", "pkg:npm/advised@1.0.0", "--reason", "malware", "--yes"
+    assert "run it again once upstream answers" in site.keel(*words, code=6).stderr
+    site.upstream.twists.clear()
+    eventually(lambda: site.keel(*words, code=None).returncode == 0)
+    eventually(lambda: site.keel("check", copy, code=None).returncode == 3)

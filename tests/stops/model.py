@@ -92,7 +92,14 @@ class Model:
         if not self.names[project, advisory]:  # it names the project for the first time
             self.claimed -= {(project, advisory)}
             self.claimed |= {(project, advisory)} if project in self.internal else set()
-        self.names[project, advisory] = set(names)
+        earlier, self.names[project, advisory] = self.names[project, advisory], set(names)
+        for release, by in list(self.spared) if earlier else ():
+            naming = {release[1], ALL}
+            unnamed = earlier & naming and not naming & set(names)
+            if (release[0], by) == (project, advisory) and (
+                unnamed or release[1] in {*names} - earlier
+            ):
+                self.spared.remove((release, by))
         self.overruled[project, advisory] &= set(names)
         self._free_former()
 

@@ -5,10 +5,17 @@ from hashlib import sha256
 import pytest
 
 from keelmirror.authority import deferral
-from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, tombstone_key
-from tests.stops.test_deferral import finish, job_of, take_part
+from keelmirror.authority.sequencer import WriteJob
+from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, State, tombstone_key
+from tests.stops.test_deferral import files_in, finish, job_of, take_part
 from tests.support.authority import revoke
-from tests.support.plans import Offline, add
+from tests.support.plans import Offline, add, digest_of, hold
+
+
+def logged(offline):
+    events = [leaf for _, leaf in offline.catalog.view().leaves() if type(leaf) is AuditEvent]
+    keys = b"".join(event.keys for event in events if event.action == "revoke")
+    return [keys[at : at + KEY_BYTES] for at in range(0, len(keys), KEY_BYTES)]
 
 
 @pytest.mark.parametrize("parts", [1, 2, 5])
@@ -22,7 +29,25 @@ def test_the_log_names_each_digest_once(tmp_path, monkeypatch, parts):
         take_part(offline, interrupted)
     finish(offline, job_of(offline, ops))
 
-    events = [leaf for _, leaf in offline.catalog.view().leaves() if type(leaf) is AuditEvent]
-    keys = b"".join(event.keys for event in events if event.action == "revoke")
-    named = [keys[at : at + KEY_BYTES] for at in range(0, len(keys), KEY_BYTES)]
-    assert sorted(named) == sorted(map(tombstone_key, digests))
+    assert sorted(logged(offline)) == sorted(map(tombstone_key, digests))
+
+
+def test_the_log_names_a_file_whose_tombstone_another_write_has_met(tmp_path, monkeypatch):
+    monkeypatch.setattr(deferral, "PART_BYTES", 2000)
+    (offline := Offline(tmp_path)).write(*(files := [add("lib", str(it)) for it in range(60)]))
+    take_part(offline, job := job_of(offline, [revoke(digest_of(it)) for it in files]))
+    offline.write(hold("pkg:pypi/lib"))
+    assert finish(offline, job)[0] == 60
+    assert {key for key, _ in files_in(offline.catalog.view())} <= {*logged(offline)}
+
+
+def test_an_interrupted_revocation_leaves_no_version_half_revoked(tmp_path, monkeypatch):
+    monkeypatch.setattr(deferral, "PART_BYTES", 2000)
+    versions, offline = [str(it) for it in range(60)], Offline(tmp_path)
+    names = ((it, f"lib-{it}.{kind}") for it in versions for kind in ("tar.gz", "zip"))
+    offline.write(*(add("lib", it, seed=name, filename=name) for it, name in names))
+    take_part(offline, job_of(offline, [revoke(f"pkg:pypi/lib@{it}") for it in versions]))
+    for _, steps in list(deferral.interrupted(offline.catalog.view())):
+        finish(offline, WriteJob(steps))
+    states = {frozenset(offline.states(f"pkg:pypi/lib@{it}").values()) for it in versions}
+    assert states == {frozenset([State.ALLOWED]), frozenset([State.REVOKED])}

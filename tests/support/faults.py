@@ -128,7 +128,7 @@ class Valve:
 
     def __init__(self, upstream):
         self._upstream, self.url = URL(upstream), None
-        self.holds = None
+        self.holds, self.has_held = None, False
         self.asked, self.answered = bytearray(), bytearray()
 
     async def _relay(self, reader, writer):
@@ -142,6 +142,7 @@ class Valve:
                         break
                     news |= any(path.encode() in data for path in (messages.FEED, messages.WATCH))
                     while self.holds == "all" or (self.holds == "news" and news):
+                        self.has_held = True
                         await asyncio.sleep(0.02)
                     seen += data
                     sink.write(data)

@@ -5,6 +5,8 @@ import pty
 import subprocess
 from contextlib import suppress
 
+from tests.support.cluster import KEEL
+
 
 def on_terminal(command, env, typed=""):
     """The exit code, and all that the terminal was sent."""
@@ -22,3 +24,21 @@ def on_terminal(command, env, typed=""):
             while chunk := terminal.read(65536):
                 shown += chunk
     return process.returncode, shown.decode()
+
+
+def answering_late(cluster, words, meanwhile):
+    """Say yes only after something else has happened. Returns the exit code."""
+    ours, theirs = pty.openpty()
+    env, command = cluster.environment(), [*KEEL, *words]
+    with subprocess.Popen(command, env=env, stdin=theirs, stderr=subprocess.PIPE) as process:
+        try:
+            asked = b""
+            while b"[y/N]" not in asked:
+                asked += (more := process.stderr.read1())
+                assert more, asked
+            meanwhile()
+            os.write(ours, b"y\n")
+            return process.wait(120)
+        finally:
+            os.close(ours)
+            os.close(theirs)

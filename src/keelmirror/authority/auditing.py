@@ -60,7 +60,12 @@ class AuditLog:
     def note(self, step: Step) -> None:
         """Call it after the plan has taken the step."""
         amended, self._plan.amended = self._plan.amended, []
-        described = _describe(step.cause if isinstance(step, Sweep) else step)
+        described, freed = _describe(cause := step.cause if isinstance(step, Sweep) else step), []
+        if described and described[0] == "release":  # its sweep may meet another write's tombstone
+            amended = [it for it in amended if not _is_revoked_file(it[1])] or amended
+        if isinstance(cause, AdviseStep) and described and described[0] == "hold":
+            freed = [it for it in amended if type(it[1]) is Entry and not is_stopped(it[1])]
+            amended = [it for it in amended if type(it[1]) is not Entry or is_stopped(it[1])]
         if isinstance(step, Sweep) and described:
             # A later write may have reversed it, and then the files end as that one says.
             stops = described[0] != "release"
@@ -86,6 +91,9 @@ class AuditLog:
             for key, leaf in amended:
                 if not (files and isinstance(leaf, Tombstone | HeldBytes)):
                     self._changed[described][self._reference(key, leaf)] = None
+        for key, leaf in freed:
+            assert isinstance(cause, AdviseStep)
+            self._changed[_unnamed(cause)][self._reference(key, leaf)] = None
 
     def note_revoked(self, reason: str, keys: Iterable[bytes]) -> None:
         """For leaves that are alone at their keys."""
@@ -151,10 +159,18 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
     if isinstance(step, AdviseStep):
         if step.op.versions or step.op.ranges:
             return "hold", step.op.reason or step.op.id
-        return "release", f"{step.op.id} no longer names it"
+        return _unnamed(step)
     if isinstance(step, RemovalStep):
         return ("hold", step.op.reason) if step.op.reason else ("release", "upstream has it again")
     return None
+
+
+def _unnamed(step: AdviseStep) -> tuple[str, str]:
+    return "release", f"{step.op.id} no longer names it"
+
+
+def _is_revoked_file(leaf: Leaf) -> bool:
+    return type(leaf) is Entry and leaf.state is State.REVOKED
 
 
 def _rights(grant: Grant) -> str:

@@ -1,5 +1,5 @@
-"""When the latest holds and releases were saved, so that a command that had to wait for the leader
-can tell which of them came after its start.
+"""When the latest holds, releases and publishes were saved, so that a command that had to wait for
+the leader can tell which of them came after its start.
 """
 
 import time

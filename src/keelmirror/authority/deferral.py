@@ -1,6 +1,6 @@
 """Saving a very large revocation without rewriting its entries, which is done afterwards.
 
-The tombstones go first, in the order of their own keys. Then each bucket gets its files as pending
+The tombstones go first, those of one target together. Then each bucket gets its files as pending
 revocations, and with that the write is saved. If the leader is lost in between, a setting tells the
 next one which tombstones may have files that are still allowed.
 """
@@ -56,8 +56,10 @@ class Deferral:
         self.tally = Tally()  # of the whole write
         self._by_key: dict[bytes, PlainTarget] = {}  # by each tombstone's key and version's prefix
         # What is left to save, by the first bytes of its keys. Each is sorted in its turn.
-        self._tombstones: list[list[tuple[bytes, bytes, int]]] = [[] for _ in range(256)]
+        self._tombstones: list[list[tuple[bytes, int]]] = [[] for _ in range(256)]
         self._listed: list[list[tuple[bytes, int]]] = [[] for _ in range(256)]
+        self._begun: set[int] = set()  # positions whose tombstones are saved
+        self._unlogged: list[tuple[str, bytes]] = []  # files that another write has marked for it
         self._name = ""  # of its setting
         self.finished = self.has_entries = False
 
@@ -74,7 +76,8 @@ class Deferral:
             self.waiting[target.position] = by_key[target.prefix] = target
             for file in target.files:
                 by_key[file.tombstone] = target
-                tombstones[file.tombstone[1]].append((file.tombstone, file.digest, target.position))
+            first = min(file.tombstone for file in target.files)
+            tombstones[first[1]].append((first, target.position))
             if key := target.files[0].key:
                 self.has_entries = True
                 self._listed[key[0]].append((key[:2], target.position))
@@ -87,10 +90,16 @@ class Deferral:
         positions: set[int] = set()
         for version in range(self._checked + 1, plan.version):
             if (delta := plan.view.delta(version)) is None:
-                return self._as_steps(list(self.waiting))
+                positions.update(self.waiting)
+                break
             positions.update(self._touched((k, decode_value(v)) for k, v in decode_delta(delta)))
         self._checked = plan.version - 1
-        return self._as_steps(sorted({*positions, *self._touched(plan.changes.items())}))
+        positions.update(self._touched(plan.changes.items()))
+        for target in filter(None, map(self.waiting.get, positions & self._begun)):
+            for key in (file.key for file in target.files):
+                if any(type(it) is Entry and it.state is State.REVOKED for it in plan.at(key)):
+                    self._unlogged.append((self._ops[target.position].reason, key))
+        return self._as_steps(sorted(positions))
 
     def _touched(self, changes: Iterable[tuple[bytes, Value]]) -> Iterator[int]:
         for key, value in changes:
@@ -107,6 +116,10 @@ class Deferral:
     def advance(self, plan: Overlay, log: AuditLog, who: str) -> list[Step]:
         """Add a part, after which the plan must take nothing else. Returns steps to take next."""
         steps = []
+        while self._unlogged:
+            reason, key = self._unlogged.pop()
+            log.note_revoked(reason, [key])
+            plan.tally.changed += 1
         if self.waiting and any(self._tombstones):
             if self.has_entries and not self._name:
                 self._name = str(plan.version)
@@ -132,10 +145,12 @@ class Deferral:
         for rows in filter(None, self._tombstones):
             rows.sort(reverse=True)
             while rows and room > 0:
-                key, digest, position = rows.pop()
-                if target := self.waiting.get(position):
-                    plan.changes[key] = Tombstone(digest, reason := ops[position].reason)
-                    room -= ROW_BYTES + len(reason)
+                if target := self.waiting.get(position := rows.pop()[1]):
+                    self._begun.add(position)
+                    reason = ops[position].reason
+                    for file in target.files:
+                        plan.changes[file.tombstone] = Tombstone(file.digest, reason)
+                        room -= ROW_BYTES + len(reason)
                     if not target.files[0].key:
                         self._revoke(plan, log, target, reason, {})
                         room -= KEY_BYTES

@@ -78,7 +78,7 @@ class Overlay:
         self.tally = Tally()  # of the write whose steps are being taken
         self.files = 0  # looked at, which is what a plan costs
         self.amended: list[tuple[bytes, Leaf]] = []  # since the audit log last looked
-        self.decides = False  # whether it places or ends a hold for a person
+        self.decides = False  # whether it publishes, or places or ends a hold
         self.oversized = False  # whether a leaf has grown beyond MAX_LEAF_BYTES
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
         # Where to look for leaves that the view lacks.

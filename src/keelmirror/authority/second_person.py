@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from keelmirror.authority.marking import active
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Step, StopStep
-from keelmirror.authority.stopping import own_leaf
+from keelmirror.authority.stopping import own_leaf, was_rejected
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
 from keelmirror.node.private_names import pseudonyms
 from keelmirror.node.time_slices import TimeSlicer
@@ -64,7 +64,7 @@ class SecondPersonRule:
         if type(step) is not StopStep or not self._is_alone(plan, step):
             return step
         used = self._used(plan)[1]
-        if not self._too_large and used < self._limit:
+        if not self._too_large and used < self._limit and not _is_rejected(plan, step):
             # Dated by the last one, so that no 24 hours have more than the limit.
             for counter in (self._names[0], *self._accounts[:1]):
                 plan.put_setting(REVOKED_ALONE, counter, encode((plan.now, used + 1)))
@@ -98,6 +98,12 @@ class SecondPersonRule:
             return False
         others = {hold.proposer for hold in active(leaf.holds)} - {"", *self._names}
         return all({*self._accounts} & {*_accounts(plan, proposer)} for proposer in others)
+
+
+def _is_rejected(plan: DeltaPlan, step: StopStep) -> bool:
+    """Such a one becomes a hold, which changes no later decision."""
+    own = own_leaf(plan, step.target, plan.files_of(step.target) if step.target.filename else [])
+    return bool(own and was_rejected(own[1], step.op))
 
 
 def _accounts(plan: DeltaPlan, proposer: str) -> list[str]:

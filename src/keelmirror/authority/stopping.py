@@ -20,6 +20,7 @@ from keelmirror.verify.leaves import (
     HoldStatus,
     Leaf,
     Project,
+    Range,
     Release,
     State,
     Tombstone,
@@ -78,6 +79,10 @@ def stop(plan: Overlay, step: StopStep) -> None:
         plan.put(found[0], Project(target.ecosystem, target.project, upstream=True))
     if op.action == "revoke" and target.project:
         within = files = [(key, _undisputed(plan, key, entry)) for key, entry in files]
+    if op.advised and any(is_published_here(plan, *row) for row in files):
+        raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
+    if op.advised and op.seen and not _is_advised(plan, target, files):
+        raise Objection("rejected", f"no advisory holds {target} any more: review it again")
     leaves = plan.tally.leaves
     if op.action == "release":
         if _release(plan, step, files):
@@ -99,10 +104,6 @@ def _undisputed(plan: Overlay, key: bytes, entry: Entry) -> Entry:
 
 def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
     op, target, prefix = step
-    if op.advised and any(is_published_here(plan, *row) for row in files):
-        raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
-    if op.advised and op.seen and not _is_advised(plan, target, files):
-        raise Objection("rejected", f"no advisory holds {target} any more: review it again")
     for key, entry in files if target.project else ():
         rows = (
             plan.others_naming(key, entry) if entry.digest and entry.role is FileRole.CODE else ()
@@ -169,11 +170,12 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
     if old and old.status is not HoldStatus.ACTIVE and _is_later(old, op):
         plan.tally.overtaken.add(target)
         return
-    for at, within in _holders(plan, target):  # what people had released within it is held again
+    for at, within in holders(plan, target):  # what people had released within it is held again
         plan.amend(at, replace(within, holds=(kept := tuple(filter(stays, within.holds)))))
         if any(_is_persons(it) and it.status is HoldStatus.EXEMPT for it in kept):
             plan.tally.overtaken.add(target)
     new, proposer = Hold(HoldSource.PERSON, "", op.reason, since=plan.version), op.proposer
+    ranges: tuple[Range, ...] = (EVERYTHING,) if proposer and op.all_versions else ()  # as a mark
     if old and old.status is HoldStatus.ACTIVE:  # someone else's reason still stands
         if op.reason not in old.reason:
             new = replace(new, reason=f"{op.reason}; {old.reason}"[:MAX_REASON])
@@ -181,8 +183,9 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
             new = old
         else:  # dated anew, so that a release which is under way does not end it
             new = replace(new, reason=old.reason)
-        proposer = old.proposer or proposer
-    plan.amend(key, with_hold(leaf, replace(new, proposer=proposer)))
+        if old.proposer:
+            proposer, ranges = old.proposer, old.ranges
+    plan.amend(key, with_hold(leaf, replace(new, proposer=proposer, ranges=ranges)))
 
 
 def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
@@ -197,7 +200,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
     def ends(hold: Hold) -> bool:
         return is_meant(hold) and hold.status is HoldStatus.ACTIVE and not _is_later(hold, op)
 
-    inside = _holders(plan, target)
+    inside = holders(plan, target)
     held_itself = not op.overrule and any(
         _is_persons(hold) and (target.digest or key == own_key(prefix) or not _is_settled(hold, op))
         for key, leaf in inside
@@ -211,10 +214,20 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         return done
     before = plan.tally.leaves
     named = own_key(parse_target(op.target).prefix)
+    own_holds = (it for key, leaf in inside if key == named for it in leaf.holds)
+    is_held = any(_is_persons(it) and not _is_settled(it, op) for it in own_holds)
+
+    def is_reached(key: bytes, hold: Hold) -> bool:
+        """A revocation that awaits a second person ends only when it is named.
+
+        That of all versions has the project's name, which means the project's hold if there is one.
+        """
+        is_of_all = bool(hold.ranges) and not (target.version or target.digest)
+        return key == named or not hold.proposer or (is_of_all and not is_held)
+
     for key, leaf in inside:
-        # A revocation that awaits a second person ends only when it is named.
         holds = (
-            _ended(it, plan.version) if ends(it) and (key == named or not it.proposer) else it
+            _ended(it, plan.version) if ends(it) and is_reached(key, it) else it
             for it in leaf.holds
         )
         plan.amend(key, replace(leaf, holds=tuple(holds)))
@@ -253,6 +266,12 @@ def _is_settled(hold: Hold, op: writes.Stop) -> bool:
     )
 
 
+def was_rejected(leaf: Holder, op: writes.Stop) -> bool:
+    """Whether a proposal to revoke it has been ended since the op was decided."""
+    ended = (it for it in leaf.holds if it.proposer and it.status is HoldStatus.ENDED)
+    return any(_is_later(it, op) for it in ended)
+
+
 def _is_later(hold: Hold, op: writes.Stop) -> bool:
     return 0 < op.seen < hold.since
 
@@ -266,7 +285,7 @@ def still_stopped(plan: Overlay, target: Target, files: Files) -> Iterator[tuple
     if not files and (ruling := target.ruling(leaves)).stopped:
         yield target, ruling
     elif target.project and target.version is None:
-        for _, leaf in _holders(plan, target):
+        for _, leaf in holders(plan, target):
             if isinstance(leaf, Project | Release):
                 for hold in active(leaf.holds):
                     yield Target.of(leaf), Verdict(State.HELD, hold.reason)
@@ -293,7 +312,7 @@ def own_leaf(
     return key, project or Project(target.ecosystem, target.project)
 
 
-def _holders(plan: Overlay, target: Target) -> Holders:
+def holders(plan: Overlay, target: Target) -> Holders:
     """The leaves with holds: its own, and those within it."""
     stop = target.digest and plan.stop_of(target.digest)
     leaves = [(target.prefix, stop)] if target.digest else plan.within(target)

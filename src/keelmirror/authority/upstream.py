@@ -30,7 +30,7 @@ from keelmirror.authority.steps import (
     Objection,
     RemovalStep,
 )
-from keelmirror.authority.stopping import is_published_here
+from keelmirror.authority.stopping import holders, is_published_here
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
@@ -189,9 +189,27 @@ def _advise(plan: Overlay, step: AdviseStep, key: bytes, project: Project) -> No
         return
     plan.amend(key, changed)
     plan.files += cost_of(changed.holds)
+    plan.decides = True
+    if earlier := holds_of(project, step.op.id):
+        _end_exemptions(plan, step, earlier)
     free_former(plan, step.target)
     holds = active(holds_of(project, step.op.id) + holds_of(changed, step.op.id))
     sweep(plan, step.target, _covered(plan, step.target, holds))
+
+
+def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> None:
+    """An overruled version stays so while its advisory names it, and not once it is listed anew."""
+    op, owner = step.op, (HoldSource.ADVISORY, step.op.id)
+    listed = {version for hold in earlier for version in hold.versions}
+    named = Hold(*owner, versions=op.versions, ranges=op.ranges)
+    anew = Hold(*owner, versions=tuple(it for it in op.versions if it not in listed))
+    for key, leaf in holders(plan, step.target):
+        if isinstance(leaf, Entry | Release) and any(it.owner == owner for it in leaf.holds):
+            covered = Target.of(leaf).is_covered_by
+            stays = (op.versions or op.ranges) and covered(named)
+            if (not stays and any(map(covered, earlier))) or (anew.versions and covered(anew)):
+                holds = tuple(it for it in leaf.holds if it.owner != owner)
+                plan.put(key, replace(leaf, holds=holds))
 
 
 def _covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
@@ -248,6 +266,7 @@ def _hold_removed(plan: Overlay, step: RemovalStep) -> None:
     key, leaf = files[0] if target.filename else plan.release(target, target.prefix)
     others = tuple(hold for hold in leaf.holds if hold.source is not HoldSource.REMOVAL)
     if bool(op.reason) != (others != leaf.holds):  # once a person has ended it, it stays ended
-        new = (Hold(HoldSource.REMOVAL, "", op.reason),) if op.reason else ()
+        new = (Hold(HoldSource.REMOVAL, "", op.reason, since=plan.version),) if op.reason else ()
+        plan.decides = True
         plan.amend(key, replace(leaf, holds=others + new))
         sweep(plan, target, files)

@@ -92,7 +92,7 @@ async def serve_write(
 def _needs_trial(write: Write) -> bool:
     """Not if no op can object, nor if it is saved whole or not at all."""
     if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
-        return False
+        return any(type(op) is Stop and op.advised for op in write.ops)
     return not all(type(op) is writes.Publish for op in write.ops)
 
 
@@ -106,6 +106,11 @@ def _tagged_once(step: Add, tagged: set[tuple[bytes, str]]) -> Add:
 
 def _is_revocation(op: writes.AnyOp) -> TypeGuard[Stop]:
     return type(op) is Stop and op.action == "revoke"
+
+
+def _dated(op: writes.AnyOp, sent_at: int) -> writes.AnyOp:
+    """Its first attempt may have become a proposal, which someone may have ended since."""
+    return replace(op, seen=op.seen or sent_at) if _is_revocation(op) else op
 
 
 def _has_blobs(step: Step) -> TypeGuard[Add | DescribeStep]:
@@ -147,6 +152,8 @@ class Writing:
             return await self._unchanged(Tally())
         limit = limit_of(self._sequencer.plan()) if any(map(_is_revocation, write.ops)) else None
         rule = None if limit is None else SecondPersonRule(grant.name, limit, grant.account)
+        if rule and type(write.sent_at) is int:
+            write = replace(write, ops=[_dated(op, write.sent_at) for op in write.ops])
         deferral = None if rule else await self._defer(write, grant)
         steps, tally = await self._check(write, grant, done, deferral)
         adds = {at: step for at, step in enumerate(steps) if at >= done and _has_blobs(step)}
@@ -189,17 +196,29 @@ class Writing:
                     self._problems.append(OpProblem(0, "forbidden", ended))
                     return await self._unchanged(Tally())
                 await self._sequencer.submit(job)
-        if job.problem:
-            return self._outcome(job, Tally(job.tally.changed), [job.problem])
+        if problem := job.problem:
+            if job.version and not job.tally.changed and all(map(_is_revocation, write.ops)):
+                saved = "this arose while the write was under way: other targets were saved"
+                problem = replace(problem, message=f"{problem.message}\n{saved}")
+            return self._outcome(job, Tally(job.tally.changed), [problem])
         settled = set() if deferral and deferral.done else job.tally.settled  # those are not in it
         job.version = job.version or await self._first_holding(settled)
         if job.sweeps:
             job.version = max(job.version, await self._first_holding(job.sweeps))
         if rule:
-            self._report = replace(self._report, awaiting=rule.awaiting(write.ops))
+            self._note_awaiting(rule.awaiting(write.ops), write, job)
         if self._releases:
             await self._report_releases(self._sequencer.plan(), job.tally)
         return self._outcome(job, job.tally, [])
+
+    def _note_awaiting(self, awaiting: list[int], write: Write, job: WriteJob) -> None:
+        """A revocation that has become a hold can be overtaken like one."""
+        steps = (it for it in job.steps if type(it) is StopStep)
+        rejected = {id(it.op): it.target for it in steps if it.target in job.tally.overtaken}
+        self._holds |= {at: it for at in awaiting if (it := rejected.get(id(write.ops[at])))}
+        self._report = replace(
+            self._report, awaiting=[at for at in awaiting if at not in self._holds]
+        )
 
     async def _reserve(self, job: WriteJob, stack: AsyncExitStack) -> bool:
         """Check a publish whole, so that no part can be rejected. False if it has problems."""

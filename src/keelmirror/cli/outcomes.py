@@ -13,7 +13,7 @@ from keelmirror.incident.who import bundler_fields
 from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import MAX_LISTED, Outcome, Stop, Stopped
 
-_AGAIN = "what the catalog has is stopped; run it again once upstream answers"
+_AGAIN = "what the catalog has is stopped; run {} once upstream answers"
 
 
 def extent(ops: Sequence[Stop], outcome: Outcome) -> str:
@@ -104,14 +104,15 @@ def shortfalls(ops: Sequence[Stop], saved: SavedStops, *, preview: bool) -> Iter
     """The targets for which the command did not do what it says."""
     outcome, unasked = saved.outcome, saved.unasked
     by_name, unlisted, unheld = set(outcome.by_name), set(outcome.unlisted), set(outcome.unheld)
-    for at in sorted(unlisted | {at for at in unasked if ops[at].all_versions}):
+    for at in sorted(unlisted | unasked.keys()):
         op, step = ops[at], "check the name and the version; nothing was changed for it"
         if at in by_name:
             done = f"{'would be' if preview else 'is'} {DONE[op.action]}"
             step = f"check the name and the version; it {done} by name, should upstream have had it"
         if at in unasked:
             reason = f"its upstream's files are not known: {unasked[at]}"
-            yield Refusal(op.target, Cause.UNAVAILABLE, "unavailable", reason, _AGAIN)
+            step = _AGAIN.format("`keel revoke` on it" if op.advised else "it again")
+            yield Refusal(op.target, Cause.UNAVAILABLE, "unavailable", reason, step)
         else:
             yield Refusal(op.target, Cause.UNLISTED, "unlisted", "not in the catalog", step)
     for at in outcome.overtaken:

@@ -13,6 +13,7 @@ from keelmirror.cli.report import Failure, count, finish, note, say
 from keelmirror.cli.stop import confirm, save
 from keelmirror.cli.targets import gather
 from keelmirror.cli.who import bundler_lines
+from keelmirror.client.dating import now
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
@@ -55,6 +56,7 @@ def review(
     """
     if revoke and release:
         raise UsageError("choose either --revoke or --release")
+    started = now() if yes else None  # whoever is asked has seen what was read
     targets = gather(texts, []) if texts else []
     config, *_, doubt = current_config("write", timeout)
     stops = _read(config, targets, timeout, deciding=revoke or release)
@@ -74,8 +76,8 @@ def review(
     if decision.ops and not yes:
         question = "This cannot be undone. Revoke?" if revoke else "Release?"
         confirm(question, f"nothing was {verb}")
-        now = _read(config, targets, timeout, deciding=True) if release else stops
-        if release and (new := decisions.unseen(decision, stops, now)):
+        latest = _read(config, targets, timeout, deciding=True) if release else stops
+        if release and (new := decisions.unseen(decision, stops, latest)):
             raise KeelError(f"nothing was released: {new} has a new hold, so review it again")
     fields: dict[str, object] = {"left_out": decision.caveats}
     if dismiss:
@@ -85,7 +87,7 @@ def review(
         if alerts.missing:
             raise Failure(f"nothing was {verb}, and {_undismissed(alerts)}", 1, **fields)
     if decision.ops:
-        return save(decision.ops, verb.capitalize(), False, as_json, timeout, **fields)
+        return save(decision.ops, verb.capitalize(), False, as_json, timeout, started, **fields)
     fields |= {"version": stops.version, "changed": 0, "file_count": 0, "files": []}
     return finish(as_json, fields, _nothing_to_do(revoke, targets, bool(decision.caveats)))
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 import uvloop
+from msgspec.structs import replace
 
 from keelmirror.cli import outcomes
 from keelmirror.cli.options import json_option, timeout_option
@@ -78,6 +79,7 @@ def revoke(
     timeout: float,
 ) -> None:
     """Revoke files for good, under every name that their bytes have."""
+    started = now()
     targets = with_builds(gather(texts, lists, ecosystem), timeout, stopping=True)
     for target in targets:
         if target.digest is None and target.version is None and not all_versions:
@@ -98,7 +100,8 @@ def revoke(
             raise KeelError(
                 "nothing was revoked: other packages have the same bytes, so look again"
             )
-    save(ops, "Revoked", wait, as_json, timeout)
+        ops = [replace(op, seen=shown.version) if op.all_versions else op for op in ops]
+    save(ops, "Revoked", wait, as_json, timeout, started)
 
 
 @click.command(epilog=TARGETS)

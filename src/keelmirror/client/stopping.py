@@ -38,6 +38,9 @@ async def save_stops(
     started: float | None = None,
 ) -> SavedStops:
     """In as many writes as it takes, which all have one date: `started`, by `dating.now`."""
+    if started and any(op.overrule for op in ops):  # their holds were read after that
+        seen = await writer.version_at(started)
+        ops = [replace(op, seen=min(op.seen, seen)) for op in ops]
     if not preview:
         ops = await writer.dated(ops, started or now())
     saved = SavedStops(Outcome(), {})
@@ -86,6 +89,8 @@ async def _save(
     starts = tuple(f"pkg:{name}/" for name in config.upstreams)
     ops = [replace(op, even_unknown=True) if op.target.startswith(starts) else op for op in ops]
     first = await writer.write(ops, preview, partial=True)
+    if first.awaiting and not preview:  # someone may end a proposal before the second write
+        ops = [replace(op, seen=op.seen or first.version) for op in ops]
     wanted = {*first.unlisted, *(at for at, op in enumerate(ops) if op.all_versions)}
     if len(first.by_name) <= MAX_LISTED:  # an upstream is not asked for a whole feed's packages
         wanted.update(at for at in first.by_name if ops[at].action == "revoke")

@@ -149,11 +149,14 @@ class Writer:
         """The ops, such that they undo nothing that was decided after a time of `dating.now`."""
         if not any(map(is_undated, ops)):
             return ops
+        seen = await self.version_at(started)
+        return [replace(op, seen=seen) if is_undated(op) else op for op in ops]
+
+    async def version_at(self, started: float) -> int:
         empty = Write([], preview=True)
-        seen = await self._on_leader(
+        return await self._on_leader(
             lambda url, dog: version_at(started, lambda: self._send(url, empty, dog))
         )
-        return [replace(op, seen=seen) if is_undated(op) else op for op in ops]
 
     async def publish(
         self,

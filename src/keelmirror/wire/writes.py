@@ -233,7 +233,7 @@ class Outcome(msgspec.Struct, frozen=True):
     awaiting: list[int] = []  # revocations that are holds until a second person asks too
     twins: list[Entry] = []  # the first thousand hits that only have the same bytes as a target
     spared: list[str] = []  # the first thousand versions that were published after `all_versions`
-    # For a write with no ops: the latest versions with holds or releases, with ages in seconds.
+    # For a write with no ops: the latest versions with decisions, with their ages in seconds.
     decided: list[tuple[int, float]] = []
 
 
