@@ -59,6 +59,8 @@ people's holds and releases were dated, and only some commands asked.
 - **Publishes, advisories and removals are dated too.** We thought of dating them in the leader's memory alone, which costs no leaf. But an
   election is the commonest reason to wait, and the next leader would know nothing. So they share the 64 records, whose joining
   keeps the error a share of a decision's age however many there are.
+  Our first version dated a publish that was then taken back. On an empty catalog that date was the only leaf, with no format beside it, and
+  every later write waited for a migration. The tests of whole publishes caught it.
 - **A person who is asked has seen the preview.** So the preview's version counts, and not the start. With `--yes` nobody has seen anything.
 - **A revocation of named versions stays undated**, since it is the urgent write and a date costs a round trip. It can undo a decision only after it
   has become a proposal, and then only by a second attempt. That attempt already says when the first was sent.

@@ -1,15 +1,16 @@
-"""A large revocation that is sent again after a part of it was saved."""
+"""A large revocation that is interrupted, or sent again, after a part of it was saved."""
 
 from hashlib import sha256
 
 import pytest
 
-from keelmirror.authority import deferral
+from keelmirror.authority import deferral, marking
 from keelmirror.authority.sequencer import WriteJob
+from keelmirror.authority.steps import step_of
 from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, State, tombstone_key
 from tests.stops.test_deferral import files_in, finish, job_of, take_part
 from tests.support.authority import revoke
-from tests.support.plans import Offline, add, digest_of, hold
+from tests.support.plans import ADMIN, Offline, add, digest_of, hold
 
 
 def logged(offline):
@@ -51,3 +52,13 @@ def test_an_interrupted_revocation_leaves_no_version_half_revoked(tmp_path, monk
         finish(offline, WriteJob(steps))
     states = {frozenset(offline.states(f"pkg:pypi/lib@{it}").values()) for it in versions}
     assert states == {frozenset([State.ALLOWED]), frozenset([State.REVOKED])}
+
+
+def test_a_later_objection_does_not_undo_the_end_of_a_sweep(tmp_path, monkeypatch):
+    monkeypatch.setattr(marking, "ENTRY_FILES", 10)
+    (offline := Offline(tmp_path)).write(*(add("lib", str(it)) for it in range(15)))
+    ops = [hold("pkg:pypi/lib"), add("lib", "1", seed="other bytes")]
+    job = WriteJob([step_of(op, ADMIN, ops) for op in ops])
+    while not job.problem:
+        take_part(offline, job)
+    assert {*offline.states("pkg:pypi/lib").values()} == {State.HELD}

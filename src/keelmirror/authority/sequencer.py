@@ -289,13 +289,15 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
             log.note(step)
             if type(step) is Sweep:
                 job.sweeps.add(setting_key(SWEEPS, str(step.target)))
-            if job.rest:
+            if finishing := bool(job.rest):
                 job.rest.pop()
             else:
                 job.taken += 1
             job.rest += following
             if following:
                 break  # they read what this version saves
+            if finishing and not job.rest:
+                break  # or the next step's objection would undo it, and leave a stop half saved
     except Objection as objection:
         job.problem = OpProblem(job.taken, objection.kind, str(objection))
     if job.whole and not (job.problem or job.reservation) and job.taken < len(job.steps):
