@@ -4,6 +4,7 @@ import json
 import re
 from hashlib import sha256
 
+import pytest
 from playwright.sync_api import expect
 
 from tests.incident.test_page_incident import as_admin
@@ -49,6 +50,65 @@ def test_a_tarball_is_refused_with_what_it_bundles_and_only_then(cluster, page, 
     for name, state in (("bad", "refused"), ("good", "allowed")):
         page.evaluate(f"location.hash = 'target=pkg:npm/{name}'")
         expect(page.locator("#files tr", has_text=f"{name}-").locator(".pill")).to_have_text(state)
+
+
+def test_a_project_is_partly_stopped_if_a_version_is_refused(cluster, page, tmp_path):
+    cluster.publish(npm_tarball(tmp_path, "inner", "1.0.0"), bundler(tmp_path, "outer", "1.0.0"))
+    fetch(cluster, "unlucky", "pkg:npm/outer@1.0.0")
+    cluster.revoke("pkg:npm/inner@1.0.0", reason="steals")
+    why = "version 1.0.0 bundles pkg:npm/inner@1.0.0: steals"
+    assert f"outer: partly stopped, since {why}" in cluster.keel("review", "pkg:npm/outer").stdout
+    as_admin(cluster, page, view="#q=outer")
+    expect(page.locator("#results .pill, #package h2 .pill")).to_have_text(["partly stopped"] * 2)
+    expect(page.locator("#package .reason")).to_have_text(why)
+    expect(page.locator("#who .headline")).to_have_text("1 machine fetched it")
+
+
+def test_a_refused_tarball_waits_for_the_stop_of_what_it_bundles(cluster, page, tmp_path):
+    tarballs = [bundler(tmp_path, it, "1.0.0") for it in ("plain", "cleared", "held")]
+    cluster.publish(npm_tarball(tmp_path, "inner", "1.0.0"), *tarballs)
+    cluster.keel("hold", "pkg:npm/cleared@1.0.0", "pkg:npm/held@1.0.0", "--reason", "looking")
+    cluster.keel("release", "pkg:npm/cleared@1.0.0", "--wait")
+    as_admin(cluster, page)
+    expect(page.locator("#stops .total").first).to_have_text("On all mirrors, 2 of 2")
+    cluster.pause("mirror-1")
+    cluster.revoke("pkg:npm/inner@1.0.0", reason="steals")
+    for name in ("plain@1.0.0", "cleared@1.0.0", "held@1.0.0", "plain"):
+        page.evaluate(f"location.hash = 'target=pkg:npm/{name}'")
+        expect(page.locator("#package h2")).to_contain_text(f"pkg:npm/{name} ")
+        expect(page.locator("#reach .reason").first).to_have_text("steals")
+        expect(page.locator("#reach .headline")).to_have_text("On 1 of 2 mirrors")
+
+
+def test_an_advisory_is_not_said_to_stop_a_version_that_it_spares(cluster, page, tmp_path):
+    cluster.publish(wheel(tmp_path, "ours", "1"))
+    (holds := Holds(cluster)).advise("ours", "MAL-1")
+    assert holds.states("pkg:pypi/ours@1") == ["allowed"]
+    assert "MAL-1" not in cluster.keel("review", "pkg:pypi/ours@1").stdout
+    as_admin(cluster, page, view="#target=pkg:pypi/ours@1")
+    expect(page.locator("#package")).to_contain_text("It has no revocation or hold.")
+    expect(page.locator("#reach")).to_have_text(re.compile(r"nothing to wait for\.$"))
+    page.evaluate("location.hash = 'target=pkg:pypi/ours'")
+    expect(page.locator("#package")).to_contain_text(re.compile("about the public package.*MAL-1"))
+    page.evaluate("location.hash = 'target=pkg:pypi/ours@99'")
+    expect(page.locator("#package h2")).to_have_text("pkg:pypi/ours@99 held")
+    expect(page.locator("#package .reason")).to_contain_text("MAL-1")
+
+
+@pytest.mark.parametrize("of_all", [False, True])
+def test_a_proposed_revocation_is_ended_where_that_can_work(cluster, page, tmp_path, of_all):
+    cluster.publish(wheel(tmp_path, "odd", "1"))
+    cluster.keel("admin", "second-person", "0", "--dir", cluster.folder)
+    cluster.revoke(*["pkg:pypi/odd", "--all-versions"] if of_all else ["pkg:pypi/odd@1"], code=None)
+    as_admin(cluster, page, view="#target=pkg:pypi/odd")
+    expect(page.locator("#package h2")).to_have_text("pkg:pypi/odd partly stopped")
+    assert page.locator("#open-release").count() == of_all
+    if not of_all:
+        page.locator("#package .stop").get_by_text("pkg:pypi/odd@1").click()
+    page.click("#open-release")
+    page.keyboard.type("a false alarm\n")
+    expect(page.locator(".outcome.good")).to_be_visible()
+    assert Holds(cluster).states("pkg:pypi/odd@1") == ["allowed"]
 
 
 def test_the_result_of_a_hold_is_dated_and_green_only_while_it_stands(cluster, page, tmp_path):
@@ -103,6 +163,31 @@ def test_nothing_is_green_or_allowed_on_a_silent_replicas_word(cluster, page, tm
     expect(page.locator("#package h2")).to_have_text("pkg:pypi/lib@1 unknown")
     cluster.resume("authority-0")
     expect(page.locator("#package h2")).to_have_text("pkg:pypi/lib@1 allowed")
+
+
+def test_nothing_is_allowed_on_the_word_of_a_replica_that_is_cut_off(make_cluster, page, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1, max_age=3600)
+    cluster.publish(wheel(tmp_path, "lib", "1"))
+    _, *others = cluster.names("authority")
+    signed_in(cluster, page, view="#target=pkg:pypi/lib@1")
+    title, alarm = page.locator("#package h2"), page.locator("#alarm")
+    expect(title).to_have_text("pkg:pypi/lib@1 allowed")
+    cluster.pause(*others)
+    expect(alarm).to_contain_text(re.compile("no leader.*may lack the newest stops"))
+    page.reload()
+    expect(title).to_have_text("pkg:pypi/lib@1 unknown")
+    expect(page.locator("#package")).to_contain_text("may be out of date")
+    cluster.resume(*others)
+    expect(title).to_have_text("pkg:pypi/lib@1 allowed")
+
+    def behind_the_leader(route):
+        route.fulfill(json=route.fetch().json() | {"version": 1})
+
+    page.route("**/ui/nodes?*", behind_the_leader)
+    expect(alarm).to_contain_text(re.compile("is behind the others.*may lack the newest stops"))
+    expect(title).to_have_text("pkg:pypi/lib@1 unknown")
+    page.unroute_all(behavior="wait")
+    expect(title).to_have_text("pkg:pypi/lib@1 allowed")
 
 
 def test_a_restarted_replica_claims_nothing_of_a_silent_mirror(cluster, page, tmp_path):

@@ -85,6 +85,52 @@ def test_search_reads_each_ecosystems_own_spelling(stocked):
     assert {text: found(text) for text in SPELLINGS} == SPELLINGS
 
 
+def test_search_opens_the_namesake_that_is_meant(cluster, page, tmp_path):
+    def made(maker, name, version):
+        (folder := tmp_path / maker.__name__ / quote(name, safe="")).mkdir(parents=True)
+        return maker(folder, name, version)
+
+    scopes = "@angular/core", "@babel/core", "core"
+    cluster.publish(
+        *(made(it, "redis", "5.0.1") for it in (wheel, npm_tarball, crate)),
+        *(made(npm_tarball, it, "7.0.0") for it in scopes),
+        made(sdist, "zope_core", "5.0"),
+    )
+    jars = [upload(it, ecosystem="maven", filename="a-1.0.jar") for it in ("io.x/a", "org.yy/a")]
+    in_thread(publish, cluster, jars)
+    tarball, site = "@7.0.0?file_name=core-7.0.0.tgz", "https://registry.example"
+    meant = {
+        "redis==5.0.1": "pkg:pypi/redis@5.0.1",
+        "redis[hiredis]>=5": "pkg:pypi/redis",
+        "redis@5.0.1": "pkg:npm/redis@5.0.1",
+        "cargo/redis==5.0.1": "pkg:cargo/redis@5.0.1",
+        "core==7.0.0": "pkg:pypi/zope-core",
+        f"{site}/redis/-/redis-9.0.0.tgz": "pkg:npm/redis",
+        f"{site}/@angular/core/-/core-7.0.0.tgz": f"pkg:npm/%40angular/core{tarball}",
+        f"{site}/@babel%2fcore/-/@babel/core-7.0.0.tgz#00": f"pkg:npm/%40babel/core{tarball}",
+        f"{site}/core/-/core-7.0.0.tgz": f"pkg:npm/core{tarball}",
+        f"{site}/@vue/core/-/core-7.0.0.tgz": None,
+        f"{site}/maven2/org/yy/a/1.0/a-1.0.jar": "pkg:maven/org.yy/a@1.0?file_name=a-1.0.jar",
+        r"C:\cache\org.yy\a\1.0\00\a-1.0.jar": "pkg:maven/org.yy/a@1.0?file_name=a-1.0.jar",
+        f"{site}/maven2/com/z/a/1.0/a-1.0.jar": None,
+        f"{site}/zope.core/5.0/zope_core-5.0.tar.gz": (
+            "pkg:pypi/zope-core@5.0?file_name=zope_core-5.0.tar.gz"
+        ),
+    }
+
+    def first(text):
+        body = cluster.get("authority-0", f"/ui/search?q={quote(text, safe='')}")[1]
+        return next((result["target"] for result in json.loads(body)["results"]), None)
+
+    assert {text: first(text) for text in meant} == meant
+    cluster.revoke("redis==5.0.1", "pkg:npm/@angular/core@7.0.0")
+    signed_in(cluster, page)
+    page.fill("#query", "redis==5.0.1")
+    expect(page.locator("#package h2")).to_have_text("pkg:pypi/redis@5.0.1 revoked")
+    page.fill("#query", f"{site}/@angular/core/-/core-7.0.0.tgz")
+    expect(page.locator("#package h2")).to_have_text(f"pkg:npm/@angular/core{tarball} revoked")
+
+
 @pytest.mark.xdist_group("page-search")
 def test_a_slow_answer_never_shows_under_another_text(stocked, page):
     signed_in(stocked, page)

@@ -11,7 +11,7 @@ from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, note, say
 from keelmirror.cli.stop import confirm, save
-from keelmirror.cli.targets import gather
+from keelmirror.cli.targets import gather, with_builds
 from keelmirror.cli.who import bundler_lines
 from keelmirror.client.dating import now
 from keelmirror.config import ClientConfig
@@ -59,6 +59,8 @@ def review(
     started = now() if yes else None  # whoever is asked has seen what was read
     targets = gather(texts, []) if texts else []
     config, *_, doubt = current_config("write", timeout)
+    if revoke or release:
+        targets = with_builds(targets, timeout)
     stops = _read(config, targets, timeout, deciding=revoke or release)
     if not (revoke or release):
         stopped = [str(it) for it in targets if stops.findings[it]]

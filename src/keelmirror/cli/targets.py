@@ -50,11 +50,7 @@ def with_builds(targets: list[Target], timeout: float, *, stopping: bool = False
 
     For `stopping`, an upstream's builds so far take its place, if upstream can say what they are.
     """
-    series = [
-        it
-        for it in targets
-        if it.version and not it.filename and ECOSYSTEMS[it.ecosystem].is_series(it.version)
-    ]
+    series = [it for it in targets if it.is_series]
     if not series:
         return targets
     from keelmirror.cli.connecting import run_with_client
@@ -64,14 +60,11 @@ def with_builds(targets: list[Target], timeout: float, *, stopping: bool = False
         now = (await client.refresh(current=True)).dated / 1000
         found, meant = await client.lookup([it.whole for it in series], from_upstream=False), {}
         for target, leaves in zip(series, found, strict=True):
-            projects = [it.upstream for it in leaves if type(it) is Project]
-            own = [it for it in leaves if target.includes(it)]
-            builds, is_series = target.builds(leaves), ECOSYSTEMS[target.ecosystem].is_series
-            was_spared = not stopping and any(is_series(it.version or "") for it in builds)
-            rest = [target] * (bool(own) or (any(projects) and not was_spared))
-            if stopping and all(projects) and (so_far := await _builds_so_far(client, target, now)):
-                rest = [*so_far, *[target] * any(type(it) is Entry for it in own)]
-            meant[target] = [*builds, *rest] or [target]
+            meant[target] = target.with_builds(leaves, stopping=stopping)
+            upstream = all(it.upstream for it in leaves if type(it) is Project)
+            if stopping and upstream and (so_far := await _builds_so_far(client, target, now)):
+                has_files = any(type(it) is Entry and target.names(it) for it in leaves)
+                meant[target] = [*target.builds(leaves), *so_far, *[target] * has_files]
         return meant
 
     meant = run_with_client(look, timeout)
@@ -93,7 +86,7 @@ async def _builds_so_far(client: "Client", series: Target, now: float) -> list[T
             query = UpstreamQuery(kind.name, "metadata", [str(series)])
             if page := await client.queries.ask(query, optional=True):
                 builds = kind.builds_so_far(series, page, now)
-                await client.allowed([it for it in builds if not kind.is_series(it.version or "")])
+                await client.allowed([it for it in builds if not it.is_series])
     return builds
 
 

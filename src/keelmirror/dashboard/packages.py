@@ -9,7 +9,8 @@ from keelmirror.catalog.view import View
 from keelmirror.dashboard.ordering import in_order, target_order
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.bundled import as_installed
-from keelmirror.node.stops import read_stops
+from keelmirror.node.series import and_builds
+from keelmirror.node.stops import is_published_here, read_stops
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, HoldSource, State
 from keelmirror.wire.incidents import Finding, merged
@@ -23,11 +24,16 @@ Fields = dict[str, object]
 
 async def describe_package(view: View, store: BlobStore, target: Target) -> Fields:
     """All its files, the highest version first, and every stop that bears on it."""
-    leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
+    parts = await and_builds(view, target)
+    rows = (
+        (part, leaf)
+        for part in parts
+        for _, leaf in (view.entries_of(part.digest) if part.digest else view.leaves(part.prefix))
+    )
     files: list[tuple[Target, Fields]] = []
     pace = TimeSlicer()
-    for _, leaf in leaves:
-        if type(leaf) is Entry and target.names(leaf) and not leaf.dropped:
+    for part, leaf in rows:
+        if type(leaf) is Entry and part.names(leaf) and not leaf.dropped:
             fields = _file_fields(leaf)
             if leaf.bundles and (said := await as_installed(view, store, Target.of(leaf))).bundled:
                 fields |= {"state": said.text, "reason": said.reason}
@@ -47,7 +53,9 @@ async def describe_package(view: View, store: BlobStore, target: Target) -> Fiel
         "state": summary.text,
         "bundles": summary.bundled and {"target": summary.bundled, "reason": summary.reason},
         "stops": await _grouped(findings),
-        "releasable": any(_is_within(parse_target(it.target), target) for it in people),
+        "series": target.is_series,
+        "published_here": is_published_here(view, target),
+        "releasable": any(_is_ended(it, part) for it in people for part in parts),
         "held_by_people": bool(people),
         "files": [fields for _, fields in reversed(files)],
     }
@@ -69,9 +77,16 @@ async def awaiting_review(view: View) -> Fields:
     }
 
 
-def _is_within(held: Target, target: Target) -> bool:
-    """Whether a release of the target ends a hold. One on bytes is not within any name."""
-    return held.prefix.startswith(target.prefix)
+def _is_ended(finding: Finding, released: Target) -> bool:
+    """Whether a release ends a person's hold. One on bytes is not within any name.
+
+    A revocation that awaits a second person has to be named. One that has ranges was made for all
+    versions, and so has its project's name too.
+    """
+    held, hold = parse_target(finding.target).prefix, finding.hold
+    if hold.proposer and not (hold.ranges and released == released.whole):
+        return held == released.prefix
+    return held.startswith(released.prefix)
 
 
 def stop_fields(finding: Finding) -> Fields:

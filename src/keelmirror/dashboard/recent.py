@@ -1,5 +1,6 @@
 """Revocations, holds and releases: what each was of, and whether that still stands."""
 
+from collections.abc import Sequence
 from itertools import groupby
 
 from keelmirror.catalog.view import View
@@ -9,8 +10,8 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import UsageError
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.stop_log import STOP_ACTIONS, StopEvent, stops_before, stops_from
-from keelmirror.node.stops import read_stops, would_cover
-from keelmirror.verify.leaves import Project, own_key
+from keelmirror.node.stops import is_published_here, read_stops, would_cover
+from keelmirror.verify.leaves import HoldSource, Project, own_key
 from keelmirror.wire.incidents import Event, LogAsk
 
 EVENTS = 12
@@ -42,11 +43,11 @@ async def whole_stop(view: View, position: bytes) -> Fields:
     raise UsageError("this replica's log has no such event")
 
 
-async def history(view: View, target: Target) -> Fields:
-    """The latest that bear on a target. `version` is one that has all of them, or 0."""
-    ask = LogAsk([str(target)], list(STOP_ACTIONS), limit=EVENTS, subjects=SUBJECTS)
+async def history(view: View, targets: Sequence[Target]) -> Fields:
+    """The latest that bear on some targets. `version` is one that has all of them, or 0."""
+    ask = LogAsk(list(map(str, targets)), list(STOP_ACTIONS), limit=EVENTS, subjects=SUBJECTS)
     page = await read_log(view, ask)
-    found = [it for it in page.events if not _is_for_other_versions(view, it, target)]
+    found = [it for it in page.events if _bears_on_any(view, it, targets)]
     events: list[Fields] = []
     for _, parts in groupby(found, lambda it: (it.who, it.action, it.detail)):
         first, *rest = parts  # those of a large one are one line
@@ -63,12 +64,18 @@ async def history(view: View, target: Target) -> Fields:
     return {"events": events, "version": version, "older": bool(page.rest)}
 
 
-def _is_for_other_versions(view: View, event: Event, target: Target) -> bool:
+def _bears_on_any(view: View, event: Event, targets: Sequence[Target]) -> bool:
+    named = [it for it in targets if event.subjects == [str(it.whole)]]
+    return not named or not all(_is_for_others(view, event, it) for it in named)
+
+
+def _is_for_others(view: View, event: Event, target: Target) -> bool:
     """The log names only the project of an advisory. Its hold has the versions."""
-    if not target.version or event.subjects != [str(target.whole)]:
+    if not target.version:
         return False
+    spared = is_published_here(view, target)
     covering = [
-        would_cover(leaf, hold, target)
+        would_cover(leaf, hold, target) and (hold.source is HoldSource.PERSON or not spared)
         for leaf in view.at(own_key(target.whole.prefix))
         if type(leaf) is Project
         for hold in leaf.holds

@@ -24,9 +24,10 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Damaged, Forbidden, KeelError, UsageError
 from keelmirror.incident.review import read_alerts
 from keelmirror.incident.who import FetchReport, find_fetchers
-from keelmirror.node.bundled import as_installed
+from keelmirror.node.bundled import as_installed, stopped_copies
 from keelmirror.node.health import LATE_PERIODS
 from keelmirror.node.monitor import SILENT_SECONDS, Monitor
+from keelmirror.node.series import and_builds
 from keelmirror.node.server import Server
 from keelmirror.node.stop_log import newest_stop
 from keelmirror.trust.tokens import Scope
@@ -121,7 +122,7 @@ class Dashboard:
         self,
         request: web.Request,
         read: Callable[[View, Any], Coroutine[Any, Any, Fields]],
-        asked: Target | bytes,
+        asked: tuple[Target, ...] | bytes,
     ) -> Fields:
         """A reading of the audit log. Who acted is only for those who may audit."""
         view = self._signed_catalog.view()
@@ -138,7 +139,11 @@ class Dashboard:
         return await self._events(request, recent.whole_stop, _position(request, "id"))
 
     async def _history(self, request: web.Request) -> Fields:
-        return await self._events(request, recent.history, _target(request))
+        """Also of the stopped packages that it bundles, which a mirror needs to refuse it."""
+        view = self._signed_catalog.view()
+        parts = await and_builds(view, _target(request))
+        copies = [copy async for _, copy, _ in stopped_copies(view, self._store, parts)]
+        return await self._events(request, recent.history, tuple(dict.fromkeys(parts + copies)))
 
     async def _search(self, request: web.Request) -> Fields:
         text = request.query.get("q", "")[:MAX_QUERY]
@@ -176,9 +181,9 @@ class Dashboard:
             nodes = () if patient else (await self._monitor.health("mirror")).nodes
             return {node.url: node.error for node in nodes if node.error}
 
-        left_out = await silent()
+        parts, left_out = await and_builds(self._signed_catalog.view(), target), await silent()
         while True:
-            asking = asyncio.create_task(find_fetchers(config, [target], 0, WHO_SECONDS, left_out))
+            asking = asyncio.create_task(find_fetchers(config, parts, 0, WHO_SECONDS, left_out))
             try:
                 while not (await asyncio.wait([asking], timeout=SILENT_SECONDS))[0]:
                     if (now := await silent()).keys() - left_out.keys():
@@ -201,9 +206,9 @@ class Dashboard:
 
     async def _hold(self, request: web.Request) -> Fields:
         session.require_own_page(request)
-        body = await request.read()
-        op = holds.stop_of(self._signed_catalog.view(), body)
-        return await holds.save_hold(session.config_of(request, self._signed_catalog), op)
+        asked = holds.read_request(await request.read())
+        config = session.config_of(request, self._signed_catalog)
+        return await holds.save_hold(config, self._signed_catalog, asked)
 
 
 def _target(request: web.Request) -> Target:

@@ -24,9 +24,12 @@ _DIGEST = re.compile(r"[0-9a-fA-F]{64}")
 _ECOSYSTEM = re.compile(r"(?:pkg:/*)?([^/:]+)[/:](.*)", re.IGNORECASE | re.DOTALL)
 _EXTRAS = re.compile(r"\[[^\[\]]*\]")
 _CONSTRAINT = re.compile(r"\s*([<>;,]|[~!]=).*", re.DOTALL)
+_REQUIREMENT = re.compile(r"[\w.-]+(\s*(\[|[=~!]=)|[<>])")  # as only Python writes one
 _BEFORE_VERSION = re.compile(r"[-_](?=v?\d)")
 _VERSION = re.compile(r"v?\d")
 _AFTER_NAME = re.compile(r"v?\d|\W|$")
+_IN_REGISTRY = re.compile(r"/([^/]+)(?=/(?:-|v?\d[^/]*)/)")  # NAME/-/ or NAME/VERSION/
+_SCOPE = re.compile(r"(/@[^/]+)/")
 _EXTENSION = re.compile(r"\.[a-z][a-z0-9]*\Z")
 _PUNCTUATION = re.compile(r"[^a-z0-9\n]")
 
@@ -53,10 +56,14 @@ async def find_targets(view: View, typed: str) -> list[Target]:
     if typed.lower().startswith("pkg:"):
         with suppress(KeelError):  # half of one is read as a part of a name
             return [parse_target(typed)]
-    text, kinds = unquote(typed), [ECOSYSTEMS[name] for name in sorted(ECOSYSTEMS)]
+    text, kinds = unquote(typed), _likeliest_first(typed)
+    if _REQUIREMENT.match(text):
+        kinds = [ECOSYSTEMS["pypi"]]
     readings = [it for it in _readings(kinds, text) if it.name]
     named = _ECOSYSTEM.fullmatch(text)
-    meant = [it for it in kinds if named and named[1].lower() in (it.name, *it.other_names)]
+    meant = [
+        it for it in ECOSYSTEMS.values() if named and named[1].lower() in (it.name, *it.other_names)
+    ]
     if named and meant:
         readings[:0] = _readings(meant, named[2])
     elif typed.lower().startswith("pkg:"):
@@ -85,6 +92,12 @@ async def find_targets(view: View, typed: str) -> list[Target]:
             if pace.due():
                 await pace.rest()
     return list(found)
+
+
+def _likeliest_first(text: str) -> list[Ecosystem]:
+    """A name may be in several. A pin is first that of the one which the commands would read."""
+    pinning = [it for it in ECOSYSTEMS.values() if it.pin_separator in text[1:]]
+    return pinning + [it for _, it in sorted(ECOSYSTEMS.items()) if it not in pinning]
 
 
 def _readings(kinds: list[Ecosystem], text: str) -> Iterator[_Reading]:
@@ -134,9 +147,12 @@ async def _files(view: View, text: str) -> list[Target]:
 
     A file's name starts with the end of its project's, in some punctuation, and then its version.
     """
-    filename = re.split(r"[/\\]", re.split(r"[?#]", text)[0])[-1].lower()
+    path = "/" + re.split(r"[?#]", text)[0].replace("\\", "/").lower()
+    filename = path.rpartition("/")[2]
     stems = [filename[: it.start()] for it in _BEFORE_VERSION.finditer(filename)]
     ends = tuple(filter(None, (_PUNCTUATION.sub("", stem) for stem in stems)))
+    # Projects of different scopes or groups have files of one name. A registry's address has all.
+    has_name = any(_PUNCTUATION.sub("", it) in ends for it in _IN_REGISTRY.findall(path))
     found, likely, pace = [], [], TimeSlicer()
     for kind in ECOSYSTEMS.values() if ends and _EXTENSION.search(filename) else ():
         candidates: list[str] = []
@@ -145,14 +161,28 @@ async def _files(view: View, text: str) -> list[Target]:
             candidates += (it for it, end in zip(names, plain, strict=True) if end.endswith(ends))
             if pace.due():
                 await pace.rest()
-        for name in sorted(candidates, key=len)[:MAX_CANDIDATES]:
+        spelled = sorted((it for it in candidates if _spells(path, it)), key=len, reverse=True)
+        others = [] if has_name else sorted(candidates, key=len)
+        for name in list(dict.fromkeys(spelled + others))[:MAX_CANDIDATES]:
             likely.append(project := Target(kind.name, name))
             for _, leaf in view.leaves(project.prefix):
                 if type(leaf) is Entry and leaf.project == name and _is_named(leaf, filename):
                     found.append(Target.of(leaf))
                 if pace.due():
                     await pace.rest()
-    return found or likely
+    return found or sorted(likely, key=lambda it: not _is_usual(ECOSYSTEMS[it.ecosystem], filename))
+
+
+def _spells(path: str, project: str) -> bool:
+    """Whether its folders have a project's whole name. Its punctuation may differ there."""
+    texts = path.rpartition("/")[0] + "/", f"/{project.lower()}/"
+    # A scope is joined to its name, which so does not pass for a name without one.
+    folders, name = (re.sub("[._-]", "/", _SCOPE.sub(r"\1:", it)) for it in texts)
+    return name in folders
+
+
+def _is_usual(kind: Ecosystem, filename: str) -> bool:
+    return filename.endswith((kind.suffixes[0], *kind.zip_suffixes))
 
 
 def _is_named(entry: Entry, filename: str) -> bool:

@@ -88,6 +88,26 @@ class Target(Question, frozen=True):
         wider = (Project, Release) if self.filename else (Project,) if self.version else ()
         return self.concerns(leaf) and not isinstance(leaf, wider)
 
+    @property
+    def is_series(self) -> bool:
+        """Whether it is a version that may have builds, as a Maven snapshot does."""
+        version = None if self.filename else self.version
+        return bool(version and ecosystem(self.ecosystem).is_series(version))
+
+    def with_builds(self, leaves: Sequence[Leaf], *, stopping: bool) -> "list[Target]":
+        """What a series stands for, by its project's leaves.
+
+        A stop of its own name also refuses later builds, so that is among them only if it has files
+        or an upstream. Except for `stopping`, so it is if it has ever been stopped.
+        """
+        builds, own = self.builds(leaves), [it for it in leaves if self.includes(it)]
+        upstream = any(type(it) is Project and it.upstream for it in leaves)
+        if stopping:
+            stays = upstream or any(type(it) is Entry for it in own)
+        else:
+            stays = bool(own) or (upstream and not any(it.is_series for it in builds))
+        return [*builds, *[self] * stays] or [self]
+
     def builds(self, leaves: Sequence[Leaf]) -> "list[Target]":
         """The releases among its project's leaves that are builds of this version, also those that
         are only stopped by name. Of a project, the releases that have files.

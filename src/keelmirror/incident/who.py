@@ -6,6 +6,7 @@ from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from keelmirror.config import ClientConfig, Peer
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Forbidden, KeelError, UsageError
 from keelmirror.incident.queries import ask_who, current_mirrors, read_bundlers
@@ -71,7 +72,18 @@ async def find_fetchers(
         mirrors.append(_coverage(name, KeelError(why)))
     # In a thread, since a replica may be the caller, and a fleet's answers are long.
     rows = await asyncio.to_thread(_merged, answers)
-    return FetchReport(rows, mirrors, unlisted, bundlers, doubt)
+    return FetchReport(rows, mirrors, _without_series(unlisted, given), bundlers, doubt)
+
+
+def _without_series(unlisted: list[str], given: Sequence[Target]) -> list[str]:
+    """A snapshot's own name needs no files, if one of its builds has some."""
+
+    def series(it: Target) -> tuple[Target, str | None]:
+        return it.whole, ecosystem(it.ecosystem).series(it.version or "") or it.version
+
+    listed = {series(it) for it in given if it.version and str(it) not in unlisted}
+    known = {str(it) for it in given if it.is_series and series(it) in listed}
+    return [it for it in unlisted if it not in known]
 
 
 def _name(peer: Peer) -> str:

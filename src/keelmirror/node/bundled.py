@@ -1,5 +1,6 @@
 """What a catalogued file bundles, by its manifest on this disk, and whether that is stopped."""
 
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from hashlib import sha256
 
@@ -9,8 +10,11 @@ from keelmirror.ecosystems import may_bundle
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import KeelError
-from keelmirror.node.stops import summarize
+from keelmirror.node.series import and_builds
+from keelmirror.node.stops import summarize, summarize_together
+from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire.incidents import Summary
 
 
@@ -24,13 +28,39 @@ def inside(store: BlobStore, entry: Entry) -> list[Target] | None:
 
 
 async def as_installed(view: View, store: BlobStore, target: Target) -> Summary:
-    """A target's summary. As for clients, a version or a file is stopped with what it bundles."""
-    summary = await summarize(view, target)
-    if summary.state is not State.ALLOWED or not (target.version or target.digest):
+    """A target's summary. As for clients, a version or a file is stopped with what it bundles.
+
+    Its project is then partly stopped, and so is a snapshot of which it is a build.
+    """
+    parts = await and_builds(view, target)
+    summary = await summarize_together(view, parts)
+    if summary.state not in (State.ALLOWED, State.SEEN):
         return summary
-    leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
-    files = [it for _, it in leaves if type(it) is Entry and target.names(it) and may_bundle(it)]
-    for copy in (it for file in files for it in inside(store, file) or ()):
-        if (found := await summarize(view, copy)).state in (State.REVOKED, State.HELD):
-            return Summary(found.state, f"it bundles {copy}: {found.reason}", False, str(copy))
+    async for file, copy, found in stopped_copies(view, store, parts):
+        if is_stopped(file):
+            continue
+        reason = f"bundles {copy}: {found.reason}"
+        if target.digest or (target.version and target.names(file)):
+            return Summary(found.state, f"it {reason}", False, str(copy))
+        return Summary(summary.state, f"version {file.version} {reason}", True, str(copy))
     return summary
+
+
+async def stopped_copies(
+    view: View, store: BlobStore, targets: Sequence[Target]
+) -> AsyncIterator[tuple[Entry, Target, Summary]]:
+    """Each file of the targets with each stopped package that it bundles."""
+    pace, summaries = TimeSlicer(), dict[Target, Summary]()
+    for target in targets:
+        rows = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
+        for _, file in rows:
+            if type(file) is Entry and may_bundle(file) and target.names(file):
+                for copy in inside(store, file) or ():
+                    if copy not in summaries:
+                        summaries[copy] = await summarize(view, copy)
+                    if summaries[copy].state in (State.REVOKED, State.HELD):
+                        yield file, copy, summaries[copy]
+                    if pace.due():
+                        await pace.rest()
+            if pace.due():
+                await pace.rest()

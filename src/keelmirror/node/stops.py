@@ -1,7 +1,8 @@
 """Reading out of a node's catalog why things are stopped, a page at a time."""
 
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.audit_log import subject
 from keelmirror.node.coverage import Coverage, is_admitted
+from keelmirror.node.series import and_builds
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import (
     RELEASE_BYTES,
@@ -26,10 +28,11 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.verdict import is_stopped
-from keelmirror.wire.incidents import Finding, StopsPage, Summary
+from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 
 PAGE_SECONDS = 1
 PAGE_ITEMS = 10_000  # findings and the versions in them. One key's findings are never split
+_MILDEST_FIRST = State.ALLOWED, State.SEEN, State.HELD, State.REVOKED, State.UNLISTED
 
 
 async def read_stops(
@@ -37,18 +40,19 @@ async def read_stops(
 ) -> StopsPage:
     """What covers a target or lies within it. Without one, every hold."""
     reader, page = _Reader(view), StopsPage(view.version, [])
+    parts = await and_builds(view, target) if target else []
     if target and not start:
-        page.summary = await summarize(view, target)
+        page.summary = await summarize_together(view, parts)
     if target and target.project and not start:
-        for leaf in _wider(view, target):
-            if not target.includes(leaf):
-                page.findings += await reader.findings(leaf, target)
+        page.findings += await reader.around(parts)
+    within = ((it, *row) for it in parts for row in _within(view, it, start))
+    rows = within if target else ((None, *row) for row in view.held(start))
     end, last = time.monotonic() + PAGE_SECONDS, b""
-    for key, leaf in _within(view, target, start) if target else view.held(start):
+    for part, key, leaf in rows:
         if last and key != last and (items <= 0 or time.monotonic() > end):
             page.rest = key
             break
-        for finding in await (reader.about(leaf, target) if target else reader.findings(leaf)):
+        for finding in await (reader.about(leaf, part) if part else reader.findings(leaf)):
             page.findings.append(finding)
             items -= 1 + len(finding.hold.versions) + len(finding.versions) + len(finding.files)
         last = key
@@ -58,6 +62,15 @@ async def read_stops(
         for leaf in filter(target.concerns, view.at(target.prefix)):
             page.findings[:0] = await reader.findings(leaf, target)
     return page
+
+
+async def summarize_together(view: View, parts: Sequence[Target]) -> Summary:
+    """Of a target and its builds."""
+    each = [await summarize(view, it) for it in parts]
+    known = [it for it in each if it.state is not State.UNLISTED] or each
+    mildest = min(known, key=lambda it: _MILDEST_FIRST.index(it.state))
+    stopped = {it.state in (State.REVOKED, State.HELD) for it in known}
+    return replace(mildest, partly=len(stopped) > 1 or any(it.partly for it in known))
 
 
 async def summarize(view: View, target: Target) -> Summary:
@@ -97,6 +110,13 @@ def _within(view: View, target: Target, start: bytes = b"") -> Iterator[tuple[by
     return (row for row in rows if target.includes(row[1]))
 
 
+def is_published_here(view: View, target: Target) -> bool:
+    """Whether it has files that advisories and removals spare, being about a public namesake."""
+    leaves = view.at(own_key(target.whole.prefix)) if target.project else []
+    own = any(type(it) is Project and target.concerns(it) and not it.upstream for it in leaves)
+    return own and any(type(it) is Entry for _, it in _within(view, target))
+
+
 def would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
     """Only a project's hold can be for other versions than the one that is asked about."""
     if type(leaf) is not Project or not asked or not asked.version:
@@ -107,6 +127,17 @@ def would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
 class _Reader:
     def __init__(self, view: View) -> None:
         self._view, self.pace = view, TimeSlicer()
+
+    async def around(self, parts: Sequence[Target]) -> list[Finding]:
+        """The stops that cover some targets from outside. No file is in two of them."""
+        found, admitted = list[Finding](), Counter[tuple[str, Hold]]()
+        for part in parts:
+            for leaf in _wider(self._view, part):
+                if not part.includes(leaf):
+                    found += await self.findings(leaf, part)
+        for it in found:
+            admitted[it.target, it.hold] += it.admitted
+        return [replace(it, admitted=admitted[it.target, it.hold]) for it in merged(found)]
 
     async def about(self, leaf: Leaf, asked: Target) -> list[Finding]:
         """The stops of a leaf within a target, and those that reach a file from elsewhere."""
@@ -129,7 +160,10 @@ class _Reader:
         if not isinstance(leaf, Entry | Release | Project | HeldBytes) or not leaf.holds:
             return found
         held = []
+        spared = asked and asked.version and is_published_here(self._view, asked)
         for hold in leaf.holds:
+            if spared and hold.source is not HoldSource.PERSON:
+                continue
             if hold.proposer and isinstance(leaf, Entry | Release) and leaf.state is State.REVOKED:
                 continue  # it no longer awaits a second person
             if hold.status is HoldStatus.ACTIVE:

@@ -196,7 +196,7 @@ class Summary(msgspec.Struct):
 
     @property
     def text(self) -> str:
-        if self.bundled:
+        if self.bundled and not self.partly:
             return "refused"
         words = {State.SEEN: "not admitted yet", State.UNLISTED: "not in the catalog"}
         return "partly stopped" if self.partly else words.get(self.state, self.state.name.lower())

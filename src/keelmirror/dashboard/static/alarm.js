@@ -1,6 +1,6 @@
 // The alarm that stays in view: what is wrong, how long installs will go on, and where else to look.
 
-import { elapsed, isFresh, isSilent, nodesOf } from "./cluster.js";
+import { elapsed, isBehind, isSilent, nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { seconds } from "./format.js";
 import { state } from "./state.js";
@@ -15,10 +15,13 @@ export function alarm() {
     return banner(`${replica} does not answer.`, [`This page is ${seconds(elapsed())} out of date. `, unless, end, "."], others());
   }
   const lost = health.warnings.find((warning) => nodesOf("authority").some((node) => warning.startsWith(`${node.name}: ALARM`)));
-  if (!health.leader) return banner("The authority has no leader.", ["Nothing can be revoked or held. Without one, ", end, "."], lost, others());
+  const doubt = "This page may lack the newest stops.";
+  if (isBehind()) return banner(`${replica} is behind the others.`, doubt, lost, others());
+  if (!health.leader) {
+    const effect = ["Without one, nothing can be revoked or held, and ", end, "."];
+    return banner(`${replica} sees no leader.`, effect, `If it is only cut off from the others, they go on. ${doubt}`, lost, others());
+  }
   if (health.beat_age === null || health.beat_age > late) return banner("No new beat is being signed.", ["Without one, ", end, "."], others());
-  const own = nodesOf("authority").find((node) => node.name === replica);
-  if (own && !own.error && !isFresh(own)) return banner(`${replica} is behind the others.`, "This page may lack the newest stops.", lost, others());
   return lost && banner(lost);
 }
 

@@ -20,13 +20,27 @@ export const nodesOf = (role) => state.cluster.health.nodes.filter((node) => nod
 
 export const isFresh = (node) => node.serving && node.beat_age !== null && node.beat_age <= state.cluster.late;
 
+/** Whether this replica lacks what other nodes have. For a moment, a follower may be behind its leader. */
+export function isBehind() {
+  const { replica, health, late } = state.cluster;
+  const own = nodesOf("authority").find((node) => node.name === replica);
+  const stale = own && !own.error && !isFresh(own) && health.beat_age !== null && health.beat_age <= late;
+  return Boolean(stale) || state.heard - state.trailing > SILENT_MS;
+}
+
+/** Whether there may be stops that the page does not show. */
+export const isInDoubt = () => isOutdated() || !state.cluster.health.leader || isBehind();
+
 export async function followCluster() {
   for (;;) {
     if (credential() && !document.hidden) {
       state.unanswered ??= performance.now();
       try {
         const cluster = await ask("nodes", {}, { signal: AbortSignal.timeout(PATIENCE_MS) });
-        Object.assign(state, { cluster, heard: performance.now(), unanswered: undefined });
+        const { leader, nodes } = cluster.health;
+        const trails = nodes.some((node) => node.role === "authority" && node.name === leader && node.version > cluster.version);
+        const trailing = trails ? (state.trailing ?? performance.now()) : undefined;
+        Object.assign(state, { cluster, heard: performance.now(), unanswered: undefined, trailing });
       } catch {
         // The alarm tells of it.
       }

@@ -1,7 +1,7 @@
 // Placing and ending a hold.
 
 import { ask, askAgain } from "./api.js";
-import { isOutdated } from "./cluster.js";
+import { isInDoubt } from "./cluster.js";
 import { byId, make } from "./dom.js";
 import { iso, readable, utc } from "./format.js";
 import { button, remark } from "./parts.js";
@@ -10,16 +10,16 @@ import { choose, state } from "./state.js";
 
 const LABELS = { hold: "Place a hold", release: "End the hold" };
 
-export function holdButtons({ target, state: standing, releasable, version }) {
+export function holdButtons({ target, state: standing, series, releasable, version }) {
   const opener = (action) => button(`${LABELS[action]}…`, () => {
     // The version is that of what was read before deciding, not that at the end of the typing.
     choose(`draft of ${target}`, { action, target, seen: version });
     byId("reason").focus();
   }, { id: `open-${action}` });
-  return may("revoke") && [standing !== "revoked" && opener("hold"), releasable && opener("release")];
+  return may("revoke") && [(standing !== "revoked" || series) && opener("hold"), releasable && opener("release")];
 }
 
-export function holdForm({ target, project, releasable, held_by_people: heldByPeople }) {
+export function holdForm({ target, project, series, releasable, held_by_people: heldByPeople }) {
   const key = `draft of ${target}`;
   const { action, seen, sending, outcome } = state.choices.get(key) ?? {};
   const close = (said) => {
@@ -40,10 +40,10 @@ export function holdForm({ target, project, releasable, held_by_people: heldByPe
     }
     askAgain("project", "history", "search");
   };
-  const stands = (outcome?.action === "hold") === releasable && !isOutdated();
+  const stands = (outcome?.action === "hold") === releasable && !isInDoubt();
   const effect = action === "release"
-    ? "This ends people's holds on it and within it. What advisories hold, and what is revoked, stays stopped."
-    : `Installs of ${target === project ? "every version, future ones too," : "it"} are refused until the hold ends. Everyone who is refused sees the reason.`;
+    ? "This ends people's holds on it and within it. What advisories hold and what is revoked stays stopped, as does a revocation of only a part of it that awaits a second person."
+    : `Installs of ${target === project ? "every version, future ones too," : series ? "its builds so far, and of an upstream's later ones," : "it"} are refused until the hold ends. Everyone who is refused sees the reason.`;
   return [
     action && make(
       "form.hold", { onsubmit },

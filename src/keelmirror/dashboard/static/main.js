@@ -38,7 +38,7 @@ function draw() {
 
 addEventListener("redraw", draw);
 addEventListener("session", () => {
-  Object.assign(state, { cluster: undefined, unanswered: undefined });
+  Object.assign(state, { cluster: undefined, unanswered: undefined, trailing: undefined });
   state.choices.clear();
   state.wake?.();
 });

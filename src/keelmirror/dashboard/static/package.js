@@ -4,7 +4,7 @@ import { watch } from "./api.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, size } from "./format.js";
 import { holdButtons, holdForm } from "./holds.js";
-import { button, byWhom, card, exportButton, filtered, isInForce, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
+import { allClear, button, byWhom, card, exportButton, filtered, isInForce, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
 import { fullReach } from "./reach.js";
 import { choose, href, state } from "./state.js";
 import { whoCard } from "./who.js";
@@ -14,8 +14,10 @@ const COLUMNS = ["release", "version", "filename", "sha256", "size", "published"
 
 export function packageView(target) {
   const answer = watch("project", { target }, state.cluster.version);
-  const history = watch("history", { target }, state.cluster.newest_stop);
   const found = answer.value;
+  // A new file or build may bring a stop that is older than itself.
+  const stamp = `${state.cluster.newest_stop} ${found?.files.length} ${found?.bundles.target}`;
+  const history = found && watch("history", { target }, stamp);
   if (!found) return card("package", make("code", readable(target)), null, loaded(answer));
   const title = [make("code", readable(found.target)), " ", pill(found.state)];
   const wider = found.project && found.project !== found.target && make("a", { href: href({ target: found.project }) }, "All versions");
@@ -25,14 +27,14 @@ export function packageView(target) {
     make(
       "div.columns",
       card("package", title, [wider, holdButtons(found)], holdForm(found), loaded(answer, reasons)),
-      card("reach", "Has it reached everywhere?", null, reach(history, found)),
+      card("reach", "Has it reached everywhere?", null, reach(history, history.stamp === stamp, found)),
     ),
     whoCard(found),
     filesCard(found),
   );
 }
 
-function reasons({ stops, bundles }) {
+function reasons({ state: standing, stops, bundles, published_here: publishedHere }) {
   const item = (stop) => {
     const key = `${stop.state} ${stop.scope} ${stop.source} ${stop.reason}`;
     const subject = (target) => make("p.subject", { "data-key": target }, targetLink(target));
@@ -43,18 +45,20 @@ function reasons({ stops, bundles }) {
       paged(`targets that are ${key}`, stop.targets, 5, (shown) => shown.map(subject)),
     );
   };
-  const bundled = bundles && [make("h3", "Why it is refused"), reason(bundles.reason), make("p.subject", targetLink(bundles.target))];
-  if (!stops.length) return bundled || remark("It has no revocation or hold.");
+  const bundled = bundles && [make("h3", `Why ${standing === "refused" ? "" : "a part of "}it is refused`), reason(bundles.reason), make("p.subject", targetLink(bundles.target))];
+  if (!stops.length) return bundled || allClear("It has no revocation or hold.");
   const heading = stops.some(isInForce) ? "Why it is stopped" : "Holds that no longer stop it";
-  return [bundled, make("h3", heading), paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
+  const spared = publishedHere && stops.some((stop) => stop.source && stop.source !== "a person")
+    && remark("Advisories and removals are about the public package of this name. They spare the files that are published here.");
+  return [bundled, make("h3", heading), spared, paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
 }
 
-function reach(history, found) {
+function reach(history, isCurrent, found) {
   // Until the log has said when it was stopped, a mirror needs the newest stop of all to count.
   const newest = parseInt(state.cluster.newest_stop.slice(0, 16), 16) || found.version;
-  const logged = history.stamp === state.cluster.newest_stop && history.value?.version;
-  const wasStopped = found.stops.length > 0 || history.value?.events.length > 0;
-  return [wasStopped ? fullReach(logged || newest) : remark("Nothing of it is stopped, so there is nothing to wait for."), loaded(history, earlier)];
+  const logged = isCurrent && history.value?.version;
+  const wasStopped = found.stops.length > 0 || found.bundles || history.value?.events.length > 0;
+  return [wasStopped ? fullReach(logged || newest) : allClear("Nothing of it is stopped, so there is nothing to wait for."), loaded(history, earlier)];
 }
 
 function earlier({ events, older }) {

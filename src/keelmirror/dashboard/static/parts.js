@@ -1,6 +1,6 @@
 // The pieces that views share.
 
-import { isOutdated } from "./cluster.js";
+import { isInDoubt, isOutdated } from "./cluster.js";
 import { download } from "./csv.js";
 import { make } from "./dom.js";
 import { iso, number, readable, utc } from "./format.js";
@@ -15,13 +15,17 @@ const TONES = {
 
 /** Nothing is green, or called allowed, on an old word. */
 export function pill(text) {
-  if (TONES[text] === "good" && isOutdated()) return make("span.pill.plain", text === "allowed" ? "unknown" : text);
+  if (text === "allowed" && isInDoubt()) return make("span.pill.plain", "unknown");
+  if (TONES[text] === "good" && isOutdated()) return make("span.pill.plain", text);
   return make(`span.pill.${TONES[text] ?? "warn"}`, text);
 }
 
 export const isInForce = (stop) => ["revoked", "held"].includes(stop.state);
 
 export const remark = (...children) => make("p.remark", children);
+
+/** For saying that nothing is stopped. */
+export const allClear = (text) => remark(isInDoubt() ? "This replica knows of no stop, but may be out of date." : text);
 
 export const reason = (text) => text && make("p.reason", make("bdi", text));
 

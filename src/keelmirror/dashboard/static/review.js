@@ -4,7 +4,7 @@ import { watch } from "./api.js";
 import { nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { count, number } from "./format.js";
-import { card, loaded, notes, paged, reason, remark, targetLink } from "./parts.js";
+import { allClear, card, loaded, notes, paged, reason, remark, targetLink } from "./parts.js";
 import { may } from "./session.js";
 import { state } from "./state.js";
 
@@ -13,7 +13,7 @@ const SOURCES = { person: "people", advisory: "advisories", removal: "removals f
 
 function holds({ counts, admitted, holds: listed }) {
   const total = Object.values(counts).reduce((sum, each) => sum + each);
-  if (!total) return remark("Nothing is held.");
+  if (!total) return allClear("Nothing is held.");
   const sources = Object.entries(SOURCES).filter(([key]) => counts[key]).map(([key, name]) => `${number(counts[key])} by ${name}`);
   const item = (hold) => make(
     "li", { "data-key": `${hold.target} ${hold.source}` },

@@ -4,6 +4,7 @@ export const state = {
   cluster: undefined, // the replica's last word on the nodes
   heard: 0, // when that came, by performance.now()
   unanswered: undefined, // since when it has been asked in vain
+  trailing: undefined, // since when its catalog has been older than the leader's
   wake: undefined, // ends the wait before it is asked again
   choices: new Map(), // pages, filters and drafts, until the address changes
 };

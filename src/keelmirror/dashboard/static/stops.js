@@ -3,7 +3,7 @@
 import { watch } from "./api.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable } from "./format.js";
-import { byWhom, card, exportButton, filtered, loaded, notes, paged, pill, reason, remark, targetLink } from "./parts.js";
+import { allClear, byWhom, card, exportButton, filtered, loaded, notes, paged, pill, reason, remark, targetLink } from "./parts.js";
 import { briefReach, fullReach } from "./reach.js";
 import { href, state } from "./state.js";
 
@@ -24,7 +24,7 @@ function item(event) {
 
 export function stopsCard(before = "") {
   const view = ({ events, older }) => [
-    events.length ? make("ol.list", events.map(item)) : remark("Nothing has been stopped."),
+    events.length ? make("ol.list", events.map(item)) : allClear("Nothing has been stopped."),
     (older || before) && make(
       "nav.pager", { "aria-label": "Pages of revocations and holds" },
       make("span.remark", older ? "There are older ones." : "These are the oldest."),

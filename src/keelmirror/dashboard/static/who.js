@@ -1,10 +1,10 @@
 // The machines that fetched a package, and what the answer could not see.
 
 import { askAgain, watch } from "./api.js";
-import { nodesOf } from "./cluster.js";
+import { isInDoubt, nodesOf } from "./cluster.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, utc } from "./format.js";
-import { button, card, exportButton, filtered, isInForce, loaded, paged, remark, table, targetLink } from "./parts.js";
+import { allClear, button, card, exportButton, filtered, isInForce, loaded, paged, remark, table, targetLink } from "./parts.js";
 import { may } from "./session.js";
 import { choose, state } from "./state.js";
 
@@ -20,7 +20,7 @@ export function whoCard({ target, stops, files, bundles }) {
     choose(`who of ${target}`, patient);
     askAgain("who");
   };
-  if (!stopped && wait === undefined) return card("who", TITLE, button("Ask the mirrors", again("")), remark("Nothing of it is stopped."));
+  if (!stopped && wait === undefined) return card("who", TITLE, button("Ask the mirrors", again("")), allClear("Nothing of it is stopped."));
   const answer = watch("who", { target, wait: wait ?? "" }, stopped);
   const { value } = answer;
   // A mirror that was left out for its silence is asked once it is back.
@@ -61,7 +61,7 @@ function view(report, files) {
   const row = (it) => [
     `${it.machine} ${it.address} ${it.token} ${it.sha256}`,
     make("b", make("bdi", it.machine || "–")), make("code", it.address), make("bdi", it.token),
-    [targetLink(it.package, readable(it.package).replace(/^pkg:|file_name=/g, "").replace("?", " ")), states.get(it.sha256) === "allowed" && make("span.remark", " · allowed")],
+    [targetLink(it.package, readable(it.package).replace(/^pkg:|file_name=/g, "").replace("?", " ")), states.get(it.sha256) === "allowed" && !isInDoubt() && make("span.remark", " · allowed")],
     make("time", utc(it.first)), make("time", utc(it.last)), number(it.times), it.mirrors.join(", "),
   ];
   const headline = all

@@ -1,0 +1,23 @@
+"""What a target stands for in a node's catalog: a Maven snapshot also means its builds."""
+
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems.targets import Target
+from keelmirror.node.time_slices import TimeSlicer
+from keelmirror.verify.leaves import Leaf
+
+
+async def and_builds(view: View, target: Target) -> list[Target]:
+    """The target and any builds of it, in the order of their keys."""
+    if not target.is_series:
+        return [target]
+    builds = target.builds(await project_leaves(view, target))
+    return sorted([target, *builds], key=lambda it: it.prefix)
+
+
+async def project_leaves(view: View, target: Target) -> list[Leaf]:
+    leaves, pace = [], TimeSlicer()
+    for _, leaf in view.leaves(target.whole.prefix):
+        leaves.append(leaf)
+        if pace.due():
+            await pace.rest()
+    return leaves

@@ -1,0 +1,99 @@
+"""A snapshot's name means its builds, on the web page and in every command."""
+
+import pytest
+from playwright.sync_api import expect
+
+from keelmirror.wire.writes import Stop
+from tests.incident.conftest import new_page, page
+from tests.incident.test_page_incident import as_admin
+from tests.incident.test_who import fetch
+from tests.maven.test_pages import upstream_deploys
+from tests.support.authority import write
+from tests.support.holds import Holds
+from tests.support.maven import GROUP, Repository
+
+__all__ = ["new_page", "page"]
+
+
+@pytest.fixture
+def deploy(site, name, tmp_path):
+    def build(number):
+        version = f"1-20240102.030405-{number}"
+        site.agent.publish(Repository(tmp_path / str(number)).add(name, version))
+        return f"pkg:maven/{GROUP}/{name}@{version}"
+
+    return build
+
+
+@pytest.fixture
+def snapshot(name):
+    return f"pkg:maven/{GROUP}/{name}@1-SNAPSHOT"
+
+
+def press(page, action, state):
+    page.click(f"#open-{action}")
+    page.keyboard.type("in doubt\n")
+    expect(page.locator("#package h2 .pill")).to_have_text(state)
+    expect(page.locator(".outcome.good")).to_be_visible()
+
+
+def test_the_page_holds_and_releases_a_snapshots_builds(site, page, deploy, snapshot):
+    builds, holds = [deploy(1), deploy(2)], Holds(site.cluster)
+    fetch(site.cluster, "laptop", builds[0])
+    as_admin(site.cluster, page, view=f"#target={snapshot}")
+    expect(page.locator("#package h2")).to_have_text(f"{snapshot} allowed")
+    press(page, "hold", "held")
+    expect(page.locator("#reach .headline")).to_have_text("On 1 of 1 mirror")
+    expect(page.locator("#who .headline")).to_have_text("1 machine fetched it")
+    assert holds.states(*builds, deploy(3)) == ["held", "held", "allowed"]
+    expect(page.locator("#package h2 .pill")).to_have_text("partly stopped")
+    press(page, "release", "allowed")
+    expect(page.locator("#reach .pill").first).to_have_text("release")
+    expect(page.locator("#reach .headline")).to_have_text("On 1 of 1 mirror")
+    assert holds.states(*builds) == ["allowed"] * 2
+
+
+def test_the_pages_hold_covers_builds_that_only_upstream_has(site, page, name, snapshot):
+    seen = upstream_deploys(site, name, "20240101.000000", 1)
+    assert [site.get(it).status for it in (seen, seen.replace(".jar", ".pom"))] == [200, 200]
+    unseen = upstream_deploys(site, name, "20240102.000000", 2)
+    as_admin(site.cluster, page, view=f"#target={snapshot}")
+    press(page, "hold", "held")
+    site.becomes(seen, 403)
+    assert site.get(unseen).status == 403
+    assert Holds(site.cluster).states(snapshot.replace("SNAPSHOT", "20240101.000000-1")) == ["held"]
+    press(page, "release", "allowed")
+    site.becomes(unseen, 200)
+    site.agent.revoke(snapshot)
+    assert site.keel("who", snapshot, "--json").json["fetches"]
+
+
+def test_a_revoked_snapshot_is_known_by_its_name(site, page, deploy, snapshot):
+    build = deploy(1)
+    site.agent.revoke(snapshot, reason="sends out tokens")
+    said = site.keel("review", snapshot).stdout
+    assert f"{snapshot}: revoked" in said and build in said and "sends out tokens" in said
+    assert "sends out tokens" in site.keel("log", snapshot).stdout
+    as_admin(site.cluster, page, view=f"#q={snapshot}")
+    expect(page.locator("#results .pill, #package h2 .pill")).to_have_text(["revoked"] * 2)
+    reasons = page.locator("#package .reason, #reach .reason")
+    expect(reasons).to_have_text(["sends out tokens"] * 2)
+    expect(page.locator("#files-title")).to_have_text("1 version, 2 files")
+
+
+def test_a_projects_hold_counts_the_files_of_all_builds(site, deploy, snapshot):
+    deploy(1), deploy(2)
+    site.keel("hold", snapshot.partition("@")[0], "--reason", "in doubt")
+    assert "4 admitted files" in site.keel("review", snapshot).stdout
+
+
+def test_an_ended_hold_on_the_name_does_not_get_the_name_revoked(site, name, deploy, snapshot):
+    """The page of 0.3.0 held only the name."""
+    bad = deploy(1)
+    write(site.cluster, Stop("hold", snapshot, "in doubt", even_unknown=True), partial=True)
+    site.keel("release", snapshot)
+    site.agent.revoke(snapshot)
+    assert Holds(site.cluster).states(bad) == ["revoked"]
+    fixed = deploy(2).rpartition("@")[2]
+    assert site.get(f"{name}/1-SNAPSHOT/{name}-{fixed}.jar").status == 200
+    site.keel("who", snapshot)
