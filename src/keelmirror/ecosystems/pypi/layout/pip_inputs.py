@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.config import user_folder
+from keelmirror.ecosystems.installer import CHECKPOINT, KEPT, own_value
 from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.pins import READ_ERRORS, cause_of
 from keelmirror.ecosystems.pypi.layout.environments import VirtualEnvironment
@@ -35,6 +36,7 @@ _DEPENDENCY = re.compile(
 _PINNED = re.compile(r"==\s*+([0-9][\w.!+-]*+)\s*+")
 _AGENT = re.compile(r"http://127\.0\.0\.1:[0-9]+/pypi/simple")
 _KEELS_PYTHON = "keel-python"  # what `keel run` sets PIP_PYTHON to, which starts pip's own Python
+_LIST = "PIP_REQUIREMENT"
 # Those that matter only to resolving, building, downloading or output.
 _HARMLESS = re.compile(
     r"(client-)?cert|(default-)?timeout|(resume-)?retries|proxy|trusted-host|keyring-provider|pre"
@@ -265,7 +267,10 @@ def _settings(request: InstallRequest, root: Path) -> dict[str, str]:
         raise NeedsInstaller(f"pip's settings cannot be read: {error}") from None
     for section in filter(parser.has_section, ("global", "install")):
         sections |= dict(parser.items(section))
-    sections |= {key[4:]: it for key, it in request.env.items() if key.startswith("PIP_") and it}
+    env = {key: it for key, it in request.env.items() if not key.endswith(KEPT)}
+    if env.get(_LIST, "").endswith(CHECKPOINT):  # at which `keel run` stops a pip to vet it
+        env[_LIST] = own_value(request.env, _LIST) or ""
+    sections |= {key[4:]: it for key, it in env.items() if key.startswith("PIP_") and it}
     return {key.lower().replace("_", "-").removeprefix("--"): it for key, it in sections.items()}
 
 
