@@ -38,7 +38,12 @@ One run each, with three replicas and a mirror on two cores, and no election in 
 
 Uploads no longer overlap with saving, and a change of leader repeats the whole upload. One call takes at most 200,000 files, the limit of a write.
 
+On real processes with 12,000 files, a killed command, a killed or paused leader, and a killed follower each left the publish whole. Revocations of its
+files took under 3 s meanwhile. With both the command and the leader killed, a publish to one of its projects waited 60.5 s.
+
 ## Left
+
+Uploaded bytes that no entry names are collected about once an hour, so by our reading an upload that takes hours may have to send some again, or fail.
 
 A command that is killed or gives up while the leader changes between its parts leaves some of them, and says that its fate is unknown. Running it again
 finishes it. A leader of 0.3.0 reserves nothing. `keel import` still saves batch by batch, as it says.

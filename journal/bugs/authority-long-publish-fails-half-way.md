@@ -11,3 +11,6 @@
   reservation to run at all.
 - **Cost:** 40,000 files took 12.6 s instead of 10.9 s, in one run each. One call takes at most 200,000 files. Publishes
   to the same projects wait, for up to 60 s after an interruption.
+- **Attempt to break it:** An independent tester killed the command, the leader, both or a follower, and paused the leader,
+  between the parts of 12,000 files. Revocations and other projects never waited. A revocation could
+  [hang the resumed publish](authority-revocation-hangs-resumed-publish.md).

@@ -10,3 +10,4 @@
   ::test_review_shows_the_first_releases_holds_as_the_upgrade_will
 - **Cost:** Against that release only, a review needs a mirror and reads every hold in the log; not measured at size.
   Intake's alerts are reported as missing, and `--release` and `--revoke` wait for the upgrade.
+- **Attempt to break it:** An independent tester only read the change and its test.

@@ -61,9 +61,10 @@ class Term:
             self.begun.set()
             await self.go_on.wait()
 
-    def write(self, *ops):
+    def write(self, *ops, back=None):
         copier = MagicMock()
-        copier.back = AsyncMock(return_value=Mock(holds=lambda _: True))
+        copier.back = back or AsyncMock(return_value=Mock(holds=lambda _: True))
+        copier.origin.lacking = AsyncMock(return_value=[])
         writing = Writing(self.sequencer, copier, lambda: None, lambda: True)
         return asyncio.create_task(writing.run(Write(list(ops)), ADMIN, None))
 
@@ -143,6 +144,21 @@ async def test_a_stop_between_the_parts_counts_as_later(offline, stop, state, fa
             term.go_on.set()
         assert not (await ours).problems
     assert published(offline) == OURS and offline.state(OURS[-1]) is state
+
+
+async def test_a_revocation_while_the_next_leader_copies_the_bytes_ends_the_wait(offline):
+    async def back(_, blobs, *__):
+        await asyncio.sleep(0)
+        if OURS[-1].entry.blob not in blobs:
+            return Mock(holds=lambda _: True)
+        assert not erased, "it waits for bytes that have been erased"
+        erased.append(offline.write(Stop("revoke", digest_of(OURS[-1]), "x")))
+
+    erased = []
+    await interrupt(offline)
+    async with leading(offline, held=False) as term:
+        assert not (await term.write(*OURS, back=back)).problems
+    assert published(offline) == OURS and offline.state(OURS[-1]) is State.REVOKED
 
 
 async def test_the_next_leader_keeps_the_projects_for_the_publish(offline, monkeypatch):

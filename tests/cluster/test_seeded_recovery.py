@@ -88,8 +88,8 @@ class Run:
 
     def check(self):
         self.publish()
-        for mirror in MIRRORS:
-            healthy(self.cluster, mirror, self.version)
+        for name in (*self.replicas, *MIRRORS):  # the next kill may hit the one that was restored
+            healthy(self.cluster, name, self.version)
         for target, state in self.states.items():
             out = self.cluster.base / f"out-{self.version}"
             said = self.cluster.keel("fetch", target, "--to", out, "--json", code=None).json

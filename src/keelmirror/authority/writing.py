@@ -402,11 +402,11 @@ class Writing:
 
     async def _back(self, job: WriteJob, adds: dict[int, Add | DescribeStep]) -> bool:
         """Get a job's bytes onto a majority. False, with problems, if they are not here."""
-        blobs = await self._blobs(adds)
         files = (it for it in adds.values() if isinstance(it, Add) and it.entry.blob in it.blobs)
         admitted = {blob for step in files for blob in step.blobs}
         backing: Backing | None = None
         while not backing:
+            blobs = await self._blobs(adds)  # a revocation may have erased some since
             try:
                 backing = await self._copier.back(self._sequencer, blobs, self._advanced, admitted)
             except NoRoom as error:
