@@ -54,6 +54,7 @@ A later fix lists them after all, unless their locked address is at another regi
   away. But pnpm's lockfile has no address either, and its names were already sent. Both installers take the address from their
   settings, so the check now reads those: `.npmrc`, `.yarnrc.yml` and `pnpm-workspace.yaml` beside the lockfile, and the scopes in the user's.
   The user's default registry does not count, since it is often a caching proxy, and nothing would then be checked.
+  At first the agent's own address counted as another registry, and Yarn's variables, the folders above and `NPM_CONFIG_USERCONFIG` were not read.
 
 Our first version of the second question had intake fetch a private package's namesake: a verdict calls a version that is listed and not
 yet admitted "unlisted" too. An existing test caught it, and the check now looks for the entry itself.

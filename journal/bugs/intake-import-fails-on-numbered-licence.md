@@ -6,3 +6,4 @@
 - **Fix:** It allows a number at the end, and `COPYING` and `NOTICE`.
 - **Test:** tests/intake/test_import_again.py::test_links_and_other_archives_are_named_and_by_products_are_not
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test.

@@ -6,3 +6,4 @@
 - **Fix:** An envelope of any of those three types is opened, and its payload is read as a list in a file is.
 - **Test:** tests/ecosystems/test_sbom.py::test_a_list_is_read_inside_a_signed_envelope
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its test.

@@ -10,3 +10,5 @@
   test_a_locked_tarball_below_the_minimum_age_is_not_called_clean
 - **Cost:** A check of a Yarn 4 project sends its names upstream, and has intake fetch what it lacks. A lockfile with a
   young version exits 1 until that comes of age.
+- **Attempt to break it:** An independent tester tried pnpm's and Yarn 4's lockfiles with young, private, patched and git
+  entries. It passed again if [the project's registry was the agent](report-check-takes-agent-for-other-registry.md).

@@ -9,3 +9,5 @@
 - **Test:**
   tests/intake/test_check_files.py::test_a_name_that_the_project_takes_from_another_registry_is_not_sent_upstream
 - **Cost:** Such packages are judged by their names alone.
+- **Attempt to break it:** An independent tester set the scope in other places, of which
+  [three were missed](report-check-misses-scope-settings.md).

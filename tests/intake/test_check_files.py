@@ -141,6 +141,23 @@ def test_the_digest_is_learnt_for_a_lockfile_without_the_tarballs_hash(site, tmp
 @pytest.mark.parametrize(
     "files",
     [
+        {".npmrc": "registry=http://127.0.0.1:7337/npm/\n"},
+        {".npmrc": "registry=http://localhost:${KEEL_AGENT_PORT}/npm/\n"},
+        {".yarnrc.yml": "npmRegistryServer: ${NOT_SET:-https://registry.yarnpkg.com}\n"},
+    ],
+)
+def test_the_agent_or_the_public_registry_is_no_other_registry(site, tmp_path, files):
+    name = f"bad-{sha256(str(files).encode()).hexdigest()[:8]}"
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path, name)}")
+    site.keel("check", write(tmp_path / "app", files | {"yarn.lock": berry(name)}), code=3)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"../.yarnrc.yml": "npmScopes:\n  team:\n    npmRegistryServer: https://npm.team.test\n"},
+        {"../job.npmrc": "@team:registry=https://npm.team.test\n"},
+        {".yarnrc.yml": "npmScopes:\n  team:\n    npmRegistryServer: ${TEAM_REGISTRY}\n"},
         {".yarnrc.yml": "npmScopes:\n  team:\n    npmRegistryServer: https://npm.team.test\n"},
         {".yarnrc.yml": "npmRegistryServer: https://npm.team.test\n"},
         {".npmrc": "@team:registry=https://npm.team.test\n"},
@@ -155,7 +172,9 @@ def test_a_name_that_the_project_takes_from_another_registry_is_not_sent_upstrea
     pnpm = "lockfileVersion: '9.0'\npackages:\n  '@team/own@1.0.1':\n"
     pnpm += f"    resolution: {{integrity: sha512-{b64encode(bytes(64)).decode()}}}\n"
     locks = {"yarn.lock": berry("@team/own"), "pnpm-lock.yaml": pnpm}
-    site.keel("check", write(tmp_path / "app", files | locks))
+    env = {"TEAM_REGISTRY": "https://npm.team.test"}
+    env["NPM_CONFIG_USERCONFIG"] = str(tmp_path / "job.npmrc")
+    site.keel("check", write(tmp_path / "app", files | locks), env=env)
     assert not asked
 
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from keelmirror.agent.control import DEFAULT_PORT, asked_port
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
@@ -133,6 +134,8 @@ class Judge:
         ):
             return {}
         hosts = {_host(it.url) for it in await self._client.upstream.proved_addresses()}
+        ports = {DEFAULT_PORT, asked_port() or DEFAULT_PORT}  # the agent is no other registry
+        hosts |= {f"{name}:{port}" for name in ("127.0.0.1", "localhost") for port in ports}
         asked = {
             release
             for pin, release in pins.items()

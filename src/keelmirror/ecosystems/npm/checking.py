@@ -34,6 +34,7 @@ from keelmirror.ecosystems.targets import Target
 
 _NEEDS = ("dependencies", "devDependencies", "optionalDependencies", "peerDependencies")
 _OVERRIDDEN = re.compile(r"(?<!\w)((?:@[\w.-]+/)?\w[\w.-]*+)(@[^/]*+)?$")
+_YARN_VARIABLE = re.compile(r"\$\{(\w++)(?::?-([^${}]*+))?\}")  # with its fallback
 _MAX_KEY = 600
 
 
@@ -72,21 +73,32 @@ def _with_origins(holding: Holding, kind: str, lock: Lock) -> Iterator[Pin]:
 def _registries(project: Path) -> dict[str, str]:
     """By scope, and the project's own default under "". The user's default may be any proxy."""
     found: dict[str, object] = {}
-    for folder in (Path(os.path.expanduser("~")), project):
+    for name, path in os.environ.items():
+        if name.lower() == "npm_config_userconfig":
+            found |= _npmrc_registries(Path(os.path.expanduser(path)))
+    project = Path(os.path.abspath(project))
+    for folder in (Path(os.path.expanduser("~")), *reversed(project.parents), project):
         found.pop("", None)
-        with suppress(*READ_ERRORS):
-            for key, url in read_npmrc(folder / ".npmrc", os.environ).items():
-                if named := re.fullmatch(r"(?:(@[^:]+):)?registry", key):
-                    found[named[1] or ""] = url
+        found |= _npmrc_registries(folder / ".npmrc")
         yarn, pnpm = settings(folder / ".yarnrc.yml"), settings(folder / "pnpm-workspace.yaml")
         scopes = yarn.get("npmScopes")
         tables = {f"@{k}": v for k, v in scopes.items()} if isinstance(scopes, dict) else {}
         for scope, table in (tables | {"": yarn}).items():
             if url := text_map(table).get("npmRegistryServer"):
-                found[scope] = url
+                found[scope] = _YARN_VARIABLE.sub(lambda it: os.getenv(it[1]) or it[2] or "", url)
         for scope, url in text_map(pnpm.get("registries")).items():
             found["" if scope == "default" else scope] = url
     return {scope: url for scope, url in found.items() if isinstance(url, str)}
+
+
+def _npmrc_registries(path: Path) -> dict[str, object]:
+    with suppress(*READ_ERRORS):
+        return {
+            named[1] or "": url
+            for key, url in read_npmrc(path, os.environ).items()
+            if (named := re.fullmatch(r"(?:(@[^:]+):)?registry", key))
+        }
+    return {}
 
 
 def _lost(path: Path, kind: str, lock: Lock) -> set[str]:
