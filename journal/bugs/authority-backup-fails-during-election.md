@@ -8,4 +8,5 @@
 - **Test:** tests/cluster/test_seeded_recovery.py::test_a_backup_waits_for_an_election. It was not run without the fix:
   the seeded run showed the failure, and now waits for a leader itself, so that it does not depend on an election's speed.
 - **Cost:** With no leader, a backup fails 30 s later.
-- **Attempt to break it:** An independent tester read the change, and repeated the seeded run side by side on two busy cores.
+- **Attempt to break it:** An independent tester made a backup just after killing the leader, which worked, and
+  repeated the seeded run side by side on two busy cores.

@@ -6,4 +6,6 @@
 - **Fix:** An envelope of any of those three types is opened, and its payload is read as a list in a file is.
 - **Test:** tests/ecosystems/test_sbom.py::test_a_list_is_read_inside_a_signed_envelope
 - **Cost:** None known.
-- **Attempt to break it:** An independent tester only read the change and its test.
+- **Attempt to break it:** An independent tester wrapped long lists in JSON, XML and SPDX's tags, with the keys in either order. A
+  folder's search missed the last two if the payload came first, and now knows their starts too. It still passes over an
+  envelope whose type is only `application/json`.

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import yaml
 
+from keelmirror.ecosystems.sbom import may_be_sbom
 from keelmirror.ecosystems.search import search
 from tests.ecosystems.test_search import JS, found, write
 
@@ -166,3 +167,9 @@ def test_sound_files_about_attestations_are_not_unread(tmp_path):
         )
     ):
         assert checked(tmp_path / str(at), text) == expected, at
+
+
+@pytest.mark.parametrize("start", ["<bom ", '<?xml version="1.0"?>', "SPDXVersion: SPDX-2.3"])
+def test_an_envelope_is_noticed_though_a_long_list_in_xml_or_tags_hides_its_type(start):
+    payload = b64encode(start.encode() + b" " * 20_000)
+    assert may_be_sbom(b'{"payload": "' + payload[:4000])
