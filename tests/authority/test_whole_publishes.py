@@ -153,6 +153,7 @@ async def test_a_revocation_while_the_next_leader_copies_the_bytes_ends_the_wait
             return Mock(holds=lambda _: True)
         assert not erased, "it waits for bytes that have been erased"
         erased.append(offline.write(Stop("revoke", digest_of(OURS[-1]), "x")))
+        return None
 
     erased = []
     await interrupt(offline)
