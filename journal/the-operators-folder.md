@@ -84,4 +84,4 @@ Nor does the folder know which tokens are valid, since a restore revives some an
 asking the leader. Making that part of the stored change would survive an interruption, but from a backup it would end the name's later tokens.
 A leader of 0.3.0 lists no tokens, so from an older folder `token withdraw` missed a later token of that name. A mirror's proof now stands in, also for
 judging an interrupted change. Left open: with no mirror either, only the folder's tokens are withdrawn, since refusing would leave a stolen one valid. And 0.3.0's own command dates no change.
-`token list` shows only the folder's.
+`token list` [asks the leader too](what-an-older-copy-may-decide.md#the-operators-folder).

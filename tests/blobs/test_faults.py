@@ -301,3 +301,19 @@ def test_a_record_torn_by_a_cut_stays_missing_while_the_others_return(tmp_path, 
         assert store.missing(digest for digest, _ in items) == [items[2][0]]
         store.put_many(items)
         assert [bytes(store.read(digest)) for digest, _ in items] == [data for _, data in items]
+
+
+@pytest.mark.parametrize("bit", range(32))
+@pytest.mark.parametrize("erased", [True, False])
+def test_a_flipped_length_costs_a_rebuild_no_other_blob(tmp_path, bit, erased):
+    """It may lead into another blob, an erased one's zeros, or the zeros that end a pack."""
+    items, gone = blobs(20, 995), [blob("gone", 100_000)] * erased
+    store = filled(tmp_path, [*items[:10], *gone, *items[10:]])
+    store.erase(digests_of(gone))
+    flip(tmp_path / "1.pack", 3004 - bit // 8, bit % 8)
+    (tmp_path / "state").unlink()
+    store.erase(
+        list(set(store.digests()) - set(digests_of(items)))
+    )  # as a replica's collector does
+    assert scrub(store) == []
+    assert store.missing(digests_of(items)) == [items[3][0]]

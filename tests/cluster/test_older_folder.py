@@ -130,3 +130,16 @@ def test_its_interrupted_change_drops_no_later_signer(make_cluster):
         assert "later signers" in admin(cluster, "resume", code=1).stderr
     finally:
         record.write_bytes(newest)
+
+
+def test_it_lists_the_tokens_in_force_or_says_that_it_cannot(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    token(cluster, "issue", "old", "--out", tmp_path / "old.toml")
+    older = (record := cluster.folder / "deployment.json").read_bytes()
+    token(cluster, "withdraw", "old")
+    token(cluster, "issue", "later", "--scope", "revoke", "--out", tmp_path / "later.toml")
+    record.write_bytes(older)
+    names = set(eventually(lambda: not (it := token(cluster, "list")).stderr and it).stdout.split())
+    assert {"later", "client", "admin"} <= names and "old" not in names
+    cluster.kill("authority-0")
+    assert "only what the folder knows" in token(cluster, "list").stderr

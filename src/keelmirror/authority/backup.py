@@ -5,7 +5,6 @@ import shutil
 import time
 from collections.abc import Collection
 from contextlib import closing, suppress
-from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,24 +12,23 @@ import msgspec
 
 from keelmirror.authority import restored_files
 from keelmirror.authority.alarm import RESTORING, Alarm
-from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.gathering import PATIENCE, Say
 from keelmirror.authority.inventory import BlobInventory
-from keelmirror.authority.origin import LOOKUP, OriginStore
+from keelmirror.authority.lacking_files import Lacking, count_lacking_files
+from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.repair import Repaired, rebuild, starting_copy, stopped
 from keelmirror.catalog import store
 from keelmirror.catalog.comparing import count_lacking
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
 from keelmirror.disk import locked, make_folders, replace_file
-from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
-from keelmirror.verify.leaves import Blob, Entry, State
+from keelmirror.verify.leaves import Blob
 from keelmirror.verify.roots import Root
 from keelmirror.wire import messages, writes
-from keelmirror.wire.calls import NODE_FAILURES, describe
+from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 
 FORMAT = 3
@@ -38,7 +36,6 @@ LABEL = "keel-backup"
 ORIGIN = "origin.json"
 RETRY_SECONDS = 2
 ELECTION_SECONDS = 30
-NAMED = 20
 
 
 class _Origin(msgspec.Struct):
@@ -68,7 +65,8 @@ def _check_label(config: NodeConfig, folder: Path) -> None:
 async def backup(config: NodeConfig, folder: Path) -> Backup:
     """Make a backup, or bring one up to date. It loses nothing but revoked bytes by that.
 
-    `config` is any replica's. Keys and configuration are not part of a backup.
+    `config` is any replica's, with the replicas' present addresses: they are shown its token.
+    Keys and configuration are not part of a backup.
     """
     make_folders(folder)
     if not any(folder.iterdir()):
@@ -118,51 +116,51 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     return Backup(version, *origin.store.usage())
 
 
-class _Lacking(NamedTuple):
-    files: int
-    first: list[str]  # their names
-
-
 async def _copy(
     origin: OriginStore, writer: CatalogWriter, caller: Caller, earlier: View | None
-) -> _Lacking:
+) -> Lacking:
     """In rounds, as long as they gain: a revocation can erase a blob that a version names."""
     replicas, resume = [peer.url for peer in writer.config.authorities], None
     while resume != b"":  # what an earlier backup left may have rotted since
         resume = (await origin.in_thread(origin.store.scrub, resume or b"")).resume
-    if earlier:
-        writer.membership.follow(earlier)
     before = None
     while True:
-        await load_catalog(writer, caller, await _leader(caller, replicas), PATIENCE, signed=False)
+        leader = await _leader(caller, replicas)
+        await load_catalog(writer, caller, leader, PATIENCE, signed=False)
         if earlier and (lost := count_lacking(earlier, writer.view())):
             raise KeelError(
                 f"the backup was left as it is: the authority lacks {lost:,} of its catalog's"
                 " leaves. Restore the authority from it, or back up into another folder"
             )
         await BlobInventory(origin, caller, replicas).fill()
-        lacking = await _count(origin, writer.view())
-        if not lacking.files or (before and lacking.files >= before.files):
+        if not (lacking := await count_lacking_files(origin, writer.view())).files:
             return lacking
+        if before and lacking.files >= before.files:
+            return await _count_unless_revoked(origin, writer.view(), caller, leader)
         before = lacking
         await asyncio.sleep(RETRY_SECONDS)
 
 
-async def _count(origin: OriginStore, view: View) -> _Lacking:
-    """Look for every file on the disk. Not for upstreams' pages, which intake fetches again."""
+async def _count_unless_revoked(
+    origin: OriginStore, view: View, caller: Caller, leader: str
+) -> Lacking:
+    """What has been revoked since the catalog was copied is erased, and is no loss."""
+    answers = True
 
-    def is_wanted(blob: Blob) -> bool:
-        found = view.blob(blob.digest)
-        return found is not None and found[0] is not State.REVOKED
+    async def is_revoked(blob: Blob) -> bool:
+        nonlocal answers
+        try:
+            if answers:
+                path = messages.BLOB + blob.digest.hex()
+                async with caller.open(leader, path, method="HEAD", patience=PATIENCE):
+                    pass
+        except HttpError as error:
+            return error.status == 410
+        except NODE_FAILURES:
+            answers = False
+        return False
 
-    files, first = 0, list[str]()
-    entries = (leaf for _, leaf in view.leaves() if type(leaf) is Entry)
-    while some := list(islice(entries, LOOKUP)):
-        if absent := set(filter(is_wanted, await origin.not_on_disk(blobs_named(some)))):
-            owners = [entry for entry in some if absent.intersection(blobs_named([entry]))]
-            files += len(owners)
-            first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
-    return _Lacking(files, first)
+    return await count_lacking_files(origin, view, is_revoked)
 
 
 async def _leader(caller: Caller, replicas: list[str]) -> str:
@@ -202,9 +200,9 @@ async def restore(
 
         own = CatalogWriter(copy)
 
-        async def copy_files() -> None:
+        async def copy_files(merged: View) -> Lacking:
             say(f"copying {folder}")
-            await restored_files.copy_files(config, own, folder / "blobs")
+            return await restored_files.copy_files(config, own, merged, folder / "blobs")
 
         return await rebuild(config, caller, own, without, say, RESTORING, copy_files)
 

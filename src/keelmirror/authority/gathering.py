@@ -50,6 +50,7 @@ class Gathering:
         self._own: CatalogWriter | None = None
         self._copies: dict[Record, CatalogWriter] = {}
         self._known: set[Peer] = set()
+        self._asked: set[Peer] = set()
         self._offers: list[_Offer] = []
         self._failures: dict[str, str] = {}  # by name
 
@@ -58,13 +59,13 @@ class Gathering:
         config, self._own = self._config, own
         if own:
             self._copies[own.view().record] = own
-        peers = {*config.authorities, *config.mirrors, *config.intakes, *self._moved()}
-        while new := peers - self._known:
-            await self._ask_all(new)
+        self._known = {*config.authorities, *config.mirrors, *config.intakes}
+        while new := self._to_ask():
+            self._asked |= new
+            await asyncio.gather(*map(self._ask, new))
             offers = [offer for offer in self._usable() if offer.record not in self._copies]
             for record in {offer.record for offer in offers}:
                 self._copies[record] = await self._load([o for o in offers if o.record == record])
-            peers = {*self._moved(), *(it for view in self._views() for it in _mirrors(view))}
         self._require_answers()
         records = {offer.record for offer in self._usable()}
         return [
@@ -111,12 +112,13 @@ class Gathering:
         return sorted(self._views(), key=lambda view: view.version)[-1:]
 
     def _removed(self) -> set[str]:
-        """Those of the known mirrors."""
+        """Those of the known mirrors. One that was added again has a token of another id."""
         names: set[str] = set()
         for view in self._newest():
-            for text in view.settings(TOKEN_SETTINGS).values():
-                if not (grant := msgspec.json.decode(text, type=Grant)).scopes:
-                    names.add(grant.name)
+            saved = view.settings(TOKEN_SETTINGS).items()
+            grants = {it: msgspec.json.decode(text, type=Grant) for it, text in saved}
+            names = {grant.name for grant in grants.values() if not grant.scopes}
+            names -= {it.name for it in (self._config.grants | grants).values() if it.scopes}
             names -= {f"node:{it.name}" for it in _mirrors(view) or self._config.mirrors}
         others = {peer.name for peer in (*self._config.authorities, *self._config.intakes)}
         return {peer.name for peer in self._known if f"node:{peer.name}" in names} - others
@@ -148,10 +150,11 @@ class Gathering:
                 " Start it, or leave it out with --without NAME"
             )
 
-    async def _ask_all(self, peers: set[Peer]) -> None:
-        self._known |= peers
+    def _to_ask(self) -> set[Peer]:
+        """Each catalog that is copied may list more nodes, or list a removed one again."""
+        self._known.update(self._moved(), *map(_mirrors, self._views()))
         left_out = self._without | self._removed()
-        await asyncio.gather(*(self._ask(peer) for peer in peers if peer.name not in left_out))
+        return {peer for peer in self._known - self._asked if peer.name not in left_out}
 
     async def _ask(self, peer: Peer) -> None:
         caller, replica = self._caller, self._is_replica(peer)

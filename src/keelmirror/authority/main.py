@@ -88,7 +88,8 @@ class Authority:
         self.server = Server(catalog_writer, "authority", member.serving)
         self.server.describe = self._describe
         self._add_routes()
-        SignInRoutes(self.server, monitor := Monitor(catalog_writer))
+        monitor = Monitor(catalog_writer)
+        SignInRoutes(self.server, monitor, lambda: member.status().leader is not None)
         Dashboard(self.server, monitor, self.origin.guarded.store)
         self.notifier = Notifier(
             catalog_writer, monitor, member.signer.stored_keys, lambda: member.sequencer
@@ -108,7 +109,9 @@ class Authority:
             "node",
             self.server.while_allowed(partial(serve_feed, catalog_writer)),
         )
-        route("POST", messages.CATALOG, "node", self._catalog, always=True)
+        route(
+            "POST", messages.CATALOG, "node", self.server.while_allowed(self._catalog), always=True
+        )
         route("POST", messages.STAMP, "node", self._stamp, always=True)
         route("POST", messages.WITNESS, "node", self.guard.serve, always=True)
         route("POST", incidents.LOG, "audit", partial(serve_log, catalog_writer))

@@ -13,6 +13,7 @@ from keelmirror.authority import auditing
 from keelmirror.authority.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.editor import Editor
 from keelmirror.authority.gathering import Gathering, Say
+from keelmirror.authority.lacking_files import Lacking
 from keelmirror.authority.member import log_path, settings_of
 from keelmirror.authority.merge import Merged, merge
 from keelmirror.authority.payload import position_of
@@ -39,6 +40,7 @@ from keelmirror.wire.messages import encode
 class Repaired(Merged):
     version: int = 0
     unused: list[str] = field(default_factory=list)  # nodes, each with the reason
+    lacking: Lacking = field(default_factory=Lacking)  # counted by a restore
 
 
 def _scratch(config: NodeConfig) -> Path:
@@ -94,7 +96,7 @@ async def rebuild(
     without: Collection[str],
     say: Say,
     unfinished: str,
-    copy_files: Callable[[], Awaitable[None]] | None = None,
+    copy_files: Callable[[View], Awaitable[Lacking]] | None = None,
 ) -> Repaired:
     """The replica's data is touched only at the end, behind an alarm that says `unfinished`."""
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
@@ -111,7 +113,7 @@ async def rebuild(
         alarm.guard(start - 1, unfinished)
         data_folder.label(config)
         if copy_files:
-            await copy_files()
+            result.lacking = await copy_files(merged)
         _install(config, merged, Position(start, start))
         alarm.clear()
         return result

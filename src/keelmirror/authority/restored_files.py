@@ -5,12 +5,14 @@ from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
+from keelmirror.authority.lacking_files import Lacking, count_lacking_files
 from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.stores.aliases import AliasCheck
 from keelmirror.authority.stores.bucket import PART_BYTES
 from keelmirror.authority.stores.contents import is_offloadable
 from keelmirror.authority.stores.store import AT_ONCE, in_two_regions
 from keelmirror.blobs.rebuild import own_files, packed
+from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
 from keelmirror.errors import BadAnswer
 from keelmirror.node.lanes import each
@@ -18,7 +20,9 @@ from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob
 
 
-async def copy_files(config: NodeConfig, signed_catalog: SignedCatalog, source: Path) -> None:
+async def copy_files(
+    config: NodeConfig, signed_catalog: SignedCatalog, merged: View, source: Path
+) -> Lacking:
     """All but those that a running replica would give up. The source is only read."""
     origin = OriginStore(signed_catalog, Path(config.dir), config.stores)
     async with AsyncExitStack() as stack:
@@ -27,10 +31,18 @@ async def copy_files(config: NodeConfig, signed_catalog: SignedCatalog, source: 
             await stack.enter_async_context(store.bucket)
             stack.callback(asyncio.create_task(store.watch()).cancel)
         await AliasCheck(origin.stores, config, lambda: None).compare_due()
-        for contents in packed(source):
+        for contents in packed(source, lambda digest: merged.blob(digest) is not None):
             kept = await _not_in_stores(origin, [Blob(d, len(it)) for d, it in contents.items()])
             origin.store.put_many([(blob.digest, contents[blob.digest]) for blob in kept])
         await each(own_files(source).items(), partial(_copy_large, origin), AT_ONCE)
+        return await count_lacking_files(origin, merged, partial(_is_in_a_store, origin))
+
+
+async def _is_in_a_store(origin: OriginStore, blob: Blob) -> bool:
+    for store in origin.stores:
+        if await store.has(blob):
+            return True
+    return False
 
 
 async def _not_in_stores(origin: OriginStore, blobs: list[Blob]) -> list[Blob]:

@@ -1,6 +1,6 @@
 """Finding a store's blobs from its files alone, past any damage in them."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import sha256
 from pathlib import Path
 
@@ -10,11 +10,18 @@ from keelmirror.blobs.packs import BLOB, ERASED, HEADER, INLINE_LIMIT, PackFiles
 HEX_DIGEST = "[0-9a-f]" * 64
 
 
-def packed(folder: Path) -> Iterator[dict[bytes, memoryview]]:
-    """Each pack's contents, by digest."""
+def packed(folder: Path, is_named: Callable[[bytes], bool]) -> Iterator[dict[bytes, memoryview]]:
+    """Each pack's named contents, by digest. Only its digest shows a record's length to be true."""
     packs = PackFiles(folder, durable=False)
     for pack in packs.on_disk():
-        yield {sha256(content).digest(): content for _, content in _records(packs.map(pack), 0)}
+        view, found, start = packs.map(pack), {}, 0
+        while 0 <= start < len(view):
+            end = _record_end(view, start) if view[start] == BLOB else None
+            if end and is_named(digest := sha256(view[start + HEADER : end]).digest()):
+                found[digest], start = view[start + HEADER : end], end
+            else:
+                start = _next_header(view, start)
+        yield found
         packs.forget_maps()
 
 
@@ -56,15 +63,39 @@ def _gaps(view: memoryview, start: int, rows: Iterable[Row]) -> Iterator[tuple[i
 
 def _records(view: memoryview, start: int) -> Iterator[tuple[int, memoryview]]:
     """The start and the content of each record that is not erased."""
+    is_guess = False  # whether only a search has led to `start`
     while 0 <= start < len(view):
         end = _record_end(view, start)
-        if end is not None and view[start] == BLOB:
-            yield start, view[start + HEADER : end]
+        is_followed = end and _record_end(view, end)
+        if not is_followed and (following := _jumped_over(view, start)):
+            start, is_guess = following, False
+            continue
         # A wrong length can look right, so it is trusted only if a record or zeros follow.
-        if end is not None and (_record_end(view, end) or not any(view[end : end + 2 * HEADER])):
-            start = end
-        else:
-            start = view.obj.find(b"B\0", start + 1)  # type: ignore[attr-defined]  # an mmap
+        trusted_end = end if end and (is_followed or _is_blank(view, end)) else None
+        if end and view[start] == BLOB and (trusted_end or not is_guess):
+            yield start, view[start + HEADER : end]
+        start, is_guess = trusted_end or _next_header(view, start), not trusted_end
+
+
+def _jumped_over(view: memoryview, start: int) -> int | None:
+    """The next record, if a flipped bit has made the one at `start` reach over it."""
+    size = int.from_bytes(view[start + 1 : start + HEADER])
+    for bit in reversed(range(size.bit_length())):
+        following = start + HEADER + (size & ~(1 << bit))
+        if size >> bit & 1 and (end := _record_end(view, following)):
+            is_last = end <= start + HEADER + size and _is_blank(view, end)
+            if is_last or _record_end(view, end):
+                return following
+    return None
+
+
+def _is_blank(view: memoryview, start: int) -> bool:
+    return not any(view[start : start + 2 * HEADER])
+
+
+def _next_header(view: memoryview, start: int) -> int:
+    """The next place that looks like the start of a blob's record, or -1."""
+    return int(view.obj.find(b"B\0", start + 1))  # type: ignore[attr-defined]  # an mmap
 
 
 def _record_end(view: memoryview, start: int) -> int | None:

@@ -5,6 +5,7 @@ import threading
 import time
 import webbrowser
 from contextlib import aclosing, suppress
+from functools import cache
 from pathlib import Path
 from typing import TextIO
 
@@ -116,27 +117,48 @@ def _open(url: str) -> None:
 def logout(timeout: float) -> None:
     """End the tokens that `keel login` has saved."""
     path = login_path(config := load_client_config())
-    if not (files := [it for it in (*_earlier(path), path) if it.exists()]):
-        return say("You are not signed in.")
-
-    async def sign_out(saved: Login) -> None:
-        replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
-        async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
-            await it.sign_out(len(saved.authorities) // 2 + 1)
-
-    unread = []
-    for each in reversed(files):
+    own, unread = {path, *_earlier(path)}, []
+    files = [*path.parent.glob("*.toml"), *path.parent.glob("*.earlier")]
+    logins = {}
+    for each in sorted(files, key=lambda it: (it not in own, it != path)):
         try:
-            saved = read_toml(each, Login)
+            logins[each] = read_toml(each, Login)
         except KeelError as error:
             unread.append(str(error))
+
+    @cache
+    def present_urls() -> set[str]:
+        replicas = run_with_client(lambda client, _: client.replicas(), timeout)
+        return {peer.url for peer in replicas}
+
+    ended = False
+    for each, saved in logins.items():
+        urls = [peer.url for peer in saved.authorities]
+        if each in own:
+            uvloop.run(_sign_out(config, saved, timeout))
+        elif saved.expires < time.time() - KEPT_SECONDS:
             continue
-        uvloop.run(sign_out(saved))
+        elif present_urls().intersection(urls):
+            # Anyone can list those replicas, so no mirror of this file may say where they are now.
+            uvloop.run(_sign_out(replace(config, mirrors=()), saved, timeout))
+        else:
+            note(
+                f"keel: your sign-in at {urls[0]} is left, until {utc(saved.expires)}."
+                " Log out with the configuration of that cluster"
+            )
+            continue
         each.unlink(missing_ok=True)
+        ended = True
     if unread:
         advice = "next: delete it. An operator can end your tokens with `keel token withdraw`"
         left = (
             "a token whose file cannot be read stays valid until it expires; all others are ended"
         )
         raise KeelError("\n".join([left, *unread, advice]))
-    return say("Signed out.")
+    return say("Signed out." if ended else "You are not signed in.")
+
+
+async def _sign_out(config: ClientConfig, saved: Login, timeout: float) -> None:
+    replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
+    async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
+        await it.sign_out(len(saved.authorities) // 2 + 1)

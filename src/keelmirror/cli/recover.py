@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from keelmirror.authority import backup as backups
 from keelmirror.authority import repair as repairs
+from keelmirror.authority.lacking_files import Lacking
 from keelmirror.cli.options import FILE, FOLDER, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import count, note, say
@@ -102,6 +103,14 @@ def repair(config: NodeConfig, without: Sequence[str]) -> None:
     _report(config, uvloop.run(repairs.repair(config, without, note)))
 
 
+def _lacking_lines(lacking: Lacking) -> list[str]:
+    said = (
+        f"The backup lacks the bytes of {count(lacking.files, 'file')}, damaged in it or published"
+        " later. Once started, the replica looks for them on the other nodes:"
+    )
+    return [said, *lacking.first] if lacking.files else []
+
+
 def _report(config: NodeConfig, result: repairs.Repaired) -> None:
     say(
         f"{config.name} has version {result.version}.",
@@ -109,5 +118,6 @@ def _report(config: NodeConfig, result: repairs.Repaired) -> None:
         *(f"the nodes had different bytes for {package}" for package in result.clashes),
         *(f"dropped, as its name belongs to another source: {it}" for it in result.dropped),
         *(f"not merged: {node}" for node in result.unused),
+        *_lacking_lines(result.lacking),
         "Start it, and the other replicas follow. Then run `keel admin resend`.",
     )

@@ -12,13 +12,15 @@ from keelmirror.cli.options import FILE, dir_option, timeout_option
 from keelmirror.cli.report import count, note, say, table
 from keelmirror.cli.stop import confirm
 from keelmirror.cluster.deployment import Deployment
-from keelmirror.cluster.operations import operating
+from keelmirror.cluster.operations import Operator, operating
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.incident.token_use import MOST_CHANGES, TokenUse, last_days_use
 from keelmirror.trust.policy import LOGIN_KINDS
 from keelmirror.trust.tokens import Grant, Scope
 from keelmirror.wire.census import SAMPLE
+
+LIST_SECONDS = 10
 
 
 @click.group()
@@ -107,12 +109,20 @@ def list_tokens(folder: Path) -> None:
     """Show the tokens in force."""
     record = (deployment := Deployment(folder)).record
     grants = record.grants | deployment.confirmed.grants  # what is unconfirmed may be either way
+    try:
+        saved = Operator(deployment, folder, LIST_SECONDS).saved_grants()
+        doubt = "its leader runs 0.3.0 or earlier" if saved is None else ""
+    except KeelError as error:
+        saved, doubt = None, str(error)
+    grants |= saved or {}  # the first tokens are in the catalog only once they are withdrawn
     rows = [
         [grant.name, ",".join(grant.scopes), ",".join(grant.prefixes)]
         for grant in grants.values()
         if grant.scopes
     ]
     say(*table([["NAME", "SCOPES", "PREFIXES"], *rows]))
+    if doubt:
+        note(f"keel: this is only what the folder knows, as the authority does not tell: {doubt}")
     if record.unsent or record.replaced_tokens():
         note("keel: a change is unfinished: `keel admin resume` ends it")
 

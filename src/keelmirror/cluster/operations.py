@@ -224,13 +224,17 @@ class Operator:
         if name not in {grant.name for grant in self.record.grants.values()}:
             raise KeelError(f"no token is named {name!r}: see `keel token list`")
 
+    def saved_grants(self) -> dict[str, Grant] | None:
+        """The catalog's, by token id. None if a leader of 0.3.0 does not say, nor any mirror."""
+        if (saved := asyncio.run(self._settings(if_unknown=_TOO_OLD, path=TOKENS))) is _TOO_OLD:
+            return None
+        return {it: msgspec.json.decode(text, type=Grant) for it, text in saved.items()}
+
     def _withdraw_remaining(self, name: str) -> None:
         """Those that a later copy of the folder has issued, or that a restore has revived."""
-        saved = asyncio.run(self._settings(if_unknown=_TOO_OLD, path=TOKENS))
-        if saved is _TOO_OLD:  # it does not say which it has, so all known ones are sent again
+        if (grants := self.saved_grants()) is None:  # so all known ones are sent again
             live = {it for it, grant in self.record.grants.items() if grant.name == name}
         else:
-            grants = {it: msgspec.json.decode(saved[it], type=Grant) for it in saved}
             live = {it for it, grant in grants.items() if grant.name == name and grant.scopes}
         if name in self.record.tokens:
             live.discard(token_id(self.record.tokens[name]))
@@ -325,11 +329,10 @@ class Operator:
                 "the leader runs 0.3.0 or earlier, which would revive a withdrawn token, so only"
                 " roots and withdrawals were sent\nnext: upgrade the replicas, and run this again"
             )
-        if not (others := [op for op in self.record.sent if op.group == CLUSTER_SETTINGS]):
-            return []
+        others = [op for op in self.record.sent if op.group == CLUSTER_SETTINGS]
         ops, kept = due(others, asyncio.run(self._settings()))
-        # New rules for signing in would end all sign-ins, which a restore may have revived.
-        self._send([*ops, *[SignOut()] * (SIGN_IN_SETTING in kept)])
+        # A restore may have revived sign-ins, also under rules that this folder does not know.
+        self._send([*ops, SignOut()])
         return kept
 
     async def _settings(

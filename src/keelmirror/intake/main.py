@@ -144,7 +144,8 @@ class Intake:
         server.describe = self._describe
         server.route("POST", WANT, "node", self._want)
         server.route("POST", QUERY, "node", QueryServer(self._registries, self._notary).serve)
-        server.route("POST", CATALOG, "node", partial(serve_catalog, catalog_writer), always=True)
+        catalog = server.while_allowed(partial(serve_catalog, catalog_writer))
+        server.route("POST", CATALOG, "node", catalog, always=True)
         server.route("POST", DIGESTS, None, self._digests)
         server.route("GET", REVIEW, None, self._review)
         server.route("POST", REVIEW, None, self._review)

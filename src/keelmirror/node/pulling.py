@@ -130,8 +130,15 @@ async def copy_blobs(guarded: GuardedBlobStore, source: BlobSource, blobs: list[
     async with aclosing(source.small([it for it in blobs if it.size <= INLINE_LIMIT])) as arrivals:
         async for arrived in arrivals:
             await guarded.keep(arrived)
-    for blob in blobs:
-        if blob.size > INLINE_LIMIT:
-            with guarded.store.spool(blob.digest, blob.size) as spool:
+    failure = None
+    for blob in (it for it in blobs if it.size > INLINE_LIMIT):
+        with guarded.store.spool(blob.digest, blob.size) as spool:
+            try:
                 if await fill(guarded, spool, source.large(blob, 0, blob.size)) and spool.written:
                     await guarded.commit(spool)
+            except (BadAnswer, ConnectionError) as error:
+                if not spool.written:
+                    raise
+                failure = error  # one file may have rotted there, and the others be sound
+    if failure:
+        raise failure

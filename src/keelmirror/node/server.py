@@ -22,7 +22,7 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node import data_folder, metrics
 from keelmirror.node.acceptor import Acceptor
-from keelmirror.node.connections import ConnectionTable, connection_of
+from keelmirror.node.connections import ConnectionTable, connection_of, reset
 from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
@@ -165,10 +165,10 @@ class Server:
         return grant
 
     def while_allowed(self, handler: Handler) -> Handler:
-        """For a stream without end: it is cut once its token's grant has changed."""
+        """For an answer that may take long: it is cut once its token's grant has changed."""
 
         async def watched(request: web.Request) -> web.StreamResponse:
-            key = request.headers["Authorization"].partition(" ")[2].strip(), request[GRANT]
+            key = bearer_token(request), request[GRANT]
             transports = self._open.setdefault(key, set())
             transports.add(transport := request.transport)
             try:
@@ -183,10 +183,11 @@ class Server:
         while True:
             with suppress(Damaged, lmdb.Error, OSError):  # the node's other work reports those
                 self.signed_catalog.membership.follow(self.signed_catalog.view())
+                self._open = {key: it for key, it in self._open.items() if it}
                 for (token, grant), transports in self._open.items():
-                    if transports and grant_of(self.signed_catalog, token) != grant:
+                    if grant_of(self.signed_catalog, token) != grant:
                         for transport in filter(None, list(transports)):
-                            transport.abort()
+                            reset(transport)
                         self._grants.pop(token, None)
             await asyncio.sleep(TOKEN_SECONDS)
 

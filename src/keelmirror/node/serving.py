@@ -85,9 +85,10 @@ class BlobService:
         guard: Callable[[Handler], Handler] = lambda handler: handler,
     ) -> None:
         """`scope` is for single blobs. Batches are for nodes."""
+        get, batch = (server.while_allowed(guard(it)) for it in (self.get, self.batch))
         for method in ("GET", "HEAD"):
-            server.route(method, BLOB_ROUTE, scope, guard(self.get), always=always)
-        server.route("POST", messages.BLOB_BATCH, "node", guard(self.batch), always=always)
+            server.route(method, BLOB_ROUTE, scope, get, always=always)
+        server.route("POST", messages.BLOB_BATCH, "node", batch, always=always)
 
     # Small blobs.
 

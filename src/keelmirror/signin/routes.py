@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from keelmirror.client.writer import SPREAD_SECONDS, Writer
 from keelmirror.config import CLUSTER_SETTINGS
-from keelmirror.errors import Damaged, Forbidden, KeelError, UsageError
+from keelmirror.errors import Damaged, Forbidden, KeelError, Rejected, UsageError
 from keelmirror.node.monitor import BEHIND_SECONDS, Monitor, client_config
 from keelmirror.node.server import Handler, Server, bearer_token, read_body
 from keelmirror.trust.policy import SIGN_IN_SETTING, PeopleRule, SignInPolicy, read_policy
@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 MAX_UNDER_WAY = 64  # for each issuer, since callers need no token
 WITH_VERIFIER = "pkce:"  # starts a device's code that has its verifier, so any replica can take it
 BUSY = "this replica cannot sign anyone in just now"
+NO_LEADER = "this replica knows no leader"
 MAX_REQUEST_BYTES = 64 << 10
 WRITE_SECONDS = 15
 CLOCK_SECONDS = 30  # half of what an identity token's dates may be off
@@ -42,7 +43,8 @@ class _Busy(KeelError):
 
 
 class SignInRoutes:
-    def __init__(self, server: Server, monitor: Monitor) -> None:
+    def __init__(self, server: Server, monitor: Monitor, knows_leader: Callable[[], bool]) -> None:
+        self._knows_leader = knows_leader
         self._server, self._signed_catalog, self._monitor = server, server.signed_catalog, monitor
         self._providers: dict[tuple[str, str], Provider] = {}
         self._under_way: Counter[str] = Counter()
@@ -59,6 +61,8 @@ class SignInRoutes:
             # Before a code is used, so that the caller can take it to another replica.
             if abs(self._signed_catalog.clock_error()) > CLOCK_SECONDS:
                 return web.Response(status=503, text=f"{BUSY}: its clock is wrong, or it lags")
+            if not self._knows_leader():
+                return web.Response(status=503, text=NO_LEADER)
             try:
                 result = await answer(self._policy(), body)
             except Damaged:  # the replica has to hear of it
@@ -124,7 +128,13 @@ class SignInRoutes:
                 grant = policy.job_grant(claims, time.time())
             else:
                 grant = await self._person(policy, asked)
-            await self._save(SignIn(asked.token_id, grant, policy.digest))
+            try:
+                await self._save(SignIn(asked.token_id, grant, policy.digest))
+            except KeelError as error:
+                # Unlike a person's code, a job's token can be taken to another replica.
+                if isinstance(asked, JobLogin) and not isinstance(error, Rejected | Damaged):
+                    raise _Busy(str(error)) from None
+                raise
         return grant
 
     async def _person(self, policy: SignInPolicy, asked: CodeLogin | DeviceLogin) -> Grant:
@@ -150,10 +160,12 @@ class SignInRoutes:
     async def _sign_out(self, request: web.Request) -> web.Response:
         if not (token := bearer_token(request)).startswith("keel_"):
             raise web.HTTPForbidden(text="this takes the token itself, not what mirrors are shown")
+        if not self._knows_leader():
+            return web.Response(status=503, text=NO_LEADER)
         try:
             await self._save(SignOut(token_id=token_id(token)))
-        except KeelError as error:
-            return web.Response(status=502, text=str(error))
+        except KeelError as error:  # another replica may still reach the leader
+            return web.Response(status=502 if isinstance(error, Rejected) else 503, text=str(error))
         return web.Response()
 
     async def _save(self, op: SignIn | SignOut) -> None:

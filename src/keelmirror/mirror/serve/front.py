@@ -88,7 +88,7 @@ class Front:
         server = self.server = Server(signed_catalog, "mirror", lambda: self.serving)
         server.describe = lambda status: status.warnings.extend(self.warnings)
         server.app.middlewares.append(web.middleware(partial(self._noticing_damage)))
-        server.route("POST", messages.FETCH, "read", self._answerer.fetch)
+        server.route("POST", messages.FETCH, "read", server.while_allowed(self._answerer.fetch))
         server.route("POST", messages.WATCH, "read", server.while_allowed(self._pusher.watch))
         server.route("POST", messages.TIME, "read", self._time)
         server.route("POST", messages.FEED, "node", server.while_allowed(self._feed))
@@ -98,9 +98,8 @@ class Front:
         server.route("POST", WANT, "read", relay.serve)
         server.route("POST", QUERY, "read", relay.serve_query)
         # Always: an authority that has lost its disks is rebuilt from mirrors that cannot catch up.
-        server.route(
-            "POST", messages.CATALOG, "node", partial(serve_catalog, signed_catalog), always=True
-        )
+        catalog = server.while_allowed(partial(serve_catalog, signed_catalog))
+        server.route("POST", messages.CATALOG, "node", catalog, always=True)
         server.route("POST", messages.HOLDINGS, "node", partial(serve_holdings, guarded.store))
         server.route(
             "POST",

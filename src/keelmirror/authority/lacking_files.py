@@ -1,0 +1,42 @@
+"""Counting the files of a catalog whose bytes a backup or a restored replica lacks."""
+
+from collections.abc import Awaitable, Callable
+from itertools import islice
+from typing import NamedTuple
+
+from keelmirror.authority.counting import blobs_named
+from keelmirror.authority.origin import LOOKUP, OriginStore
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems.targets import Target
+from keelmirror.node.lanes import each
+from keelmirror.verify.leaves import Blob, Entry, State
+
+NAMED = 20
+AT_ONCE = 16
+
+
+class Lacking(NamedTuple):
+    files: int = 0
+    first: tuple[str, ...] = ()  # their names
+
+
+async def count_lacking_files(
+    origin: OriginStore, view: View, is_excused: Callable[[Blob], Awaitable[bool]] | None = None
+) -> Lacking:
+    """Look for every file on the disk. Not for upstreams' pages, which intake fetches again."""
+    files, first, absent = 0, list[str](), set[Blob]()
+
+    async def judge(blob: Blob) -> None:
+        found = view.blob(blob.digest)
+        if found and found[0] is not State.REVOKED and not (is_excused and await is_excused(blob)):
+            absent.add(blob)
+
+    entries = (leaf for _, leaf in view.leaves() if type(leaf) is Entry)
+    while some := list(islice(entries, LOOKUP)):
+        await each(await origin.not_on_disk(blobs_named(some)), judge, AT_ONCE)
+        if absent:
+            owners = [entry for entry in some if absent.intersection(blobs_named([entry]))]
+            files += len(owners)
+            first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
+            absent.clear()
+    return Lacking(files, tuple(first))

@@ -1,0 +1,112 @@
+"""Backups and restores beside damage, revocations and changes of members."""
+
+from pathlib import Path
+
+import pytest
+
+from keelmirror.node import blob_integrity
+from tests.cluster.test_restores import BAD, GOOD, A, M, on_replica, revoke_bad
+from tests.support.authority import blob, healthy, publish, status, stored, upload
+from tests.support.cluster import KEEL, eventually
+from tests.support.operating import admin
+from tests.support.taps import stranger_at, whole
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return tmp_path / "backup"
+
+
+def test_an_update_shows_no_token_where_a_replica_was_at_the_last_backup(make_cluster, backup):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    first, stand_in = cluster.url(A), cluster.spare_url()
+
+    def move(url):
+        eventually(lambda: not cluster.status()["warnings"], 120)
+        admin(cluster, "replace-replica", A, "--url", url, "--timeout", "120")
+
+    move(stand_in)
+    on_replica(cluster, "backup", backup)
+    move(first)
+    cluster.restart(*cluster.names())  # so that none still looks for it at the stand-in
+    with stranger_at(stand_in) as tokens:
+        on_replica(cluster, "backup", backup)
+    assert not whole(tokens)
+
+
+def test_a_flipped_length_costs_a_restore_one_file_which_it_names(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, items := [upload(f"p{number}", size=1019) for number in range(40)])
+    on_replica(cluster, "backup", backup)
+    content = (pack := backup / "blobs/1.pack").read_bytes()
+    hit = min(items, key=lambda it: content.index(it.content))
+    place = content.index(hit.content) - 2
+    # Each record takes 1 KiB, so this one now ends just where a later one does.
+    pack.write_bytes(content[:place] + bytes([content[place] ^ 64]) + content[place + 1 :])
+    cluster.wipe(A, M)
+    said = on_replica(cluster, "restore", backup, "--without", M).stdout
+    with stored(cluster, A) as store:
+        assert store.missing(it.entry.digest for it in items) == [hit.entry.digest]
+    assert "lacks the bytes of 1 file," in said and f"pkg:pypi/p{items.index(hit)}@1.0" in said
+
+
+@pytest.mark.parametrize("listed_by", ["node.toml", "another mirror"])
+def test_a_restore_asks_a_mirror_that_was_removed_and_added_again(make_cluster, backup, listed_by):
+    cluster, again = make_cluster(mirrors=2), "mirror-1"
+    publish(cluster, [GOOD, BAD])
+    url, first_text = cluster.url(again), (node_file := cluster.deployment.node_file(A)).read_text()
+    admin(cluster, "remove-mirror", again)
+    on_replica(cluster, "backup", backup)
+    admin(cluster, "add-mirror", again, "--url", url)
+    cluster.up()
+    healthy(cluster, M, status(cluster, A)["version"])
+    cluster.kill(M)
+    revoke_bad(cluster, again)
+    cluster.wipe(A)
+    if listed_by == "node.toml":
+        cluster.wipe(M)
+        on_replica(cluster, "restore", backup, "--without", M)
+        cluster.start(A)
+        assert blob(cluster, A, BAD)[0] == 410
+    else:
+        node_file.write_text(first_text)
+        cluster.kill(again)
+        cluster.start(M, wait=False)
+        eventually(lambda: status(cluster, M))
+        assert f"{again}: " in on_replica(cluster, "restore", backup, code=1).stderr
+
+
+def test_files_that_are_revoked_while_they_are_copied_leave_a_backup_whole(make_cluster, backup):
+    """In every round, a file is published before the catalog is copied, and revoked after that."""
+    cluster = make_cluster(mirrors=1)
+    program = f"""if True:
+        import asyncio, itertools, runpy, sys, types
+        sys.path.insert(0, {str(Path(__file__).parents[2])!r})
+        from keelmirror.authority import backup
+        from keelmirror.config import load_client_config
+        from tests.support.authority import publish, revoke, upload, write
+        load, numbers = backup.load_catalog, itertools.count()
+        cluster = types.SimpleNamespace(admin_config=load_client_config(to="write"))
+        async def beside_writes(*arguments, **options):
+            name = f"p{{next(numbers)}}"
+            await asyncio.to_thread(publish, cluster, [upload(name)])
+            await load(*arguments, **options)
+            await asyncio.to_thread(write, cluster, revoke(f"pkg:pypi/{{name}}@1.0"))
+        backup.load_catalog = beside_writes
+        runpy.run_module("keelmirror", run_name="__main__")
+    """
+    cluster.program = KEEL[0], "-c", program
+    on_replica(cluster, "backup", backup)
+    cluster.program = KEEL
+
+
+def test_large_files_that_have_rotted_unnoticed_keep_no_others_from_a_backup(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    items = [upload(f"p{number}", size=2 << 20) for number in range(12)]
+    healthy(cluster, A, publish(cluster, items).version)
+    for item in items[::2]:
+        (path,) = (cluster.data(A) / "blobs/large").rglob(item.entry.digest.hex())
+        with path.open("r+b", buffering=0) as file:
+            file.write(b"rot")
+            blob_integrity.mark(file.fileno())
+    assert "of 6 of its files" in on_replica(cluster, "backup", backup, code=1).stderr
