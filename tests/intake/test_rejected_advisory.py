@@ -30,7 +30,7 @@ def test_an_advisory_that_the_authority_rejects_costs_no_other(tmp_path):
         saver = Saver(SimpleNamespace(store=store))
         lanes = asyncio.create_task(saver.run())
         spans = {f"pkg:npm/{name}": {"MAL-1": [("0", "2.0.0", False)]} for name in names}
-        await Adviser(reconciler, None, None, saver).adopt(spans)
+        await Adviser(reconciler, None, None, saver, None).adopt(spans)
         lanes.cancel()
 
     asyncio.run(adopt())

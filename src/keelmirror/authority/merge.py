@@ -235,6 +235,8 @@ def _joined(
         leaf = replace(leaf, tags=theirs.tags | leaf.tags if rival else theirs.tags)
     elif type(leaf) is Release and type(theirs) is Release and (not rival or leaf.notice is None):
         leaf = replace(leaf, notice=theirs.notice)
+        if leaf.state is theirs.state is State.ALLOWED:
+            leaf = replace(leaf, reason=theirs.reason or leaf.reason)
     return replace(leaf, holds=holds)
 
 

@@ -10,7 +10,7 @@ from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Add, NoticeStep, Objection, TagStep
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, Project, Release, State, Tombstone
+from keelmirror.verify.leaves import NOTICE_ENDED, Entry, Project, Release, State, Tombstone
 from keelmirror.verify.verdict import is_revoked
 
 MAX_TAGS = 1000
@@ -116,6 +116,8 @@ def notice(plan: Overlay, step: NoticeStep) -> None:
     _own(plan, step.target)
     key, release = plan.release(step.target, step.target.prefix)
     if step.text != release.notice or plan.find(key, release):
+        if release.state is State.ALLOWED and step.text != release.notice:
+            release = replace(release, reason=NOTICE_ENDED if step.text is None else "")
         plan.amend(key, replace(release, notice=step.text))
 
 

@@ -7,6 +7,7 @@ from operator import itemgetter
 from msgspec.structs import replace
 
 from keelmirror.authority import overruling
+from keelmirror.authority.joining import sparing_later
 from keelmirror.authority.marking import (
     active,
     add,
@@ -185,7 +186,8 @@ def _describe(plan: Overlay, step: DescribeStep, key: bytes, project: Project) -
 
 
 def _advise(plan: Overlay, step: AdviseStep, key: bytes, project: Project) -> None:
-    if (changed := advised(project, step.op, plan.version)) == project:
+    op = sparing_later(step.op, holds_of(project, step.op.id))
+    if (changed := advised(project, op, plan.version)) == project:
         return
     plan.amend(key, changed)
     plan.files += cost_of(changed.holds)

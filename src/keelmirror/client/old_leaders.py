@@ -1,11 +1,18 @@
-"""The ops that a leader from before 0.3.0 would accept and carry out as something else."""
+"""The ops that a leader of an earlier release does not know, or would take for something else."""
 
 from collections.abc import Iterable
+
+from msgspec.structs import astuple
 
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
 from keelmirror.errors import Rejected
 from keelmirror.trust.policy import SIGN_IN_SETTING
-from keelmirror.wire.writes import AnyOp, Set, Stop
+from keelmirror.wire.writes import Advise, AnyOp, DatedAdvise, Set, Stop
+
+
+def undated(op: AnyOp) -> AnyOp:
+    """As 0.3.0 takes it."""
+    return Advise(*astuple(op)[:-1]) if type(op) is DatedAdvise else op
 
 
 def refuse_misread(ops: Iterable[AnyOp]) -> None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from keelmirror.client.bursts import BurstSender, may_travel_together
 from keelmirror.client.dating import is_undated, now, version_at
 from keelmirror.client.leader import FINAL, Leader, LeaderFinder, cancel
-from keelmirror.client.old_leaders import refuse_misread
+from keelmirror.client.old_leaders import refuse_misread, undated
 from keelmirror.client.propagation import spread
 from keelmirror.client.roster import ANSWER_BYTES, BRIEF_SECONDS, current
 from keelmirror.config import ClientConfig
@@ -191,7 +191,9 @@ class Writer:
 
         async def attempt(url: str, watchdog: _Attempts) -> Outcome:
             await self._send_blobs(url, contents, watchdog.feed)
-            return await self._send(url, Write(list(ops)), watchdog)
+            is_current = watchdog.leader and watchdog.leader.takes_sent_at
+            sent = list(ops if is_current else map(undated, ops))
+            return await self._send(url, Write(sent), watchdog)
 
         return await self._on_leader(attempt)
 

@@ -2,20 +2,22 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import reduce
+from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from prometheus_client import Counter
 
 from keelmirror.authority.alarm import repaired_at
+from keelmirror.authority.joining import joined
 from keelmirror.authority.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
-from keelmirror.intake.memory import Spans
+from keelmirror.intake.memory import STALE, Spans
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
@@ -24,25 +26,39 @@ from keelmirror.intake.web import Trouble
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import EVERYTHING, Hold, Project, Range
-from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise
+from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, DatedAdvise
 
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # more than these are no fault of single advisories
 PROBE_SECONDS = 5  # for a named upstream to show whether it is private
 WATCH_SECONDS = 30
+RETRY_SECONDS = 2
 
 SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, changed or ended")
 
 
+class Reading(NamedTuple):
+    began: int = 1  # a version that the catalog had by then
+    unread: Collection[str] = ()  # ids whose records it could not get
+
+
 class Adviser:
     """A version is held while any feed's record of an id names it. So a hold is narrowed only
-    once every feed that may name it has had its say since this node started.
+    once every feed that may name it has given its record, in a reading that began after the hold
+    last changed. Another intake node may have had a newer record.
     """
 
     def __init__(
-        self, reconciler: Reconciler, index: CatalogIndex, registries: Registries, saver: Saver
+        self,
+        reconciler: Reconciler,
+        index: CatalogIndex,
+        registries: Registries,
+        saver: Saver,
+        latest_index: Callable[[], Awaitable[int]],
     ) -> None:
+        """`latest_index` is that of a beat with every write that can still be saved."""
+        self._latest_index, self._catalog = latest_index, reconciler.signed_catalog
         self._reconciler, self._index, self._saver = reconciler, index, saver
         self._memory, self._registries = reconciler.memory, registries
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
@@ -51,7 +67,11 @@ class Adviser:
         self._unheard = set(self._records)
         self._ids = {url: FeedIds(reconciler.memory.folder, url) for url in self._records}
         self._pending: set[str] = set()  # ids that the catalog may not agree with
-        self._deferred: set[str] = set()  # ids that hold more than the feeds heard so far name
+        self._doubted: set[str] = set()  # ids that another node may have narrowed wrongly
+        self._deferred: set[str] = set()  # ids to compare again after the next reading
+        self._readings = dict.fromkeys(self._records, Reading())
+        self._has_failed = False  # to save what is pending
+        self._was_stale = False  # at the last comparison, so that all records were sent
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         # By upstream: the ids that hold less unless it is public, and those yet to ask it about.
         self._spared: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
@@ -62,11 +82,17 @@ class Adviser:
         self._rejected = self._saved = 0  # ops, and the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
 
-    async def apply(self, feed: str, advisories: Sequence[Advisory], *, whole: bool) -> None:
-        """Returns once this node's catalog has the result. `whole`: no more is to be had."""
+    async def apply(
+        self, feed: str, advisories: Sequence[Advisory], reading: Reading, whole: bool
+    ) -> None:
+        """Returns once this node's catalog has the result. `whole`: no more is to be had.
+
+        If it raises, `run` goes on trying.
+        """
         async with self._acting:
             is_first = whole and feed in self._unheard
             self._note(feed, advisories, whole)
+            self._note_reading(feed, reading)
             if advisories or is_first:
                 await asyncio.to_thread(self._ids[feed].add, self._records[feed], whole=whole)
             await self._act()
@@ -114,36 +140,67 @@ class Adviser:
         beat = self._reconciler.signed_catalog.beat
         return beat.says.dated / 1000 if beat else 0
 
-    async def follow_repair(self) -> None:
-        """A restore or a repair can lose holds. Returns once the catalog has them again."""
-        if repaired_at(self._reconciler.signed_catalog.view()) != self._repaired:
+    async def run(self) -> None:
+        """What has been read is saved whether or not its feed answers again."""
+        while True:
+            await asyncio.sleep(RETRY_SECONDS)
+            with suppress(KeelError, OSError):
+                await self.settle()
+
+    async def settle(self) -> None:
+        """Returns once the catalog has the holds that a failed write or a restore left out."""
+        if self._is_owing():
             async with self._acting:
-                await self._save_pending()
+                if self._is_owing():
+                    await self._save_pending()
+
+    def _is_owing(self) -> bool:
+        return self._has_failed or self._is_new_history() or self._has_caught_up()
+
+    def _is_new_history(self) -> bool:
+        """A node that is stale may be so because of a restore, which it cannot see."""
+        if STALE in self._memory.troubles:
+            return not self._was_stale
+        return repaired_at(self._catalog.view()) != self._repaired
+
+    def _has_caught_up(self) -> bool:
+        return self._was_stale and STALE not in self._memory.troubles
 
     async def _save_pending(self) -> None:
-        if (repaired := repaired_at(self._reconciler.signed_catalog.view())) != self._repaired:
+        if self._is_new_history() or self._has_caught_up():
             self._pending.update(*self._records.values())
-        if self._pending:
+        self._repaired = repaired_at(self._catalog.view())
+        self._was_stale = is_stale = STALE in self._memory.troubles
+        if not (self._pending or self._doubted):
+            return
+        try:
+            # Another node's write, or an own one that seemed to fail, may not have come here yet.
+            await self._reach(await self._latest_index())
             await self._index.update()
-            # What is in use is stopped first, and holds end last, so that nothing slips between.
-            stages: list[list[tuple[bytes, Advise]]] = [[], [], [], []]
-            listed, count, pace = set(), 0, TimeSlicer()
-            for name in self._pending:
-                for project, op, old in self._changes(name):
-                    followed, ends = project in self._index.followed, not (op.versions or op.ranges)
-                    stage = 3 if ends else 2 if old else 0 if followed else 1
-                    stages[stage].append((project.prefix, op))
-                    count += not ends
-                    if followed and not ends:
-                        listed.add(str(project))
-                if pace.due():
-                    await pace.rest()
-            self._memory.ask_for_review(listed, count)
-            for rows in stages:
-                rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
-                await self._save([op for _, op in rows])
-            self._pending.clear()
-        self._repaired = repaired
+            await self._save_changes(is_stale)
+        except Exception:
+            self._has_failed = True
+            raise
+        self._pending, self._doubted, self._has_failed = set(), set(), False
+
+    async def _save_changes(self, is_stale: bool) -> None:
+        # What is in use is stopped first, and holds end last, so that nothing slips between.
+        stages: list[list[tuple[bytes, Advise]]] = [[], [], [], []]
+        listed, count, pace = set(), 0, TimeSlicer()
+        for name in self._pending | self._doubted:
+            for project, op, old in self._changes(name, is_stale):
+                followed, ends = project in self._index.followed, not (op.versions or op.ranges)
+                stage = 3 if ends else 2 if old else 0 if followed else 1
+                stages[stage].append((project.prefix, op))
+                if not (ends or (is_stale and old)):
+                    count += 1
+                    listed.update([str(project)] * followed)
+            if pace.due():
+                await pace.rest()
+        self._memory.ask_for_review(listed, count)
+        for rows in stages:
+            rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
+            await self._save([op for _, op in rows])
 
     async def adopt(self, spans: Spans) -> None:
         """Save the ranges that format 1 kept in this node's folder alone."""
@@ -155,7 +212,7 @@ class Adviser:
                 ranges = tuple(Range("" if it[0] == "0" else it[0], it[1], it[2]) for it in closed)
                 reason = f"{name}: in a range of malicious versions"
                 op = Advise(project.ecosystem, project.project, name, reason, (), ranges)
-                ops.append(reduce(_joined, holds_of(leaf, name) if leaf else [], op))
+                ops.append(reduce(joined, holds_of(leaf, name) if leaf else [], op))
         await self._save(ops)
 
     def _note(self, feed: str, advisories: Iterable[Advisory], whole: bool) -> None:
@@ -176,18 +233,38 @@ class Adviser:
             if advisory.suspicion:
                 text = f"{name} may describe malware, and holds nothing: {advisory.suspicion}"
                 self._memory.alert(f"suspect {name}", text)
-        if whole and feed in self._unheard:
-            self._unheard.remove(feed)
-            self._pending |= self._deferred
-            self._deferred.clear()
+        if whole:
+            self._unheard.discard(feed)
 
-    def _changes(self, name: str) -> Iterator[tuple[Target, Advise, list[Hold]]]:
-        """The ops that one id needs, each with its project and the holds that it replaces."""
+    def _note_reading(self, feed: str, reading: Reading) -> None:
+        self._readings[feed] = reading
+        self._pending |= self._deferred
+        self._deferred.clear()
+        for name, version in list(self._index.readvised.items()):
+            if version <= self._seen(name):
+                del self._index.readvised[name]
+                self._doubted.add(name)
+
+    def _seen(self, name: str) -> int:
+        """What this node knows of an id is no older than this version of the catalog."""
+        feeds = (feed for feed, records in self._records.items() if name in records)
+        return min((self._readings[it].began for it in feeds), default=self._catalog.view().version)
+
+    def _may_name_more(self, feed: str, name: str) -> bool:
+        is_lost = name not in self._records[feed] and self._ids[feed].may_have(name)
+        return is_lost or name in self._readings[feed].unread
+
+    def _changes(self, name: str, is_stale: bool) -> Iterator[tuple[Target, Advise, list[Hold]]]:
+        """The ops that one id needs, each with its project and the holds that it replaces.
+
+        A stale catalog cannot tell which are needed, so then it is all that add to a hold.
+        """
         records = [by_id[name] for by_id in self._records.values() if name in by_id]
-        wanted = _wanted(records)
+        if not records:
+            return
+        wanted, seen = _wanted(records), 1 if is_stale else self._seen(name)
         unsure = any(it.partial for it in records) or any(
-            name not in self._records[feed] and self._ids[feed].may_have(name)
-            for feed in self._unheard
+            self._may_name_more(feed, name) for feed in self._records
         )
         for project in self._index.advised.get(name, ()):
             wanted.setdefault(project, Advise(project.ecosystem, project.project, name))
@@ -202,18 +279,26 @@ class Adviser:
             old = holds_of(leaf, name)
             if leaf.source and not any(it.located for it in records):
                 op = self._for_named_upstream(op, leaf, old)
-            if old and unsure:
-                if advised(leaf, op) != leaf:
-                    self._deferred.add(name)
+            op = self._bounded(op, project)
+            if not is_stale and advised(leaf, op) == leaf:
+                continue
+            may_narrow = name in self._pending and not is_stale
+            if old and may_narrow:
+                self._deferred.add(name)  # until it agrees: a hold that has just changed stays
+            if unsure or not may_narrow or any(it.since > seen for it in old):
                 if not (op.versions or op.ranges):
                     continue
-                op = reduce(_joined, old, op)
-            if _weight(op) > MAX_HOLD_BYTES or len(op.versions) + len(op.ranges) > MAX_ADVISED:
-                text = f"{name} names too many versions of {project}, so all of them are held"
-                self._memory.alert(f"huge {name} {project}", text)
-                op = replace(op, versions=(), ranges=(EVERYTHING,))
-            if advised(leaf, op) != leaf:
-                yield project, op, old
+                if unsure or not is_stale:
+                    op = self._bounded(reduce(joined, old, op), project)
+            if is_stale or advised(leaf, op) != leaf:
+                yield project, DatedAdvise(**asdict(op), seen=seen), old
+
+    def _bounded(self, op: Advise, project: Target) -> Advise:
+        if _weight(op) <= MAX_HOLD_BYTES and len(op.versions) + len(op.ranges) <= MAX_ADVISED:
+            return op
+        text = f"{op.id} names too many versions of {project}, so all of them are held"
+        self._memory.alert(f"huge {op.id} {project}", text)
+        return replace(op, versions=(), ranges=(EVERYTHING,))
 
     def _for_named_upstream(self, op: Advise, leaf: Project, old: list[Hold]) -> Advise:
         """A range without an end is how feeds name a stranger's namesake of a private project.
@@ -239,7 +324,15 @@ class Adviser:
     async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = 0
         await each(_batches(ops), self._send, 2 * LANES)
-        await self._reconciler.signed_catalog.beat_at(self._saved)
+        await self._reach(self._saved)
+
+    async def _reach(self, index: int) -> None:
+        """Or until this node is found not to follow the catalog."""
+        while STALE not in self._memory.troubles:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    await self._catalog.beat_at(index)
+                    return
 
     async def _send(self, ops: Sequence[Advise]) -> None:
         """A write that is rejected is halved, until the advisory at fault is alone."""
@@ -253,6 +346,7 @@ class Adviser:
             if (rejected := self._rejected + 1) > MAX_REJECTED:
                 raise
             self._rejected, (op,) = rejected, ops
+            self._deferred.add(op.id)
             text = f"the advisory {op.id} holds nothing of {op.project}: {error}"
             self._memory.alert(f"rejected {op.id} {op.project}", text)
         else:
@@ -273,21 +367,8 @@ def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
                 claim.versions,
                 claim.ranges,
             )
-            wanted[project] = _joined(op, wanted[project]) if project in wanted else op
+            wanted[project] = joined(op, wanted[project]) if project in wanted else op
     return wanted
-
-
-def _joined(op: Advise, earlier: Advise | Hold) -> Advise:
-    """An op that holds what an earlier one or a hold does as well, and keeps its reason."""
-    ranges = earlier.ranges or (
-        () if earlier.versions or type(earlier) is Advise else (EVERYTHING,)
-    )
-    return replace(
-        op,
-        reason=earlier.reason,
-        versions=tuple(dict.fromkeys((*earlier.versions, *op.versions))),
-        ranges=tuple(dict.fromkeys((*ranges, *op.ranges))),
-    )
 
 
 def _weight(op: Advise) -> int:

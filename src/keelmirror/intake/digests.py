@@ -19,7 +19,7 @@ from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Registries
-from keelmirror.intake.web import Absent
+from keelmirror.intake.work import Turns
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.verify.verdict import is_stopped
@@ -28,15 +28,34 @@ from keelmirror.wire.writes import Take
 log = logging.getLogger(__name__)
 
 AT_ONCE = 4  # projects
+NEW_AT_ONCE = 32  # projects with a first try, whose requests take turns
+REQUESTS = 16
+TURN_SECONDS = 5
 FILES_A_TURN = 20  # of one project, so that a large one delays no other for long
 LOOK_SECONDS = 0.2
 MAX_RETRY_SECONDS = 3600
+MAX_OUTAGE_RETRY_SECONDS = 60  # while upstream gives no page, so that asking costs little
+
+
+class _NoPage(KeelError):
+    pass
 
 
 class _Retry(NamedTuple):
     version: int = 0  # a file that is stopped in a later one does not wait
     when: float = 0
     pause: float = 1
+
+
+class _Attempt(NamedTuple):
+    task: asyncio.Task[None]
+    version: int
+    first: bool
+    began: float
+
+    @property
+    def is_slow(self) -> bool:
+        return time.monotonic() > self.began + TURN_SECONDS
 
 
 def _lacks_digest(entry: Entry) -> bool:
@@ -69,11 +88,30 @@ class DigestLearner:
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._waiting = index.undigested
         self._retries: dict[Target, _Retry] = {}
+        self._tried: dict[Target, set[str]] = {}
+        self._turns = Turns(REQUESTS, TURN_SECONDS)
 
     async def run(self) -> None:
-        while True:
-            await each(list(filter(self._is_due, self._waiting)), self._attempt, AT_ONCE)
-            await asyncio.sleep(LOOK_SECONDS)
+        """No project waits for another's end, and the latest stop goes first."""
+        running: dict[Target, _Attempt] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for project, it in list(running.items()):
+                    # A file that is stopped now must not wait for one that hangs.
+                    overtaken = self._waiting.get(project) != it.version and it.is_slow
+                    if it.task.done() or overtaken:
+                        running.pop(project).task.cancel()
+                room = {True: NEW_AT_ONCE, False: AT_ONCE}
+                for it in running.values():
+                    room[it.first] -= 1
+                due = (it for it in self._waiting if it not in running and self._is_due(it))
+                for project in sorted(due, key=self._waiting.__getitem__, reverse=True):
+                    version = self._waiting[project]
+                    if room[first := self._retries.get(project, _Retry()).version != version]:
+                        room[first] -= 1
+                        task = group.create_task(self._attempt(project, version, first))
+                        running[project] = _Attempt(task, version, first, time.monotonic())
+                await asyncio.sleep(LOOK_SECONDS)
 
     async def learn(self, files: Collection[Target]) -> None:
         """As far as upstream has them, so that a preview can show who else has their bytes."""
@@ -83,7 +121,7 @@ class DigestLearner:
 
         async def of(project: Target) -> None:
             with suppress(KeelError, OSError):
-                while not await self._learn(project, is_wanted):
+                while not await self._learn(project, is_wanted, set(), first=True):
                     pass
 
         await each(list({file.whole for file in files}), of, AT_ONCE)
@@ -92,20 +130,25 @@ class DigestLearner:
         retry = self._retries.get(project, _Retry())
         return retry.when < time.monotonic() or retry.version != self._waiting[project]
 
-    async def _attempt(self, project: Target) -> None:
-        version, retry = self._waiting[project], self._retries.pop(project, _Retry())
-        pause = (retry if retry.version == version else _Retry()).pause
+    async def _attempt(self, project: Target, version: int, first: bool) -> None:
+        pause = (_Retry() if first else self._retries[project]).pause
+        tried = self._tried.setdefault(project, set())
         try:
-            if await self._learn(project, _lacks_digest) and self._waiting[project] == version:
-                del self._waiting[project]
+            is_all = await self._learn(project, _lacks_digest, tried, first=first)
+            if is_all and self._waiting[project] == version:
+                del self._waiting[project], self._tried[project]
+                self._retries.pop(project, None)
         except Exception as error:  # one strange file must not end the node
-            strange = not isinstance(error, KeelError | OSError)
-            log.warning("cannot learn the digests of %s: %s", project, error, exc_info=strange)
-            longer = min(2 * pause, MAX_RETRY_SECONDS)
-            self._retries[project] = _Retry(version, time.monotonic() + pause, longer)
+            if (strange := not isinstance(error, KeelError | OSError)) or first:
+                log.warning("cannot learn the digests of %s: %s", project, error, exc_info=strange)
+            longest = MAX_OUTAGE_RETRY_SECONDS if type(error) is _NoPage else MAX_RETRY_SECONDS
+            when = time.monotonic() + min(pause, longest)
+            self._retries[project] = _Retry(version, when, min(2 * pause, longest))
 
-    async def _learn(self, project: Target, wanted: Callable[[Entry], bool]) -> bool:
-        """Returns whether that was all that upstream still has."""
+    async def _learn(
+        self, project: Target, wanted: Callable[[Entry], bool], tried: set[str], *, first: bool
+    ) -> bool:
+        """Returns whether that was all. `tried` has the files that have been asked for."""
         entries = self._reconciler.known(project).entries
         lacking = {name: it for name, it in entries.items() if wanted(it)}
         if not (lacking and (registry := self._registries.of(project))):
@@ -120,20 +163,26 @@ class DigestLearner:
         remotes: list[Remote] = []
         failure: KeelError | None = None
         try:
-            with suppress(Absent):
+            async with self._turns.take(first=first):
                 remotes = await registry.files_of(project.project, versions)
         except KeelError as error:
-            failure = error
+            failure = _NoPage(str(error))
         remotes = list(filter(is_lacking, remotes))
+        unlisted = lacking.keys() - {it.filename for it in remotes}
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
+        remotes.sort(key=lambda it: it.filename in tried)
         remotes.sort(key=lambda it: it.filename in lacking and bool(lacking[it.filename].digest))
         disputed = {name: it for name, it in lacking.items() if it.disputed}
         for remote in remotes[FILES_A_TURN:]:
             disputed.pop(remote.filename, None)
         learned = False
-        for remote in remotes[:FILES_A_TURN]:
+
+        async def learn(remote: Remote) -> None:
+            nonlocal learned, failure
             try:
-                entry = await _hashed(registry, remote, remote.filename in disputed)
+                async with self._turns.take(first=remote.filename not in tried):
+                    tried.add(remote.filename)
+                    entry = await _hashed(registry, remote, remote.filename in disputed)
                 old = disputed.pop(remote.filename, None)
                 await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})
                 learned = True
@@ -141,12 +190,14 @@ class DigestLearner:
                     self._alert_of_false_hash(old)
             except KeelError as error:
                 failure = error
+
+        await each(remotes[:FILES_A_TURN], learn, FILES_A_TURN)
         if stated := [_as_stated(it) for it in disputed.values() if not it.digest]:
             await self._save(registry, stated, {})
         if len(remotes) > FILES_A_TURN and (learned or stated):
             return False  # the rest does not wait for the files that failed
-        if failure or disputed:  # a file that is not listed now may be again
-            raise failure or KeelError(f"upstream does not list {min(disputed)}")
+        if failure or unlisted:  # a file that is not listed now may be again
+            raise failure or KeelError(f"upstream does not list {min(unlisted)}")
         return True
 
     def _alert_of_false_hash(self, file: Entry) -> None:

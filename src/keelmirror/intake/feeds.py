@@ -5,6 +5,7 @@ import os
 import re
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from hashlib import file_digest
@@ -21,14 +22,16 @@ from keelmirror.errors import KeelError
 from keelmirror.intake import osv
 from keelmirror.intake.osv import Advisory, FeedBatch
 from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
-from keelmirror.intake.work import ProcessPool
-from keelmirror.node.lanes import each
+from keelmirror.intake.work import ProcessPool, Turns
 
 INDEX = "modified_id.csv"
 MAX_BYTES = 8 << 30
 IN_MEMORY_BYTES = 512 << 20
 ONE_BY_ONE = 1000  # more changes than these are taken from all.zip
 AT_ONCE = 8
+MAX_REQUESTS = 20_000  # that are under way, or wait for their turn
+TURN_SECONDS = 2
+RECORD_SECONDS = 4  # that a reading waits with no record arriving. A later one takes the rest
 ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes otherwise
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
@@ -44,6 +47,7 @@ class _Progress:
     etag: str = ""
     digest: bytes = b""  # of the last whole file
     bad_rows: int = 0
+    damaged: tuple[str, ...] = ()  # the ids of that file's records that cannot be read
     waiting: dict[str, int] = field(default_factory=dict)  # rows whose records are still needed
     tried: frozenset[str] = frozenset()  # those of them that were asked for in vain
     failing: tuple[str, ...] = ()  # those of them that the feed may have, and has not given
@@ -64,6 +68,8 @@ class Feed:
         self._latest = 0  # that a record can have been modified
         self.trouble = ""  # with a part of the last news
         self.parsing = 0  # files that have arrived, and are being read
+        self._requests: dict[str, asyncio.Task[FeedBatch | Absent | None]] = {}  # by row
+        self._turns, self._arrived = Turns(AT_ONCE, TURN_SECONDS), asyncio.Event()
 
     @property
     def received(self) -> int:
@@ -78,6 +84,18 @@ class Feed:
     def is_withholding(self) -> bool:
         """Whether one of those has failed, and was neither denied nor only out of date."""
         return bool(self._next.failing)
+
+    @property
+    def unread(self) -> set[str]:
+        """The ids of which it may say something that has not been read."""
+        return {*map(_id, self._next.waiting), *self._next.damaged}
+
+    async def rest(self, seconds: float) -> None:
+        """It ends early for a record that has come too late for the last reading."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._arrived.wait()
+        self._arrived.clear()
 
     async def news(self, now: float) -> list[Advisory]:
         self._next, self._latest = replace(self._done), int((now + AHEAD_SECONDS) * 10**9)
@@ -125,7 +143,7 @@ class Feed:
             return []
         if batch.unreadable and not batch.modified:
             raise ValueError("it holds no OSV record")
-        advisories = self._not_superseded(batch)
+        advisories, self._next.damaged = self._not_superseded(batch), batch.damaged
         self._warn(batch.unreadable, len(batch.advisories) - len(advisories))
         return advisories
 
@@ -175,6 +193,35 @@ class Feed:
         except (KeelError, OSError) as error:
             return nothing if isinstance(error, Blocked) and few else None
 
+    async def _request(self, path: str, first: bool) -> FeedBatch | Absent | None:
+        url = urljoin(self.url, f"./{quote(path)}.json")
+        answer: FeedBatch | Absent
+        try:
+            async with self._turns.take(first=first):
+                answer = osv.read_json((await self._web.page(url, source=self.url)).body)
+        except Absent as error:
+            answer = error
+        except (Trouble, *MALFORMED):
+            return None
+        self._arrived.set()
+        return answer
+
+    async def _answers(self, paths: list[str]) -> dict[str, FeedBatch | Absent | None]:
+        """By row, of all requests that have ended. The others go on, and delay no record."""
+        requests = self._requests
+        for path in paths:
+            if path not in requests and len(requests) < MAX_REQUESTS:
+                first = path not in self._done.tried
+                requests[path] = asyncio.create_task(self._request(path, first))
+        while waiting := [it for it in requests.values() if not it.done()]:
+            self._arrived.clear()
+            await asyncio.wait(waiting, timeout=RECORD_SECONDS)
+            if not self._arrived.is_set():
+                break
+        self._arrived.clear()
+        ended = [path for path, request in requests.items() if request.done()]
+        return {path: requests.pop(path).result() for path in ended}
+
     async def _by_index(self) -> list[Advisory]:
         rows = await self._changed_rows()
         found: dict[str, Advisory] = {}
@@ -185,19 +232,12 @@ class Feed:
             at = _nanoseconds(dates.get(_id(path), ""))
             return at is None or at < rows[path]
 
-        async def fetch(path: str) -> None:
-            name, url = _id(path), urljoin(self.url, f"./{quote(path)}.json")
-            try:
-                record = osv.read_json((await self._web.page(url, source=self.url)).body)
-                date = record.modified[name]
-            except Absent:
-                denied.add(path)
+        def note(name: str, record: FeedBatch) -> None:
+            date = record.modified.get(name)
+            if date is None or (_nanoseconds(date) or 0) < (_nanoseconds(dates.get(name, "")) or 0):
                 return
-            except (Trouble, *MALFORMED):
-                return
-            if (_nanoseconds(date) or 0) >= (_nanoseconds(dates.get(name, "")) or 0):
-                dates[name] = date
-                found.update((it.id, it) for it in record.advisories if it.id == name)
+            dates[name] = date
+            found.update((it.id, it) for it in record.advisories if it.id == name)
 
         def take(archive: FeedBatch | None) -> bool:
             """False if it may answer the next time."""
@@ -210,7 +250,11 @@ class Feed:
         archived = few or take(await self._archive(few))
         most = len(rows) if archived else ONE_BY_ONE  # which spares most requests
         asked = sorted(filter(is_behind, rows), key=self._done.tried.__contains__)[:most]
-        await each(asked, fetch, AT_ONCE)
+        for path, answer in (answers := await self._answers(asked)).items():
+            if isinstance(answer, Absent):
+                denied.add(path)
+            elif answer and path in rows:
+                note(_id(path), answer)
 
         unread = frozenset(path for path in rows if _id(path) not in dates)
         due = time.monotonic() >= progress.archive_due or not unread <= progress.not_archived
@@ -230,7 +274,7 @@ class Feed:
             path for path in unread if _id(path) not in dates and not (archived and path in denied)
         )
         progress.waiting = waiting = {path: at for path, at in rows.items() if is_behind(path)}
-        progress.tried = progress.tried.union(asked).intersection(waiting)
+        progress.tried = progress.tried.union(answers).intersection(waiting)
         if len(waiting) < len(rows):
             progress.caught_up = progress.caught_up | {
                 path: at for path, at in rows.items() if path not in waiting

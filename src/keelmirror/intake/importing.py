@@ -4,7 +4,7 @@ import asyncio
 import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
@@ -31,7 +31,7 @@ from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Web, shown
 from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
-from keelmirror.verify.leaves import Blob, Entry, Project, Release, State
+from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
 
 PROJECTS_AT_ONCE = 32
@@ -72,10 +72,12 @@ class Importer:
         except KeelError as error:
             self.report.problems.append(f"{what}: {error}")
 
-    async def _publish(self, package: InspectedArchive, content: Path | bytes) -> None:
+    async def _publish(
+        self, package: InspectedArchive, content: Path | bytes, more: Sequence[AnyOp] = ()
+    ) -> None:
         entry, attachments = package
         await self._saver.save(
-            [Publish(entry, dated=entry.published)],
+            [Publish(entry, dated=entry.published), *more],
             {entry.blob: content, **{Blob.of(a): a for a in attachments}},
         )
         self.report.imported += 1
@@ -160,6 +162,16 @@ class Importer:
         for remote in page.files:
             offered[remote.version].append(remote)
         stated = await self._stated_hashes(page, there)
+        names = project.ecosystem, project.project
+        local = {it.version for it in there.values()} - offered.keys()
+        ours, tagging = dict(own.tags if own and not own.upstream else {}), asyncio.Lock()
+
+        async def publish(package: InspectedArchive, path: Path, version: str) -> None:
+            """Tags move in its write, since a later run could not tell that it was new."""
+            async with tagging if ours else nullcontext():
+                moved = _moved_tags(page.tags, ours, version, local)
+                await self._publish(package, path, [Tag(*names, *it) for it in moved.items()])
+                ours.update(moved)
 
         async def one(remote: Remote) -> None:
             async with self._attempt(remote.filename):
@@ -169,7 +181,7 @@ class Importer:
                 if not (old and _matches(remote, old, stated.get(old.filename, {}))):
                     async with registry.file(remote._replace(internal=True)) as (package, path):
                         if not (old and _same(old, package.entry)):
-                            await self._publish(package, path)
+                            await publish(package, path, remote.version)
                             fresh.add(remote.version)
                             old = None
                 if old:
@@ -187,18 +199,22 @@ class Importer:
             it.version
             for it in leaves
             if type(it) is Release
-            and (it.notice is not None or not (it.holds or it.version in fresh))
+            and (
+                it.notice is not None
+                or it.reason == NOTICE_ENDED
+                or not (it.holds or it.version in fresh)  # 0.3.0 gave no reason
+            )
         }
-        names = project.ecosystem, project.project
         ops: list[AnyOp] = [
             Notice(*names, version, text)
             for version in versions - noticed
             if (text := notice_of(offered[version])) is not None
         ]
-        local = {it.version for it in there.values()} - offered.keys()
-        tags = {tag: version for tag, version in page.tags.items() if version in versions}
-        before = own.tags if own and not own.upstream else {}
-        ops += [Tag(*names, *it) for it in _tags_to_set(tags, before, fresh, local).items()]
+        ops += [
+            Tag(*names, tag, version)
+            for tag, version in page.tags.items()
+            if version in versions and tag not in ours and not (tag == "latest" and local)
+        ]
 
         async def say(op: AnyOp) -> None:
             async with self._attempt(project):
@@ -231,23 +247,19 @@ def _matches(remote: Remote, old: Entry, others: Mapping[str, str]) -> bool:
     return all(agree) and (bool(agree) or old.state is State.REVOKED)
 
 
-def _tags_to_set(
-    theirs: Mapping[str, str], ours: Mapping[str, str], fresh: set[str], local: set[str]
+def _moved_tags(
+    theirs: Mapping[str, str], ours: Mapping[str, str], version: str, local: set[str]
 ) -> dict[str, str]:
-    """A tag follows the old registry to a version that has just come, unless it has been put on
+    """A tag follows the old registry to a version that is just coming, unless it has been put on
     a higher one of the `local` versions, which only this catalog has. Otherwise it stays.
     """
-    # A publish leaves `latest` implied, so an import's own has erased the stated one.
-    tags = {"latest": ours["latest"]} if fresh and "latest" in ours else {}
-    for tag, version in theirs.items():
-        if tag in ours:
-            # A lower one may as well be one that the old registry has since unpublished.
-            follows = version in fresh and (
-                ours[tag] not in local or semver.order(ours[tag]) < semver.order(version)
-            )
-        else:
-            follows = not (tag == "latest" and local)
-        if follows:
+    # A publish leaves `latest` implied, so an import's own would erase the stated one.
+    tags = {"latest": ours["latest"]} if "latest" in ours else {}
+    for tag, old in ours.items():
+        # A lower one may as well be one that the old registry has since unpublished.
+        if theirs.get(tag) == version and (
+            old not in local or semver.order(old) < semver.order(version)
+        ):
             tags[tag] = version
     return tags
 

@@ -32,6 +32,8 @@ class CatalogIndex:
         self._reconciler, self._signed_catalog = reconciler, reconciler.signed_catalog
         self.followed: dict[Target, str] = {}  # upstream's projects that have files here: its name
         self.advised: dict[str, set[Target]] = {}  # by advisory: the projects that it has held
+        self.readvised: dict[str, int] = {}  # advisories whose holds may have changed: the version
+        self._advisories: dict[Target, tuple[str, ...]] = {}  # by project
         self.undigested: dict[Target, int] = {}  # projects with such files stopped: at what version
         self.uninspected: dict[
             Target, Entry
@@ -93,6 +95,16 @@ class CatalogIndex:
                 upstream.schedule.remove(project)
                 upstream.witnesses.forget(project.project)
         self._held.pop(project, None)
+        names = tuple(it.id for it in leaf.holds if it.source is HoldSource.ADVISORY)
+        earlier = self._advisories.pop(project, ())
+        if names:
+            self._advisories[project] = names
+        if self._version:
+            version = self._signed_catalog.view().version
+            self.readvised.update(dict.fromkeys((*earlier, *names), version))
+            upstream = self._registries.named(leaf.ecosystem, leaf.source)
+            if upstream and leaf.holds and not leaf.listed:
+                upstream.schedule.hurry(project)  # for the digests of what is held
         for hold in leaf.holds:
             if hold.source is HoldSource.ADVISORY:
                 self.advised.setdefault(hold.id, set()).add(project)

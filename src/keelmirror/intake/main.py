@@ -25,7 +25,7 @@ from keelmirror.intake.changes import follow_changes
 from keelmirror.intake.digests import DigestLearner
 from keelmirror.intake.feeds import Feed
 from keelmirror.intake.index import CatalogIndex
-from keelmirror.intake.memory import Memory
+from keelmirror.intake.memory import STALE, Memory
 from keelmirror.intake.notary import Notary
 from keelmirror.intake.polling import FeedPoller
 from keelmirror.intake.queries import QueryServer
@@ -127,7 +127,9 @@ class Intake:
             it.registry.name: Refresher(self._reconciler, it, self._saver, self._period)
             for it in self._registries
         }
-        self._adviser = Adviser(self._reconciler, self._index, self._registries, self._saver)
+        self._adviser = Adviser(
+            self._reconciler, self._index, self._registries, self._saver, self._latest_index
+        )
         feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
         self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
         self._admitter = Admitter(
@@ -171,7 +173,7 @@ class Intake:
             self._caller,
             self._on_beat,
             self._suspicious.set,
-            partial(self._memory.trouble, "catalog"),
+            partial(self._memory.trouble, STALE),
         )
         async with AsyncExitStack() as stack:
             stack.callback(self._memory.save)
@@ -182,9 +184,13 @@ class Intake:
             group = await stack.enter_async_context(asyncio.TaskGroup())
             for job in (follower.run(), self._saver.run(), self._audit()):
                 group.create_task(job)
-            await self._catch_up()
+            catching_up = group.create_task(self._catch_up())
+            while not (catching_up.done() or self._is_stale()):
+                await asyncio.wait([catching_up], timeout=1)
+            group.create_task(self._poller.run())
+            await catching_up
             reconciler, index = self._reconciler, self._index
-            for job in (index.run(), self._poller.run(), self._memory.run(), self._notary.run()):
+            for job in (index.run(), self._memory.run(), self._notary.run()):
                 group.create_task(job)
             await index.update()
             group.create_task(self._backfill.run())
@@ -204,15 +210,20 @@ class Intake:
 
     def _on_beat(self, beat: Beat) -> None:
         self._catalog_writer.announce(beat)
-        self._memory.trouble("catalog", "")
+        self._memory.trouble(STALE, "")
+
+    def _is_stale(self) -> bool:
+        """Feeds can still add holds then, unless format 1's ranges have to be saved first."""
+        return STALE in self._memory.troubles and self._memory.kept.spans is None
+
+    async def _latest_index(self) -> int:
+        return (await self._writer.write([], preview=True)).index
 
     async def _catch_up(self) -> None:
         """Reach every write saved so far, since the catalog holds all earlier decisions."""
         while not self._serving:
             try:
-                await self._catalog_writer.beat_at(
-                    (await self._writer.write([], preview=True)).index
-                )
+                await self._catalog_writer.beat_at(await self._latest_index())
                 if self._memory.kept.spans is not None:
                     await self._adviser.adopt(self._memory.kept.spans)
                     await self._poller.adopt()
@@ -267,7 +278,7 @@ class Intake:
 
     async def _digests(self, request: web.Request) -> web.Response:
         _require_reviewer(request)
-        await self._catalog_writer.beat_at((await self._writer.write([], preview=True)).index)
+        await self._catalog_writer.beat_at(await self._latest_index())
         await self._learner.learn(set(read_targets((await read_message(request, Want)).targets)))
         return web.Response()
 

@@ -15,6 +15,7 @@ log = logging.getLogger(__name__)
 FORMAT = 2
 MAX_ALERTS = 20_000
 LARGE_BATCH = 100  # projects
+STALE = "catalog"  # the subject of a trouble that keeps this node from following the catalog
 Spans = dict[str, dict[str, list[tuple[str, str, bool]]]]  # by project, by advisory
 
 

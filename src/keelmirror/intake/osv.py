@@ -5,6 +5,7 @@ import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -62,6 +63,7 @@ class FeedBatch(NamedTuple):
     advisories: list[Advisory]
     modified: dict[str, str]  # by id, of every record
     unreadable: int
+    damaged: tuple[str, ...] = ()  # the ids of those, as far as they can be told
 
     def __reduce__(self) -> tuple[Callable[[bytes], "FeedBatch"], tuple[bytes]]:
         """It comes from a worker process, and pickle takes seconds over a public feed."""
@@ -99,6 +101,10 @@ class _Categories(msgspec.Struct, gc=False):
 
 class _Categorized(msgspec.Struct, gc=False):
     database_specific: _Categories
+
+
+class _Named(msgspec.Struct, gc=False):
+    id: str
 
 
 class _Record(msgspec.Struct, gc=False):
@@ -200,14 +206,16 @@ def _record(document: bytes | msgspec.Raw) -> _Record | None:
 
 def _batch(documents: Iterable[bytes | msgspec.Raw]) -> FeedBatch:
     modified: dict[str, str] = {}
-    advisories, unreadable = {}, 0
+    advisories, unreadable, damaged = {}, 0, []
     for document in documents:
         if not ((record := _record(document)) and record.id):
             unreadable += 1
+            with suppress(*_MALFORMED):
+                damaged.append(msgspec.json.decode(document, type=_Named).id)
         elif record.modified[:19] >= modified.get(record.id, "")[:19]:
             advisories[record.id] = _advisory(record)
             modified[record.id] = record.modified
-    return FeedBatch(list(advisories.values()), modified, unreadable)
+    return FeedBatch(list(advisories.values()), modified, unreadable, tuple(damaged))
 
 
 def _advisory(record: _Record) -> Advisory:

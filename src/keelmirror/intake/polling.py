@@ -9,7 +9,7 @@ from prometheus_client import Gauge
 
 from keelmirror.authority.upstream import FEED_SETTINGS
 from keelmirror.errors import KeelError
-from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.advisories import Adviser, Reading
 from keelmirror.intake.feeds import Feed
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
@@ -78,7 +78,7 @@ class FeedPoller:
                     first = f"nothing is admitted until the feed {shown(feed.url)} has been read"
                     raise Trouble(f"{first}: {failure}")
             await self._changed.wait()
-        await self._adviser.follow_repair()
+        await self._adviser.settle()
 
     async def adopt(self) -> None:
         """Format 1 did not record its readings, but an advisory's hold shows that there was one."""
@@ -89,12 +89,13 @@ class FeedPoller:
             await self._record(self._feeds)
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._follow, self._feeds))
+        await asyncio.gather(self._adviser.run(), *map(self._follow, self._feeds))
 
     async def _follow(self, feed: Feed) -> None:
         given, lacking = False, 0
         while True:
             try:
+                began = self._signed_catalog.view().version
                 advisories = await self._news(feed)
                 # A few rows without a record must not stop admissions, once a second try agrees.
                 given |= bool(advisories)
@@ -102,8 +103,8 @@ class FeedPoller:
                 whole = not feed.lacking or (given and few)
                 stuck, lacking = not whole and feed.lacking == lacking, feed.lacking
                 self._note(feed, feed.trouble if stuck else "", outage=stuck)
-                await self._adviser.apply(feed.url, advisories, whole=whole)
                 feed.done()
+                await self._adviser.apply(feed.url, advisories, Reading(began, feed.unread), whole)
                 if whole:
                     await self._record([feed])
                     self._awaited.pop(feed, None)
@@ -116,7 +117,7 @@ class FeedPoller:
                 self._memory.trouble(feed.url, f"an advisory feed is not followed: {error}")
                 self._note(feed, str(error) or repr(error), outage=False)
             waiting = feed in self._awaited
-            await asyncio.sleep(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
+            await feed.rest(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
 
     async def _news(self, feed: Feed) -> list[Advisory]:
         """A feed that is silent or slow goes on being read, but counts as down meanwhile."""

@@ -9,15 +9,15 @@ from typing import NamedTuple
 
 from keelmirror.authority.alarm import repaired_at
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import IndexPage
+from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
-from keelmirror.intake.reconcile import Reconciler, dropping, release_id
+from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
 from keelmirror.intake.removals import Returns, missing_from, removed_in
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights
-from keelmirror.verify.leaves import Blob, State
+from keelmirror.verify.leaves import Blob, Entry, Hold, State
 from keelmirror.wire.writes import Removal
 
 log = logging.getLogger(__name__)
@@ -44,6 +44,15 @@ class _Compared(NamedTuple):
     document: Blob | None
     removed: frozenset[Target]
     repaired: int
+    stops: frozenset[Hold | str] = frozenset()
+
+
+def _stops(known: KnownProject) -> frozenset[Hold | str]:
+    """What may stop a release that an unlisted project does not have here yet."""
+    if not known.project or known.project.listed:
+        return frozenset()
+    stopped = (key for key, it in known.releases.items() if it.holds or it.state is State.REVOKED)
+    return frozenset([*known.project.holds, *stopped])
 
 
 class Refresher:
@@ -130,7 +139,9 @@ class Refresher:
                 )
                 reconciler.memory.alert(f"reserved {project}", text)
             return await self._saver.save(dropping(known))
-        now = _Compared(len(known.entries), leaf.document, removed_in(known), self._repaired())
+        now = _Compared(
+            len(known.entries), leaf.document, removed_in(known), self._repaired(), _stops(known)
+        )
         etag, then = self._etags.pop(project, ("", None))
         suspicion = self._suspects.pop(project, _Suspicion())
         page = await self._page(project, etag if then == now else "")
@@ -140,27 +151,36 @@ class Refresher:
         for remote in page.changed:
             if old := known.entries.get(remote.filename):
                 reconciler.note_changed(remote, old)
-        offered = page
-        if not leaf.listed:
-            releases = {release_id(entry) for entry in known.entries.values()}
-            offered = page._replace(files=[it for it in page.files if release_id(it) in releases])
+        # By themselves and first, since a listing can be refused.
+        lacking = frozenset(missing_from(known, page))
+        held = await self._saver.save(await self._removals(project, page, lacking, suspicion))
+        offered = page if leaf.listed else page._replace(files=self._of_interest(known, page))
         if reconciler.config.min_age:
             offered = await self._registry.dated(offered)
         if leaf.listed:
             changes = reconciler.whole_listing(project, known, offered, source)
         else:
             changes = reconciler.listing(project, known, offered.files, source)
-        lacking = frozenset(missing_from(known, page))
-        removals = await self._removals(project, page, lacking, suspicion)
         returns, unsettled = await self._returns.ops(known, page)
-        index = await self._saver.save([*changes.ops, *removals, *returns], changes.contents)
+        index = await self._saver.save([*changes.ops, *returns], changes.contents)
         if offered.unsure:
             raise Trouble(offered.unsure[0][1])
         young = any(map(reconciler.barred, offered.files))  # those may come of age
         if not (lacking or returns or unsettled or young):
             stored = Blob.of(page.document) if leaf.listed and page.files else leaf.document
             self._etags[project] = page.etag, now._replace(document=stored)
-        return index
+        return max(held, index)
+
+    def _of_interest(self, known: KnownProject, page: IndexPage) -> list[Remote]:
+        """The known releases, and the stopped ones, whose bytes are then stopped too."""
+        releases = {release_id(entry) for entry in known.entries.values()}
+        if _stops(known):
+            unknown = {release_id(it): it for it in page.files if release_id(it) not in releases}
+            releases |= {key for key, it in unknown.items() if self._is_named(it.seen)}
+        return [it for it in page.files if release_id(it) in releases]
+
+    def _is_named(self, file: Entry) -> bool:
+        return Target.of(file).verdict(self._reconciler.leaves_about(file)).stopped
 
     async def _page(self, project: Target, etag: str) -> IndexPage | None:
         """For a 404, one with no files, no document and no word of why."""

@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from keelmirror.client.writer import Source, Writer
 from keelmirror.errors import KeelError, Rejected
@@ -31,13 +31,22 @@ class _Part:
             self.saved.set_exception(result)
 
 
+@dataclass
+class _Queue:
+    parts: deque[_Part] = field(default_factory=deque)
+    arrived: asyncio.Event = field(default_factory=asyncio.Event)
+
+
 class Saver:
-    """Whatever gathers while one batch is on its way is the next batch, so nothing waits idly."""
+    """Whatever gathers while one batch is on its way is the next batch, so nothing waits idly.
+
+    Writes with no upload, such as holds, have batches of their own: a replica that is slow to
+    store bytes, or has no room for them, still takes those.
+    """
 
     def __init__(self, writer: Writer) -> None:
         self._writer = writer
-        self._waiting: deque[_Part] = deque()
-        self._arrived = asyncio.Event()
+        self._plain, self._uploads = _Queue(), _Queue()
         self._alone = asyncio.Semaphore(4)
         self.batches = 0
 
@@ -51,21 +60,22 @@ class Saver:
             async with self._alone:
                 await self._send([part])
         else:
-            self._waiting.append(part)
-            self._arrived.set()
+            queue = self._uploads if contents else self._plain
+            queue.parts.append(part)
+            queue.arrived.set()
         return await part.saved
 
     async def run(self) -> None:
-        await asyncio.gather(*(self._lane() for _ in range(LANES)))
+        await asyncio.gather(*map(self._lane, [self._plain, self._uploads] * LANES))
 
-    async def _lane(self) -> None:
-        while await self._arrived.wait():
+    async def _lane(self, queue: _Queue) -> None:
+        while await queue.arrived.wait():
             parts, count, size = [], 0, 0
-            while self._waiting and count < ENTRY_FILES and size < BATCH_BYTES:
-                parts.append(part := self._waiting.popleft())
+            while queue.parts and count < ENTRY_FILES and size < BATCH_BYTES:
+                parts.append(part := queue.parts.popleft())
                 count, size = count + len(part.ops), size + part.size
-            if not self._waiting:
-                self._arrived.clear()
+            if not queue.parts:
+                queue.arrived.clear()
             await self._send(parts)
 
     async def _send(self, parts: list[_Part]) -> None:

@@ -1,9 +1,10 @@
-"""Ways to share out work: once for all who ask, and in other processes."""
+"""Ways to share out work: once for all who ask, in turns, and in other processes."""
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from contextlib import asynccontextmanager, suppress
 from multiprocessing import get_context
 from typing import Any, Generic, TypeVar
 
@@ -38,6 +39,47 @@ class Flights(Generic[T]):
         if not task.cancelled():
             task.exception()  # nobody may be left to look
         task.get_loop().call_later(self._linger, self._tasks.pop, key)
+
+
+class Turns:
+    """A limit on requests at once, under which those that hang cannot keep new ones waiting.
+
+    A first try ends the request that has had its turn longest, once that is `seconds` old. A later
+    try waits for a free turn, so that slow requests do get to their end.
+    """
+
+    def __init__(self, count: int, seconds: float) -> None:
+        self._count, self._seconds = count, seconds
+        self._taken: dict[asyncio.Timeout, float] = {}  # with when it may be ended
+        self._first, self._later, self._freed = asyncio.Lock(), asyncio.Lock(), asyncio.Event()
+
+    @asynccontextmanager
+    async def take(self, *, first: bool) -> AsyncIterator[None]:
+        """Raises Trouble if it has had to give way."""
+        await self._wait(first)
+        try:
+            async with asyncio.timeout(None) as limit:
+                self._taken[limit] = asyncio.get_running_loop().time() + self._seconds
+                try:
+                    yield
+                finally:
+                    self._taken.pop(limit, None)
+                    self._freed.set()
+        except TimeoutError:
+            raise Trouble("it was slow, and others were waiting") from None
+
+    async def _wait(self, first: bool) -> None:
+        async with self._first if first else self._later:
+            while len(self._taken) >= self._count:
+                oldest, due = next(iter(self._taken.items()))
+                if first and due <= asyncio.get_running_loop().time():
+                    del self._taken[oldest]
+                    oldest.reschedule(due)
+                    break
+                self._freed.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout_at(due if first else None):
+                        await self._freed.wait()
 
 
 class ProcessPool:

@@ -153,6 +153,9 @@ class Entry(Strict, frozen=True, tag=0):
         return list(filter(None, (manifest, self.metadata)))
 
 
+NOTICE_ENDED = "its notice was taken back"  # as the reason of a release that is not revoked
+
+
 class Release(Packed, frozen=True, tag=1):
     """What is said of a version as a whole. Most versions have no such leaf."""
 

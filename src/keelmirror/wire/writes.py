@@ -135,6 +135,14 @@ class Advise(Op, frozen=True):
     reserved: bool = False  # the name is kept for what is published here
 
 
+class DatedAdvise(Advise, frozen=True):
+    """It only adds to holds that have changed since `seen`, a version from before its feeds were
+    read. A leader of 0.3.0 gets an Advise instead.
+    """
+
+    seen: Count = 0
+
+
 class Removal(Op, frozen=True):
     """Hold a version or a file that its upstream has removed. With no reason, it has returned."""
 
@@ -164,7 +172,7 @@ class Announce(Op, frozen=True):
     announcement: Announcement
 
 
-IntakeOp = Announce | Take | Describe | Advise | Removal | FeedRead | Inspected
+IntakeOp = Announce | Take | Describe | Advise | DatedAdvise | Removal | FeedRead | Inspected
 AnyOp = Publish | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
 
 
