@@ -3,12 +3,15 @@
 import bz2
 import gzip
 import shutil
+import subprocess
+import threading
 
 import pytest
 
 from keelmirror.wire.writes import Notice
 from tests.support.agent import RunningAgent
 from tests.support.authority import write
+from tests.support.cluster import KEEL, eventually
 from tests.support.golang import HOST, Proxy
 from tests.support.maven import GROUP, Repository
 from tests.support.packages import npm_tarball, sdist, wheel
@@ -131,3 +134,38 @@ def test_a_tag_leaves_a_version_that_the_old_registry_has_unpublished(shared_clu
         imported(shared_cluster, f"npm={old.url}/npm")
     shared_cluster.keel("run", "--", "true", home=agent.home)
     assert agent.get("/npm/pulled").json["dist-tags"] == {"latest": "1.0.2"}
+
+
+def test_a_deprecation_that_was_taken_back_stays_so_after_a_hold(shared_cluster, agent, old):
+    ended, later = old.add_npm("doubted", "1.0.0"), old.add_npm("doubted", "2.0.0")
+    ended["deprecated"] = "use another"
+    imported(shared_cluster, f"npm={old.url}/npm")
+    write(shared_cluster, Notice("npm", "doubted", "1.0.0", None))
+    targets = "pkg:npm/doubted@1.0.0", "pkg:npm/doubted@2.0.0"
+    shared_cluster.keel("hold", *targets, "--reason", "a doubt")
+    shared_cluster.keel("release", *targets)
+    later["deprecated"] = "too old"
+    imported(shared_cluster, f"npm={old.url}/npm")
+    shared_cluster.keel("run", "--", "true", home=agent.home)
+    versions = agent.get("/npm/doubted").json["versions"]
+    assert [versions[it].get("deprecated") for it in ("1.0.0", "2.0.0")] == [None, "too old"]
+
+
+def test_an_import_that_was_killed_ends_with_the_registrys_tags(shared_cluster, agent, old):
+    old.add_npm("resumed", "1.0.0")
+    old.npm["resumed"]["dist-tags"]["lts"] = "1.0.0"
+    imported(shared_cluster, source := f"npm={old.url}/npm")
+    old.add_npm("resumed", "1.1.0"), old.add_npm("resumed", "2.0.0")
+    tags = old.npm["resumed"]["dist-tags"] = {"latest": "2.0.0", "lts": "1.1.0"}
+    over = threading.Event()
+    old.twists[r".*2\.0\.0\.tgz"] = lambda said: over.wait(300) and said
+    fetch = "fetch", "pkg:npm/resumed@1.1.0", "--to", old.folder / "out"
+    with subprocess.Popen([*KEEL, "import", source], env=shared_cluster.environment()) as first:
+        try:
+            eventually(lambda: shared_cluster.keel(*fetch, code=None).returncode == 0)
+        finally:
+            first.kill()
+            over.set()
+    imported(shared_cluster, source)
+    shared_cluster.keel("run", "--", "true", home=agent.home)
+    assert agent.get("/npm/resumed").json["dist-tags"] == tags

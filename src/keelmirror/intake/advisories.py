@@ -175,7 +175,7 @@ class Adviser:
             return
         try:
             # Another node's write, or an own one that seemed to fail, may not have come here yet.
-            await self._reach(await self._latest_index())
+            await self.reach(await self._latest_index())
             await self._index.update()
             await self._save_changes(is_stale)
         except Exception:
@@ -324,10 +324,10 @@ class Adviser:
     async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = 0
         await each(_batches(ops), self._send, 2 * LANES)
-        await self._reach(self._saved)
+        await self.reach(self._saved)
 
-    async def _reach(self, index: int) -> None:
-        """Or until this node is found not to follow the catalog."""
+    async def reach(self, index: int) -> None:
+        """Wait for a beat at an index, or until this node is found not to follow the catalog."""
         while STALE not in self._memory.troubles:
             with suppress(TimeoutError):
                 async with asyncio.timeout(1):

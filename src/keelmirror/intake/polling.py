@@ -162,4 +162,4 @@ class FeedPoller:
 
     async def _record(self, feeds: Sequence[Feed]) -> None:
         ops = [FeedRead(setting_name(feed.url)) for feed in feeds if not self._was_read(feed)]
-        await self._signed_catalog.beat_at(await self._saver.save(ops))
+        await self._adviser.reach(await self._saver.save(ops))
