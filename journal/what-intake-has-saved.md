@@ -31,8 +31,9 @@ leads to the same state. It costs one write of the whole feed, which changes not
 ## Requests that hang
 
 A shorter timeout would fail slow upstreams for good. More lanes only raise the number of silent addresses that it takes, and all of intake
-shares 32 connections for pages and 32 for files. So requests take turns (`work.Turns`): a first try ends the oldest request once that
-has had a few seconds, and a later try waits for a free turn and so can run to its end. Many silent addresses ahead of a new one still
+shares 32 connections for pages and 32 for files. So requests take turns (`work.Turns`): a request ends the oldest one once that
+has had a few seconds, but one that has failed slowly before waits for a free turn, and so can run to its end. At first every second try
+waited, which would have put a file that met one 503 behind all that hang. Many silent addresses ahead of a new one still
 delay it: by 2 s for each 8 records, and 5 s for each 16 tarballs.
 
 A 404 while a digest is sought could be checked by a witness. But a cached page that lacks one version needs another try anyway, so there

@@ -82,20 +82,23 @@ def test_an_advisory_holds_the_bytes_of_an_unseen_version_of_a_project_in_use(si
     site.fetch(TARGET)
 
 
-def test_only_a_first_try_takes_a_turn_from_another():
+def test_a_request_that_has_been_slow_takes_no_turn_from_another():
     async def play():
         turns, began = Turns(1, 0), asyncio.Event()
 
-        async def request(first, seconds):
-            async with turns.take(first=first):
+        async def request(key, seconds):
+            async with turns.take(key):
                 began.set()
                 await asyncio.sleep(seconds)
 
-        hanging = asyncio.create_task(request(True, 600))
+        slow = asyncio.create_task(request("slow", 600))
         await began.wait()
-        later = asyncio.create_task(request(False, 0))
-        assert not (await asyncio.wait([hanging, later], timeout=0.05))[0]
-        await asyncio.gather(request(True, 0), later)
+        hanging = asyncio.create_task(request("hanging", 600))
+        with pytest.raises(Trouble):
+            await slow
+        again = asyncio.create_task(request("slow", 0))
+        assert not (await asyncio.wait([hanging, again], timeout=0.05))[0]
+        await asyncio.gather(request("new", 0), again)
         with pytest.raises(Trouble):
             await hanging
 

@@ -70,7 +70,7 @@ class Adviser:
         self._doubted: set[str] = set()  # ids that another node may have narrowed wrongly
         self._deferred: set[str] = set()  # ids to compare again after the next reading
         self._readings = dict.fromkeys(self._records, Reading())
-        self._has_failed = False  # to save what is pending
+        self._is_unsaved = False  # a write has failed, or a restore may have lost holds
         self._was_stale = False  # at the last comparison, so that all records were sent
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         # By upstream: the ids that hold less unless it is public, and those yet to ask it about.
@@ -144,7 +144,7 @@ class Adviser:
         """What has been read is saved whether or not its feed answers again."""
         while True:
             await asyncio.sleep(RETRY_SECONDS)
-            with suppress(KeelError, OSError):
+            with suppress(Exception):  # the next reading reports it
                 await self.settle()
 
     async def settle(self) -> None:
@@ -155,7 +155,7 @@ class Adviser:
                     await self._save_pending()
 
     def _is_owing(self) -> bool:
-        return self._has_failed or self._is_new_history() or self._has_caught_up()
+        return self._is_unsaved or self._is_new_history() or self._has_caught_up()
 
     def _is_new_history(self) -> bool:
         """A node that is stale may be so because of a restore, which it cannot see."""
@@ -169,6 +169,7 @@ class Adviser:
     async def _save_pending(self) -> None:
         if self._is_new_history() or self._has_caught_up():
             self._pending.update(*self._records.values())
+            self._is_unsaved = bool(self._pending)
         self._repaired = repaired_at(self._catalog.view())
         self._was_stale = is_stale = STALE in self._memory.troubles
         if not (self._pending or self._doubted):
@@ -179,9 +180,9 @@ class Adviser:
             await self._index.update()
             await self._save_changes(is_stale)
         except Exception:
-            self._has_failed = True
+            self._is_unsaved = True
             raise
-        self._pending, self._doubted, self._has_failed = set(), set(), False
+        self._pending, self._doubted, self._is_unsaved = set(), set(), False
 
     async def _save_changes(self, is_stale: bool) -> None:
         # What is in use is stopped first, and holds end last, so that nothing slips between.

@@ -28,7 +28,7 @@ from keelmirror.wire.writes import Take
 log = logging.getLogger(__name__)
 
 AT_ONCE = 4  # projects
-NEW_AT_ONCE = 32  # projects with a first try, whose requests take turns
+QUICK_AT_ONCE = 32  # further projects that have not been slow so far
 REQUESTS = 16
 TURN_SECONDS = 5
 FILES_A_TURN = 20  # of one project, so that a large one delays no other for long
@@ -45,12 +45,13 @@ class _Retry(NamedTuple):
     version: int = 0  # a file that is stopped in a later one does not wait
     when: float = 0
     pause: float = 1
+    was_slow: bool = False
 
 
 class _Attempt(NamedTuple):
     task: asyncio.Task[None]
     version: int
-    first: bool
+    is_quick: bool
     began: float
 
     @property
@@ -88,7 +89,6 @@ class DigestLearner:
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._waiting = index.undigested
         self._retries: dict[Target, _Retry] = {}
-        self._tried: dict[Target, set[str]] = {}
         self._turns = Turns(REQUESTS, TURN_SECONDS)
 
     async def run(self) -> None:
@@ -101,16 +101,17 @@ class DigestLearner:
                     overtaken = self._waiting.get(project) != it.version and it.is_slow
                     if it.task.done() or overtaken:
                         running.pop(project).task.cancel()
-                room = {True: NEW_AT_ONCE, False: AT_ONCE}
+                room = {True: QUICK_AT_ONCE, False: AT_ONCE}
                 for it in running.values():
-                    room[it.first] -= 1
+                    room[it.is_quick] -= 1
                 due = (it for it in self._waiting if it not in running and self._is_due(it))
                 for project in sorted(due, key=self._waiting.__getitem__, reverse=True):
-                    version = self._waiting[project]
-                    if room[first := self._retries.get(project, _Retry()).version != version]:
-                        room[first] -= 1
-                        task = group.create_task(self._attempt(project, version, first))
-                        running[project] = _Attempt(task, version, first, time.monotonic())
+                    version, retry = self._waiting[project], self._retries.get(project, _Retry())
+                    retry = retry if retry.version == version else _Retry(version)
+                    if room[is_quick := not retry.was_slow]:
+                        room[is_quick] -= 1
+                        task = group.create_task(self._attempt(project, retry))
+                        running[project] = _Attempt(task, version, is_quick, time.monotonic())
                 await asyncio.sleep(LOOK_SECONDS)
 
     async def learn(self, files: Collection[Target]) -> None:
@@ -121,7 +122,7 @@ class DigestLearner:
 
         async def of(project: Target) -> None:
             with suppress(KeelError, OSError):
-                while not await self._learn(project, is_wanted, set(), first=True):
+                while not await self._learn(project, is_wanted):
                     pass
 
         await each(list({file.whole for file in files}), of, AT_ONCE)
@@ -130,25 +131,22 @@ class DigestLearner:
         retry = self._retries.get(project, _Retry())
         return retry.when < time.monotonic() or retry.version != self._waiting[project]
 
-    async def _attempt(self, project: Target, version: int, first: bool) -> None:
-        pause = (_Retry() if first else self._retries[project]).pause
-        tried = self._tried.setdefault(project, set())
+    async def _attempt(self, project: Target, retry: _Retry) -> None:
+        version, began = retry.version, time.monotonic()
         try:
-            is_all = await self._learn(project, _lacks_digest, tried, first=first)
-            if is_all and self._waiting[project] == version:
-                del self._waiting[project], self._tried[project]
-                self._retries.pop(project, None)
+            if await self._learn(project, _lacks_digest) and self._waiting[project] == version:
+                del self._waiting[project]
+            self._retries.pop(project, None)
         except Exception as error:  # one strange file must not end the node
-            if (strange := not isinstance(error, KeelError | OSError)) or first:
+            if (strange := not isinstance(error, KeelError | OSError)) or not retry.when:
                 log.warning("cannot learn the digests of %s: %s", project, error, exc_info=strange)
             longest = MAX_OUTAGE_RETRY_SECONDS if type(error) is _NoPage else MAX_RETRY_SECONDS
-            when = time.monotonic() + min(pause, longest)
-            self._retries[project] = _Retry(version, when, min(2 * pause, longest))
+            now, pause = time.monotonic(), min(retry.pause, longest)
+            was_slow = now > began + TURN_SECONDS
+            self._retries[project] = _Retry(version, now + pause, 2 * pause, was_slow)
 
-    async def _learn(
-        self, project: Target, wanted: Callable[[Entry], bool], tried: set[str], *, first: bool
-    ) -> bool:
-        """Returns whether that was all. `tried` has the files that have been asked for."""
+    async def _learn(self, project: Target, wanted: Callable[[Entry], bool]) -> bool:
+        """Returns whether that was all."""
         entries = self._reconciler.known(project).entries
         lacking = {name: it for name, it in entries.items() if wanted(it)}
         if not (lacking and (registry := self._registries.of(project))):
@@ -163,14 +161,14 @@ class DigestLearner:
         remotes: list[Remote] = []
         failure: KeelError | None = None
         try:
-            async with self._turns.take(first=first):
+            async with self._turns.take(project):
                 remotes = await registry.files_of(project.project, versions)
         except KeelError as error:
             failure = _NoPage(str(error))
         remotes = list(filter(is_lacking, remotes))
         unlisted = lacking.keys() - {it.filename for it in remotes}
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
-        remotes.sort(key=lambda it: it.filename in tried)
+        remotes.sort(key=lambda it: (project, it.filename) in self._turns.slow)
         remotes.sort(key=lambda it: it.filename in lacking and bool(lacking[it.filename].digest))
         disputed = {name: it for name, it in lacking.items() if it.disputed}
         for remote in remotes[FILES_A_TURN:]:
@@ -180,8 +178,7 @@ class DigestLearner:
         async def learn(remote: Remote) -> None:
             nonlocal learned, failure
             try:
-                async with self._turns.take(first=remote.filename not in tried):
-                    tried.add(remote.filename)
+                async with self._turns.take((project, remote.filename)):
                     entry = await _hashed(registry, remote, remote.filename in disputed)
                 old = disputed.pop(remote.filename, None)
                 await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})

@@ -193,11 +193,11 @@ class Feed:
         except (KeelError, OSError) as error:
             return nothing if isinstance(error, Blocked) and few else None
 
-    async def _request(self, path: str, first: bool) -> FeedBatch | Absent | None:
+    async def _request(self, path: str) -> FeedBatch | Absent | None:
         url = urljoin(self.url, f"./{quote(path)}.json")
         answer: FeedBatch | Absent
         try:
-            async with self._turns.take(first=first):
+            async with self._turns.take(path):
                 answer = osv.read_json((await self._web.page(url, source=self.url)).body)
         except Absent as error:
             answer = error
@@ -211,8 +211,7 @@ class Feed:
         requests = self._requests
         for path in paths:
             if path not in requests and len(requests) < MAX_REQUESTS:
-                first = path not in self._done.tried
-                requests[path] = asyncio.create_task(self._request(path, first))
+                requests[path] = asyncio.create_task(self._request(path))
         while waiting := [it for it in requests.values() if not it.done()]:
             self._arrived.clear()
             await asyncio.wait(waiting, timeout=RECORD_SECONDS)

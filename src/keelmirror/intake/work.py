@@ -44,31 +44,38 @@ class Flights(Generic[T]):
 class Turns:
     """A limit on requests at once, under which those that hang cannot keep new ones waiting.
 
-    A first try ends the request that has had its turn longest, once that is `seconds` old. A later
-    try waits for a free turn, so that slow requests do get to their end.
+    A request ends the one that has had its turn longest, once that is `seconds` old. But one that
+    has failed slowly before waits for a free turn, so that slow requests do get to their end.
     """
 
     def __init__(self, count: int, seconds: float) -> None:
         self._count, self._seconds = count, seconds
         self._taken: dict[asyncio.Timeout, float] = {}  # with when it may be ended
         self._first, self._later, self._freed = asyncio.Lock(), asyncio.Lock(), asyncio.Event()
+        self.slow: set[Hashable] = set()
 
     @asynccontextmanager
-    async def take(self, *, first: bool) -> AsyncIterator[None]:
+    async def take(self, key: Hashable) -> AsyncIterator[None]:
         """Raises Trouble if it has had to give way."""
-        await self._wait(first)
+        await self._wait(first=key not in self.slow)
+        self.slow.discard(key)
+        due = (loop := asyncio.get_running_loop()).time() + self._seconds
         try:
             async with asyncio.timeout(None) as limit:
-                self._taken[limit] = asyncio.get_running_loop().time() + self._seconds
+                self._taken[limit] = due
                 try:
                     yield
+                except BaseException:
+                    if loop.time() >= due:
+                        self.slow.add(key)
+                    raise
                 finally:
                     self._taken.pop(limit, None)
                     self._freed.set()
         except TimeoutError:
             raise Trouble("it was slow, and others were waiting") from None
 
-    async def _wait(self, first: bool) -> None:
+    async def _wait(self, *, first: bool) -> None:
         async with self._first if first else self._later:
             while len(self._taken) >= self._count:
                 oldest, due = next(iter(self._taken.items()))
