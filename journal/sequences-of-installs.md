@@ -99,7 +99,7 @@ pip notes no digest for these, so a revocation of the digest alone missed an ins
 folder, which is what the refusal advises, and it refuses for a namesake that was never installed. The hook that marks pip's builds now notes the digest too. The package is still judged by its name as well, since a build may have added a local label.
 
 What uv or an earlier release has installed has no note, and pip kept it although the revoked wheel still lay in the folder. Before pip runs, a wheel in such a folder now lends its digest
-to the installed package if their RECORDs agree, so a namesake refuses nothing. A folder that only `pip.conf` names is not searched. Once the wheel has gone there is no fix: an archive's digest
+to the installed package if their RECORDs agree, so a namesake refuses nothing. At first a folder that only `pip.conf` names was not searched. Once the wheel has gone there is no fix: an archive's digest
 depends on its members' order, dates and compression, none of which is installed, and a revocation of a file that the catalog never had holds nothing but that digest.
 
 ## Imitation

@@ -41,3 +41,19 @@ pnpm 12 left it there when an install built it. So keel keeps a package unless i
 
 An edit to a built package cannot be told from the build, since nothing says what a script writes. It stays, as under pnpm, until the next install with scripts.
 Its commands are read from the folder, because a build may have put a binary in a script's place.
+
+## What a second look found
+
+- **A script can install more packages** into its own folder, and a kept build kept them unjudged. Laying it again would undo valid builds, and the layout cannot ask for a verdict
+  once it knows what stays. So any `package.json` of a package in the slot that is not the archive's sends the install to pnpm, where `keel run` judges the tree.
+- **A git package is built by `prepare`**, as pnpm fetches it, and so had no install script to show that. It now counts, for a package that is locked to a commit. Tarballs often
+  have that script too, but pnpm does not run theirs.
+- **The scripts cannot always make their output again**: after `--omit dev` the generator is gone. Such output now stays.
+
+Two things are not fixed:
+
+- pnpm 12, when it copies, reuses a left-over folder of the same name and version, and records the new lockfile's hash for it. So after three installs without keel, another archive's files
+  passed for a build of the locked one, though that archive was revoked by its digest. pnpm 10 replaced the folder. The files are the same as those of a build that rewrites them, and a
+  revocation holds only the archive's digest. Keeping only what keel saw laid would undo the builds in every tree that pnpm made or a CI cache restored. Not built.
+- A script that cannot meet its own output fails over a tree that pnpm alone has built. A second try with the folder set aside would mend that, but would run every failing script twice,
+  and a kill meanwhile would leave the user's work displaced. Not built.

@@ -6,3 +6,4 @@
 - **Fix:** It is tried again, and reported if it never succeeds ([design](../slow-links-and-names.md#a-suspended-command)).
 - **Test:** `tests/client/test_cache_erasure.py`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change and repeated its test, and found nothing.

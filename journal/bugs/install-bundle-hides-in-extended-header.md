@@ -6,3 +6,4 @@
 - **Fix:** Each installer's reading counts ([design](../reading-odd-tarballs.md#extended-headers)).
 - **Test:** `tests/ecosystems/test_odd_tarballs.py::test_each_reading_of_an_extended_header_counts`
 - **Cost:** `keel install` refuses a tarball with a newline or a null byte inside a pax path, since installers disagree on that name. Manifests that are already admitted stay as they are.
+- **Attempt to break it:** An independent tester only read the design, and tried no further headers.

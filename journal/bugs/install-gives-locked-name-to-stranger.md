@@ -6,3 +6,4 @@
 - **Fix:** `keel install` asks too ([design](../vouching-for-namesakes.md#a-lockfile-moves-a-name-too)).
 - **Test:** `tests/intake/test_other_indexes.py::test_a_lockfile_moves_a_name_that_was_only_listed_to_its_own_upstream`
 - **Cost:** Without an agent, an install that lays anything first proves the upstreams' addresses. Not measured.
+- **Attempt to break it:** An independent tester read the change and repeated its test, and found nothing.

@@ -1,5 +1,6 @@
 """`keel install` over what scripts and tools have made in pnpm's tree."""
 
+import json
 import shutil
 
 import pytest
@@ -125,3 +126,48 @@ def test_a_build_beside_a_patch_is_left_to_pnpm(site, app, patched):
     app.keel("install")
     assert "may have been built" in app.keel("install", NO_SCRIPTS).stderr
     assert (package / "built.js").exists()
+
+
+@both_pnpms
+@pytest.mark.parametrize("where", ["node_modules", ".."])
+def test_a_package_that_a_script_has_added_is_judged(site, app, where):
+    site.upstream.add_npm(name := f"{app.name}-added")
+    manifest = json.dumps({"name": name, "version": "1.0.0"})
+    script = f"{BUILD}; mkdir -p {where}/{name}; echo '{manifest}' > {where}/{name}/package.json"
+    package = with_script(site, app, script)
+    app.keel("install")
+    app.keel("install", NO_SCRIPTS)
+    assert (package / where / name).is_dir()
+    app.keel("fetch", f"pkg:npm/{name}@1.0.0", "--to", app.dist)
+    site.cluster.revoke(f"pkg:npm/{name}@1.0.0")
+    assert name in app.keel("install", NO_SCRIPTS, code=3).stderr
+
+
+@both_pnpms
+def test_what_a_git_package_has_prepared_stays(app):
+    (repository := app.folder / "git").mkdir()
+    scripts = {"prepare": "echo built > built.js"}
+    manifest = {"name": "from-git", "version": "1.0.0", "scripts": scripts}
+    (repository / "package.json").write_text(json.dumps(manifest))
+    for words in ("init", "add .", "-c user.name=a -c user.email=a@b commit -m a"):
+        app.plain("git", *words.split(), cwd=repository)
+    needs = {"from-git": f"git+file://{repository}"}
+    (app.project / "package.json").write_text(json.dumps({"dependencies": needs}))
+    (app.project / "pnpm-workspace.yaml").write_text("dangerouslyAllowAllBuilds: true\n")
+    (app.project / "pnpm-lock.yaml").unlink()
+    lock(app)
+    for options in ([], [NO_SCRIPTS]):
+        app.keel("install", *options)
+        assert (app.project / "node_modules/from-git/built.js").exists()
+
+
+@both_pnpms
+def test_what_a_script_has_made_with_an_omitted_tool_stays(site, app):
+    script = 'test ! -e "$INIT_CWD/node_modules/only-dev" || mkdir ../.generated'
+    package = with_script(site, app, script)
+    with edited(app.project / "package.json") as manifest:
+        manifest["devDependencies"] = {"only-dev": "1"}
+    lock(app)
+    for options in ([], ["--omit", "dev"], []):
+        app.keel("install", *options)
+        assert (package / "../.generated").is_dir()

@@ -305,6 +305,9 @@ def test_a_linked_wheel_that_uv_has_installed_is_judged_by_its_digest(py):
     py.trial.revoke()
     assert REASON in py.trial.run(*py.install, "-f", wheels, py.name, code=3).stderr
     assert REASON in py.trial.keel("install", "-r", "r.txt", code=3).stderr
+    py.write("links.conf", f"[global]\nfind-links = {wheels}\n")
+    py.trial.env["PIP_CONFIG_FILE"] = str(py.trial.project / "links.conf")
+    assert REASON in py.trial.run(*py.install, py.name, code=3).stderr
     namesake = wheel(py.trial.dist / "other", py.name, "1.0.0")
     py.trial.run("uv", "pip", "install", "--reinstall", "-f", namesake.parent, py.name)
     py.trial.run(*py.install, "-r", "r.txt")  # it is only a namesake of the installed one

@@ -1,11 +1,14 @@
 """Telling whether an installed package has been built, which --ignore-scripts cannot do again."""
 
 import os
+import re
 from collections.abc import Collection
 from pathlib import Path
 
 from keelmirror.ecosystems.layout import StoredPackage
 from keelmirror.ecosystems.npm.layout.commands import with_unix_shebang
+
+_MANIFEST = re.compile(r"(?:^|/)node_modules/(?:@[^/]+/)?[^./][^/]*/package\.json$")
 
 
 def is_built(
@@ -36,3 +39,17 @@ def is_built(
         is_plain = not (file.executable or file.path in commands)
         differs |= is_plain and bool(path.stat().st_mode & 0o111)
     return "package.json" in found and (not only_by_adding if differs else has_more)
+
+
+def has_other_packages(slot: Path, folder: Path, package: StoredPackage) -> bool:
+    """Whether the slot around its folder may hold a release that its archive does not.
+
+    A script can install more packages, or put another in its own one's place.
+    """
+    for parent, _, files in os.walk(slot):
+        path = Path(parent, "package.json")
+        if "package.json" in files and _MANIFEST.search(str(path.relative_to(slot))):
+            name = os.path.relpath(path, folder)
+            if name not in package or not path.is_file() or path.read_bytes() != package.read(name):
+                return True
+    return False

@@ -32,16 +32,26 @@ def hidden_in(folder: str) -> list[str]:
 
 
 class ScriptOutput:
-    """Of the units whose install scripts are about to run. Paths are absolute."""
+    """Of the units whose install scripts are about to run. Paths are absolute.
 
-    def __init__(self, request: InstallRequest, base: Path, units: Iterable[str]) -> None:
+    `kinds` are those of the dependencies that are installed.
+    """
+
+    def __init__(
+        self, request: InstallRequest, base: Path, units: Iterable[str], kinds: Iterable[str]
+    ) -> None:
+        self._kinds = set(kinds)
         self._folders = [f"{base}/{it}/node_modules" for it in units]
         self._path = lasting_path(request, base / "node_modules")
-        self._stamps = load_record(self._path, dict[bytes, bytes]) or {}
+        self._stamps = load_record(self._path, dict[bytes, tuple[bytes, set[str]]]) or {}
         found = self._entries()
-        # An earlier run of the scripts has made these, and nothing has changed them since.
-        self.own = {it for it in found if self._stamps.get(os.fsencode(it)) == _stamp(it) != b""}
+        self.own = set(filter(self._can_be_made_again, found))
         self.others = found - self.own
+
+    def _can_be_made_again(self, path: str) -> bool:
+        """The scripts have made it, it is unchanged, and no tool that they had is omitted."""
+        stamp, kinds = self._stamps.get(os.fsencode(path), (b"", set()))
+        return bool(stamp) and kinds <= self._kinds and stamp == _stamp(path)
 
     def _entries(self) -> set[str]:
         return {path for folder in self._folders for path in hidden_in(folder)}
@@ -49,7 +59,9 @@ class ScriptOutput:
     def record(self) -> None:
         """Once the scripts have ended, also if they have failed."""
         stamps = {path: it for path, it in self._stamps.items() if os.path.lexists(path)}
-        stamps |= {os.fsencode(it): _stamp(it) for it in self._entries() - self.others}
+        stamps |= {
+            os.fsencode(it): (_stamp(it), self._kinds) for it in self._entries() - self.others
+        }
         if stamps != self._stamps:
             save_record(self._path, stamps, RECEIPTS_KEPT, sync=True)
 

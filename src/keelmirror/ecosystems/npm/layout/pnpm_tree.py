@@ -1,8 +1,9 @@
 """The tree that `pnpm install --frozen-lockfile` makes."""
 
 import os
+import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -20,7 +21,7 @@ from keelmirror.ecosystems.layout import (
     TreeChanges,
     Unsupported,
 )
-from keelmirror.ecosystems.npm.layout.built import is_built
+from keelmirror.ecosystems.npm.layout.built import has_other_packages, is_built
 from keelmirror.ecosystems.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
@@ -55,6 +56,8 @@ MODULES_STATE = "node_modules/.modules.yaml"
 _WORKSPACE_STATE = "node_modules/.pnpm-workspace-state-v1.json"
 _HOISTED = f"{VIRTUAL_STORE}/node_modules"
 _DEFAULT_AGE_SECONDS = 24 * 3600
+_AT_A_COMMIT = re.compile(r"[^(]*:[^(]*[0-9a-f]{40}")  # of a key, also for a git host's tarball
+_GIT_SCRIPTS = ("prepare", "prepublish", "prepack", "publish")  # which pnpm runs as it fetches
 
 # Commands, each with the folder of its package.
 Offered = list[tuple[str, PackageCommand]]
@@ -96,7 +99,7 @@ class PnpmLayout(Layout):
         self._own_commands: list[Path] = []
         self._built: list[str] = []  # the releases that stay as a script has left them
         for key in () if self._runs_scripts else sorted(plan.bound):
-            self._check_unbuilt(plan.slots[key].name)
+            self._check_unbuilt(key)
 
     @staticmethod
     def unsupported(request: InstallRequest, reason: str) -> Unsupported:
@@ -136,6 +139,8 @@ class PnpmLayout(Layout):
             if has_scripts and self._has_build(key, archive, package, files):
                 if self._plan.foreign:  # pnpm would fill its folder again in adding those
                     raise self._hand_over_for_build(slot.name)
+                if has_other_packages(self.base / slot.folder, self.base / slot.place, package):
+                    raise self._hand_over_for_build(slot.name)  # `keel run` judges all that stays
                 del self._commands[key]  # a build may have put a binary in a script's place
                 self._built.append(str(archive.target.release))
                 self._existing.keep_build(slot.folder)
@@ -175,11 +180,13 @@ class PnpmLayout(Layout):
         package = last.packages.get(key.partition("(")[0]) if last else None
         return strongest_hashes(str(package.resolution.get("integrity", ""))) if package else ()
 
-    def _check_unbuilt(self, name: str) -> None:
+    def _check_unbuilt(self, key: str) -> None:
         """Of a package that only pnpm can fill, so that there is nothing to compare it with."""
-        if self._pnpm.allows_scripts(name):
+        name, is_git = self._slots[key].name, bool(_AT_A_COMMIT.match(key))
+        if is_git or self._pnpm.allows_scripts(name):  # older pnpms prepare any git package
+            scripts = (*INSTALL_SCRIPTS, *(_GIT_SCRIPTS if is_git else ()))
             for slot in (self.base / VIRTUAL_STORE).glob(f"{name.replace('/', '+')}@*"):
-                if _has_scripts(PackageFolder(slot / "node_modules" / name)):
+                if _has_scripts(PackageFolder(slot / "node_modules" / name), scripts):
                     raise self._hand_over_for_build(name)
 
     def _hand_over_for_build(self, name: str) -> Unsupported:
@@ -284,7 +291,7 @@ class PnpmLayout(Layout):
         files |= self._shared_shims()
         left = map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ())
         building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
-        output = ScriptOutput(self._project.request, self.base, building)
+        output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
         self._existing.to_generate_again = output.own
         members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
         remove = self._existing.update(
@@ -392,10 +399,11 @@ def _manifest(text: bytes) -> Manifest:
         return {}
 
 
-def _has_scripts(package: PackageFiles) -> bool:
+def _has_scripts(package: PackageFiles, names: Sequence[str] = INSTALL_SCRIPTS) -> bool:
     text = package.read("package.json") if "package.json" in package else b""
-    scripts = table(_manifest(text).get("scripts")) if b'install"' in text else {}
-    return any(map(scripts.get, INSTALL_SCRIPTS)) or "binding.gyp" in package
+    may_have = any(f'"{it}"'.encode() in text for it in names)
+    scripts = table(_manifest(text).get("scripts")) if may_have else {}
+    return any(map(scripts.get, names)) or "binding.gyp" in package
 
 
 def _bundled(paths: Iterable[str]) -> list[str]:

@@ -152,7 +152,7 @@ class Pip(Installer):
         for place in words.values("-r", "--requirement"):
             if (path := local_path(place, call.cwd)) and os.path.isfile(path):
                 wanted.add_file(path, call.cwd, call.env)
-        links = (*words.values("-f", "--find-links"), *call.env.get("PIP_FIND_LINKS", "").split())
+        links = _named(words, call, self.source_files, "-f", "--find-links")
         places = {*wanted.indexes, *filter(None, (local_path(it, call.cwd) for it in links))}
         if call.paused:
             _add_local_places(wanted, words, call, self.source_files)
@@ -232,23 +232,24 @@ def _own_lists(env: Mapping[str, str]) -> str | None:
     return own_value(env, _LIST) if env.get(_LIST, "").endswith(CHECKPOINT) else env.get(_LIST)
 
 
+def _named(words: Words, call: Invocation, files: Sequence[str], *options: str) -> list[str]:
+    """The values of these options, also in its variables and settings."""
+    settings = [it for it in files if it.endswith((".conf", "FILE"))]
+    settings += (str(it.parents[2] / "pip.conf") for it in _searched(call) if it.parents[2:])
+    spelled = [it for it in words.names() if it in options or _in_full(it) in options]
+    names = [it[2:] for it in options if it.startswith("--")]
+    keys = "|".join(it.replace("-", "[-_]") for it in names)
+    # pip's settings continue a list on indented lines.
+    line = re.compile(rf"^(?:{keys})\s*[=:](.*(?:\n[ \t]+.*)*)", re.M)
+    lists = [it for _, text in texts(settings, call.env, call.cwd) for it in line.findall(text)]
+    lists += (call.env.get(f"PIP_{it.upper().replace('-', '_')}", "") for it in names)
+    return [*words.values(*spelled), *" ".join(lists).split()]
+
+
 def _add_local_places(
     wanted: WantedPackages, words: Words, call: Invocation, files: Sequence[str]
 ) -> None:
-    """Those that its options, variables and settings name."""
-
-    def named(*options: str) -> list[str]:
-        spelled = [it for it in words.names() if it in options or _in_full(it) in options]
-        names = [it[2:] for it in options if it.startswith("--")]
-        keys = "|".join(it.replace("-", "[-_]") for it in names)
-        # pip's settings continue a list on indented lines.
-        line = re.compile(rf"^(?:{keys})\s*[=:](.*(?:\n[ \t]+.*)*)", re.M)
-        lists = [it for _, text in texts(settings, call.env, call.cwd) for it in line.findall(text)]
-        lists += (call.env.get(f"PIP_{it.upper().replace('-', '_')}", "") for it in names)
-        return [*words.values(*spelled), *" ".join(lists).split()]
-
-    settings = [it for it in files if it.endswith((".conf", "FILE"))]
-    settings += (str(it.parents[2] / "pip.conf") for it in _searched(call) if it.parents[2:])
+    named = partial(_named, words, call, files)
     wanted.add_places(named(*INDEXES), [call.cwd], indexes=True)
     wanted.add_places(named(*EDITABLES), [call.cwd])
     lists = [*named(*CONSTRAINTS, *INCLUDES, "--build-constraint"), _own_lists(call.env) or ""]
