@@ -41,6 +41,10 @@ orphan would have wiped its neighbours. When no record follows, it now tries eac
 or to the last. Trying longer lengths too was dropped on paper: before a damaged header, a sound small record would often have hit a later one by chance.
 **Left open:** with the index lost, a flipped length that ends exactly at a later record still passes. Other replicas and the stores have those blobs.
 
+A test of restores with stores failed once on a busy machine. The restore had kept a file because its far copy was damaged. The replica then looked at it
+before the election, as a follower does: it read the near copy, saw the far one's size, and gave the file up. A file that a scan of the disk finds is now read in every store first.
+That costs a read from afar for each such file, after a start or an outage. The test has a case in which the replica never leads.
+
 ## Files that a backup cannot get
 
 A backup ended when a round gained nothing, though each round lacked other files, which had just been revoked. More rounds would never end

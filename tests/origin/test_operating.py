@@ -171,8 +171,18 @@ def test_a_backup_has_the_stores_files_and_refills_them(server, cluster_with, tm
     offloaded(cluster, ITEMS)
 
 
+NEVER_LEADING = """if True:
+    import runpy, sys
+    from keelmirror.authority.main import Authority
+    del sys.argv[: sys.argv.index("keelmirror")]
+    Authority._leads = lambda self: False
+    runpy.run_module("keelmirror", run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize("leads", [True, False])
 def test_a_restore_copies_only_the_files_that_two_stores_do_not_have(
-    server, cluster_with, tmp_path
+    server, cluster_with, tmp_path, leads
 ):
     near, far = buckets = buckets_on([server] * 2)
     cluster = cluster_with(buckets)
@@ -192,6 +202,8 @@ def test_a_restore_copies_only_the_files_that_two_stores_do_not_have(
 
     copied = [it for it in every if has_bytes(cluster, NAME, it)]
     assert copied == items["lost"] + items["spoilt"] + items["afar"]
+    if not leads:  # as when it looks at its files before the election is over
+        cluster.prefixes[NAME], every = (KEEL[0], "-c", NEVER_LEADING), items["afar"]
     cluster.start(NAME)
     for item in every:
         arrives(far, item)

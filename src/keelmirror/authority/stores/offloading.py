@@ -37,6 +37,9 @@ class Offloader:
         self._added_again: set[bytes] = set()  # since an attempt began, which may not know why
         self._absent: set[bytes] = set()  # from a listing, so the next audit would find them again
         self._doubted: set[bytes] = set()  # by a read, so they are kept through an outage
+        self._scanned: set[bytes] = (
+            set()
+        )  # no leader may have read their copies, as after a restore
         self._spare: list[bytes] = []
         self.throttle = Throttle(origin.signed_catalog)
         self.scan_due = asyncio.Event()
@@ -94,6 +97,7 @@ class Offloader:
                 while digests := await origin.in_thread(origin.store.digests, after):
                     for after in digests:
                         if is_offloadable(self._view(), after):
+                            self._scanned.add(after)
                             await self._add_slowly(after)
                         if pace.due():
                             await pace.rest()
@@ -120,6 +124,7 @@ class Offloader:
                 if done and digest not in self._added_again:
                     del self._pending[digest]
                     self._absent.discard(digest)
+                    self._scanned.discard(digest)
                 else:
                     delay = self._pending[digest]
                     self._pending[digest] = min(2 * delay, LONGEST_AGES * self._max_age)
@@ -156,9 +161,11 @@ class Offloader:
 
     async def _confirm(self, blob: Blob, stores: list[ObjectStore]) -> list[ObjectStore]:
         holders = [store for store in stores if await store.has(blob)]
-        if in_two_regions(holders) and not await holders[0].is_sound(blob):
-            self._doubted.add(blob.digest)
-            return []
+        to_read = holders if blob.digest in self._scanned else holders[:1]
+        for store in to_read if in_two_regions(holders) else ():
+            if not await store.is_sound(blob):
+                self._doubted.add(blob.digest)
+                return []
         return holders
 
     async def _repair(self, blob: Blob, stores: list[ObjectStore]) -> list[ObjectStore]:
