@@ -34,7 +34,9 @@ A shorter timeout would fail slow upstreams for good. More lanes only raise the 
 shares 32 connections for pages and 32 for files. So requests take turns (`work.Turns`): a request ends the oldest one once that
 has had a few seconds, but one that has failed slowly before waits for a free turn, and so can run to its end. At first every second try
 waited, which would have put a file that met one 503 behind all that hang. Many silent addresses ahead of a new one still
-delay it: by 2 s for each 8 records, and 5 s for each 16 tarballs.
+delay it: by 2 s for each 8 records, and 5 s for each 16 tarballs. A project's files go 20 at a time, and a test failed once in three runs when
+the revoked one was not among the 20 that a shuffle chose, all of which hung. So revoked files go first. A held one can still wait 84 s for
+each 20 hanging files of its own project.
 
 A 404 while a digest is sought could be checked by a witness. But a cached page that lacks one version needs another try anyway, so there
 is only that.

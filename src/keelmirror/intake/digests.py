@@ -168,6 +168,8 @@ class DigestLearner:
         remotes = list(filter(is_lacking, remotes))
         unlisted = lacking.keys() - {it.filename for it in remotes}
         random.shuffle(remotes)  # files that always fail must not keep the others from their turn
+        revoked = {name for name, it in lacking.items() if it.state is State.REVOKED}
+        remotes.sort(key=lambda it: it.filename not in revoked)
         remotes.sort(key=lambda it: (project, it.filename) in self._turns.slow)
         remotes.sort(key=lambda it: it.filename in lacking and bool(lacking[it.filename].digest))
         disputed = {name: it for name, it in lacking.items() if it.disputed}
