@@ -208,6 +208,17 @@ def test_a_go_below_another_keeps_the_users_settings(site):
     assert site.go("generate").split() == ["a.test", "own"]
 
 
+@pytest.mark.parametrize("home", ["plain", "with a space"])
+def test_a_script_below_go_can_split_its_flags_at_spaces(site, home):
+    """Go 1.19 reads them so too."""
+    golang.project(site.project, [])
+    write(site.project / "make.sh", "go list $GOFLAGS .\n")
+    write(site.project / "generate.go", "package main\n\n//go:generate sh make.sh\n")
+    site.trial.env["KEEL_HOME"] = str(site.trial.folder / home)
+    assert site.go("generate").split() == [f"{HOST}/app"]
+    site.go("run", ".")
+
+
 def test_the_build_cache_in_the_users_file_of_settings_counts(site):
     site.trial.env.pop("GOCACHE", None)
     site.go("env", "-w", f"GOCACHE={site.trial.dist}")

@@ -15,6 +15,7 @@ from keelmirror.ecosystems.installer import (
     Installer,
     Invocation,
     Plan,
+    generate,
     own_value,
 )
 from keelmirror.ecosystems.targets import Target
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 MODULES = "mod"  # the module cache, in the ecosystem's folder
 # Names the folder of the file `mode`, which Go reads as it starts from 1.23 on, also without GOENV.
 _TELEMETRY = "TEST_TELEMETRY_DIR"
+_UNPAUSED = f'#!/bin/sh\nunset {_TELEMETRY}\nexec "$@"\n'
 
 
 class Go(Installer):
@@ -77,7 +79,7 @@ class Go(Installer):
         # Each compiler would pause too. But a program that it runs may start a Go without GOENV.
         if not go.runs_programs:
             plan.env[_TELEMETRY] = own_value(call.env, _TELEMETRY)
-        elif flags := go.flags_with_tools_under(f"/usr/bin/env -u {_TELEMETRY}"):
+        elif flags := go.flags_with_tools_under(generate(access.folder / "go-tool", _UNPAUSED)):
             plan.env["GOFLAGS"] = flags
         return plan
 

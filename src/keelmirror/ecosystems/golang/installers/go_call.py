@@ -64,10 +64,12 @@ class GoCall:
     def runs_programs(self) -> bool:
         return self._command in ("run", "generate", "test", "tool")
 
-    def flags_with_tools_under(self, command: str) -> str:
-        """For GOFLAGS. Empty if that has a `-toolexec` already. An argument counts before it."""
-        flags = self._settings.get("GOFLAGS")
-        return "" if "-toolexec" in flags else f"{flags} '-toolexec={command}'".strip()
+    def flags_with_tools_under(self, program: Path) -> str:
+        """For GOFLAGS. Empty if that has a `-toolexec` already, or if the path would need quotes,
+        which Go 1.19 and shells do not read there. An argument counts before it.
+        """
+        flags, ours = self._settings.get("GOFLAGS"), f"-toolexec={program}"
+        return "" if "-toolexec" in flags or re.search(r"\s", ours) else f"{flags} {ours}".strip()
 
     def _flag(self, name: str) -> str:
         flags = self._settings.get("GOFLAGS")
