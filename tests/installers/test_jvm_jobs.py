@@ -61,6 +61,20 @@ def test_jobs_with_a_repository_each_do_not_share_what_they_install(trial, named
     assert "lib:jar:1-SNAPSHOT" in mvn("first", "-B compiler:compile", code=1).output
 
 
+def test_a_jobs_repository_has_what_gradle_published_until_it_is_emptied(trial):
+    for name in ("MAVEN_OPTS", "GRADLE_OPTS"):
+        trial.env[name] += f" -Dmaven.repo.local={(named := trial.dist / 'job')}"
+    publishing = f"apply plugin: 'maven-publish'; group = '{GROUP}'; version = '1-SNAPSHOT'\n"
+    publishing += "publishing.publications.create('own', MavenPublication) {"
+    publishing += " artifactId = 'lib'; from components.java }"
+    maven.gradle_project(library := trial.dist / "library", [], "", publishing)
+    trial.run("gradle", "publishToMavenLocal", cwd=library)
+    maven.maven_project(trial.project, needing("lib:1-SNAPSHOT"))
+    trial.run("mvn", "-B", "compiler:compile")
+    trial.plain("sh", "-c", f"rm -r {named}/*")
+    assert "lib:jar:1-SNAPSHOT" in trial.run("mvn", "-B", "compiler:compile", code=1).output
+
+
 def test_a_gradle_whose_script_replaces_its_options_finds_what_maven_has_installed(trial):
     maven.gradle_project(trial.project, [f"'{GROUP}:lib:1-SNAPSHOT'"], "mavenLocal()")
     script = f"mvn {installing(trial, 'own')}; GRADLE_OPTS= {GRADLE} gather"

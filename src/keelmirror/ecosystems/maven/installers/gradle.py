@@ -98,6 +98,8 @@ class Gradle(jvm.JvmInstaller):
             check += distribution(wrapper / "gradle/wrapper/gradle-wrapper.properties")
         if call.paused:  # its script may have written settings since
             self.furnish(cache)
+        if not call.cleared:
+            local_repositories.begin(cache, _own_repository({**call.env, "PWD": str(call.cwd)}))
         env = {} if call.paused else _settings(call.env, access, cache, own)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
         # Nothing counts before this home, and no other script runs before this one.
@@ -139,12 +141,15 @@ def _own_home(env: Mapping[str, str]) -> Path:
     return Path(env.get("PWD", "/"), own) if own else jvm.user_home(env, *options) / ".gradle"
 
 
+def _own_repository(env: Mapping[str, str]) -> Path | None:
+    return jvm.own_repository(env, "JAVA_OPTS", "GRADLE_OPTS")
+
+
 def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Path) -> Changes:
     home = _home_for(own, cache)
     options, shared = env.get("GRADLE_OPTS", ""), env.get("JAVA_OPTS", "")
     pausing = jvm.pausing(access, f"{shared} {options}")
-    named = jvm.own_repository(env, "JAVA_OPTS", "GRADLE_OPTS")
-    repository = local_repositories.in_place_of(cache, named)
+    repository = local_repositories.in_place_of(cache, _own_repository(env))
     properties = jvm.properties(env, access, repository) | {_PROPERTY: str(home)} | pausing
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
     return {

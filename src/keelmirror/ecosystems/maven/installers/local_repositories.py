@@ -1,7 +1,7 @@
 """Maven's local repositories in the vetted cache.
 
 Jobs name one each so that they do not get each other's `mvn install`. So each folder that is named
-has its own here, which lasts as long as that folder does.
+has its own here, which lasts until that folder is emptied.
 """
 
 import os
@@ -13,6 +13,7 @@ from pathlib import Path
 PROPERTY = "maven.repo.local"
 USUAL = "repository"
 _OWNER = ".keel-owner"  # a file with the path of the folder that was named
+_IN_USE = "kept-by-keel"  # a file in the named folder. With a dot, `rm -r *` would leave it
 
 
 def all_in(cache: Path) -> list[Path]:
@@ -31,11 +32,15 @@ def in_place_of(cache: Path, named: Path | None) -> Path:
     return cache / f"{USUAL}-{sha256(bytes(named.resolve())).hexdigest()[:16]}"
 
 
-def begin(repository: Path, named: Path) -> None:
-    """Makes the named folder, as Maven would. If that is new, the job expects an empty one."""
+def begin(cache: Path, named: Path | None) -> None:
+    """Makes the named folder, as Maven would. A job that has emptied it expects an empty one."""
+    if not named or is_vetted(cache, named):
+        return
+    repository = in_place_of(cache, named)
     with suppress(OSError):
+        named.mkdir(parents=True, exist_ok=True)
         with suppress(FileExistsError):
-            named.mkdir(parents=True)
+            (named / _IN_USE).touch(exist_ok=False)
             shutil.rmtree(repository, ignore_errors=True)
         repository.mkdir(exist_ok=True)
         (repository / _OWNER).write_bytes(bytes(named))

@@ -148,8 +148,8 @@ class Build:
         repository = local_repositories.in_place_of(cache, named)
         if call.paused and (given := Path(self.given.get(name, ""))).name != repository.name:
             return cache / given.name if local_repositories.is_vetted(cache, given) else repository
-        if named and not (call.cleared or local_repositories.is_vetted(cache, named)):
-            local_repositories.begin(repository, named)
+        if not call.cleared:
+            local_repositories.begin(cache, named)
         return repository
 
     def keeps_its_repository(self) -> bool:
