@@ -22,7 +22,7 @@ A missing POM hides its dependencies, so the jar must never come without it:
 - The 404 is given only if every file of the release is stopped, and only to a Maven under `keel run`.
 - Maven believes a 404 for a day. Its records are erased before each build, unless the catalog allows the release and that has no POM. So a
   loser that upstream really lacks is asked for in each build.
-- If a hold ends during a build, which then gets the jar, the command fails when it has ended. That case has no test.
+- If a hold ends during a build, which then gets the jar, the command fails when it has ended.
 
 A wrong guess: the advice about `dependencyManagement` was only in the POM's refusal, which the jar's then replaced. Both have it now.
 
@@ -41,6 +41,7 @@ the copy fail. That works under any update policy, for plug-ins, and for reposit
   record is erased. With a `file:` mirror it never asks, and the reason comes at the end.
 - Still refused as a whole: a `-SNAPSHOT` file, since `mvn install` of the fix needs that name, and a build that may go past its local repository.
   A stopped POM in a folder still fails a build in which it loses.
+- Open: while a build needs a block, the machine's other builds are refused a valid file of that name. It takes a copy with other bytes, stopped by digest.
 
 ## An upstream's snapshot
 
@@ -51,7 +52,9 @@ refuses every build up to its timestamp. No format changes, and what is already 
 - The timestamp is the later of the beat's date and upstream's newest build, since a deploy's clock may be ahead. If upstream does not answer, the
   name is stopped as before: a leak would be worse.
 - Upstream's newest build is admitted first and stopped by its own name. That stops its bytes too, and is what an agent of 0.3.0 goes by.
-- Lost: a copy of a build that the catalog never saw is no longer found by the `1.5-SNAPSHOT` in its jar, since the fix says the same.
+- At first only the agent's registry knew what build 0 means, so an unseen build passed in a `file:` repository, in `keel check` and in `keel fetch`.
+  They now ask too.
+- Lost: a copy of a build that the catalog never saw, without the timestamp in its name, is no longer found by the `1.5-SNAPSHOT` in its jar, since the fix says the same.
 
 ## The jar that a POM does not promise
 
@@ -65,8 +68,11 @@ A lead proved true: a 401 for such an absent jar gave its POM a 503. It now coun
 ## What CI jobs set
 
 - **A local repository for each job.** Refusing the option would refuse GitLab's and Jenkins's usual jobs. Each named folder gets its own vetted
-  repository, which starts empty if the folder is new and is erased once the folder has gone. A Maven that a script starts by its path, after naming a
+  repository, which is erased once the folder has gone. It starts empty if the folder lacks keel's file: at first only a missing folder counted,
+  which overlooked `rm -r; mkdir`. A Maven that a script starts by its path, after naming a
   folder below `keel run`, still has the shared one: its options are past changing.
+- Open: `localRepository` in a job's settings selects no repository, so such jobs still share one. A Maven by its path and Gradle's `mavenLocal()` could not follow it,
+  and would miss what the shim's Maven installs. Gradle's argument `-Dmaven.repo.local` means the real folder, so it does not find what Maven has installed there.
 - **Gradle's home** is now one for each user's home even while that is empty, and is linked again when Gradle is paused. Linking into the common home would
   have shown one job's secrets to the next.
 - **Cargo's settings.** A link to a `config.toml` that is not there yet would make a Cargo by its path read its lists twice. So a file that a script has

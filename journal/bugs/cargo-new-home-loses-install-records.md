@@ -6,3 +6,4 @@
 - **Fix:** They always are, and that home is made when `cargo install` first asks for the compiler. The checkpoint proved too late for that.
 - **Test:** tests/cargo/test_unusual_work.py::test_a_first_install_is_recorded_in_the_users_home
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

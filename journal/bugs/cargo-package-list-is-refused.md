@@ -7,3 +7,4 @@
 - **Fix:** They no longer do.
 - **Test:** tests/cargo/test_unusual_work.py::test_a_package_takes_no_stopped_crate_in_place_of_a_path
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

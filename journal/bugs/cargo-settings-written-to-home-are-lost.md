@@ -6,3 +6,4 @@
 - **Fix:** They move to the user's home, or else Cargo keeps the script's. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/cargo/test_unusual_work.py::test_cargo_reads_the_settings_that_a_script_writes_to_its_home
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** It is linked again when Gradle is paused. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/installers/test_jvm_jobs.py::test_gradle_reads_the_settings_that_its_script_has_just_written
 - **Cost:** Users' homes that are empty no longer share one cache.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

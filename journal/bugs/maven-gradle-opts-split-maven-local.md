@@ -6,3 +6,4 @@
 - **Fix:** The init script names it too. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/installers/test_jvm_jobs.py::test_a_gradle_whose_script_replaces_its_options_finds_what_maven_has_installed
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

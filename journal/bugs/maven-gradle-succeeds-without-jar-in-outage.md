@@ -6,3 +6,4 @@
 - **Fix:** It is admitted with the POM, and Gradle gets that POM only if the jar can be had. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/maven/test_pages.py::test_gradle_gets_no_pom_whose_optional_jar_cannot_be_had
 - **Cost:** One more lookup for each POM. Gradle is refused such a POM also where it is only a parent.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** One whose `active` is `false` does not.
 - **Test:** tests/installers/test_jvm_jobs.py::test_a_proxy_that_is_switched_off_refuses_no_maven
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** That JVM waits at the leased library, and is refused. See [the design](../builds-that-escape.md).
 - **Test:** tests/installers/test_jvm_jobs.py::test_with_a_space_in_keels_home_maven_must_be_started_by_name
 - **Cost:** It is refused for valid work too. A file of options would need a path without spaces as well, outside `KEEL_HOME`.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** Maven is kept from copying that file, and Gradle is judged by what it resolves. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/installers/test_jvm_unused.py
 - **Cost:** A stopped `-SNAPSHOT` file in a folder still refuses Maven.
+- **Attempt to break it:** An independent tester paused a build while others failed or ended, the agent was killed and the cache was pruned. The stopped jar never got through. But a build beside it is refused a valid jar of the same name, which is open.

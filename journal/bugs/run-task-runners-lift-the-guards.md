@@ -6,3 +6,4 @@
 - **Fix:** Those programs keep the guards. For Go, see [the design](../builds-that-escape.md).
 - **Test:** tests/golang/test_go_command.py::test_a_go_below_another_is_vetted_without_its_file_of_settings, for Go; not seen to fail without the fix.
 - **Cost:** Programs below `go run` see a `-toolexec` in `GOFLAGS`.
+- **Attempt to break it:** An independent tester of the Go part tried older versions of Go and scripts that pass `GOFLAGS` on, and found [that both failed](golang-old-go-rejects-flags.md).

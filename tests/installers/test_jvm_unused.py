@@ -1,12 +1,14 @@
 """A stop refuses only the builds of Maven and Gradle that take the stopped file."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from hashlib import sha256
 
 import pytest
 
 from tests.support import maven
-from tests.support.cluster import running_cluster
+from tests.support.cluster import eventually, running_cluster
 from tests.support.maven import GROUP, Repository, needing, write
 from tests.support.paths import REASON, Trial
 
@@ -132,3 +134,58 @@ def test_maven_takes_no_jar_without_the_dependencies_in_its_stopped_pom(trial):
     trial.keel("hold", "--reason", REASON, f"pkg:maven/{GROUP}/{lib}@1?file_name={lib}-1.pom")
     result, built = compiled(trial, needing(f"{lib}top:1"), [lib])
     assert not built and REASON in result.output
+
+
+@contextmanager
+def paused_build(trial, folder):
+    """A Maven that waits in its first compiler until the block ends. Gives its future result."""
+    begun, free = folder / "begun", folder / "free"
+    javac = f"#!/bin/sh\ntouch {begun}\nuntil [ -e {free} ]; do sleep 0.1; done\n"
+    options = "-Dmaven.compiler.fork", f"-Dmaven.compiler.executable={write(folder / 'cc', javac)}"
+    with ThreadPoolExecutor() as threads:
+        words = "mvn", "-B", "compiler:compile", *options
+        build = threads.submit(trial.run, *words, cwd=folder, code=None, timeout=600)
+        try:
+            eventually(lambda: begun.exists() or build.done(), 300)
+            assert begun.exists(), build.result().output
+            yield build
+        finally:
+            free.touch()
+
+
+def two_modules(folder, first, second):
+    for name, more in (("first", first), ("second", second)):
+        write(folder / name / "pom.xml", maven.pom(f"{name}:1", maven.building() + more))
+        write(folder / name / "src/main/java/App.java", "class App {}")
+    modules = "<modules><module>first</module><module>second</module></modules>"
+    more = f"<packaging>pom</packaging>{modules}{maven.building()}"
+    write(folder / "pom.xml", maven.pom("all:1", more))
+    return folder
+
+
+def test_a_build_fails_if_a_hold_ends_between_a_pom_and_its_jar(trial):
+    maven.equip(trial, (central := trial.central).url)
+    lib = trial.lib
+    central.add(f"{lib}below", "1")
+    central.add(lib, "1", needing(f"{lib}below:1"))
+    central.add(lib, "2")
+    central.add(f"{lib}top", "1", needing(f"{lib}:1"))
+    trial.keel("fetch", "--to", trial.dist, f"{GROUP}:{lib}:1")
+    trial.keel("hold", "--reason", REASON, f"{GROUP}:{lib}:1")
+    two_modules(trial.dist, needing(f"{lib}:2", f"{lib}top:1"), needing(f"{lib}top:1"))
+    with paused_build(trial, trial.dist) as build:
+        trial.keel("release", f"{GROUP}:{lib}:1")
+        assert compiled(trial, needing(f"{lib}top:1"), [lib, f"{lib}below"])[1]
+    assert (result := build.result()).returncode and "Build again" in result.output, result.output
+
+
+def test_a_block_lasts_while_other_builds_end_and_the_cache_is_pruned(trial):
+    maven.equip(trial, trial.central.url)
+    revoke_jar(trial, Repository(trial.dist).add(trial.lib, "1"))
+    where = maven.taking_from(trial.dist.as_uri())
+    project = two_modules(trial.folder / "both", where, where + needing(f"{trial.lib}:1"))
+    with paused_build(trial, project) as build:
+        assert compiled(trial, where, [])[1] and compiled(trial, "", [])[1]
+        trial.keel("cache", "prune", "--to", "0")
+    assert (result := build.result()).returncode and REASON in result.output, result.output
+    assert not (project / "second/target/classes").exists()

@@ -202,6 +202,23 @@ def test_a_stopped_snapshot_spares_upstreams_later_builds(site, name, stop, know
     assert site.get(fixed).status == 200
 
 
+@pytest.mark.parametrize("upstream", ["answers", "is down"])
+def test_a_stopped_snapshots_unseen_build_is_refused_on_disk(site, name, upstream, tmp_path):
+    """Its upstream's page names only the newest build."""
+    first, fix = "1-20240101.000000-1", "1-20990101.000000-3"
+    upstream_deploys(site, name, "20240101.000000", 1)
+    assert site.get(upstream_deploys(site, name, "20240102.000000", 2)).status == 200
+    if upstream == "is down":
+        site.central.failing[name] = 503
+    site.agent.revoke(f"{GROUP}:{name}:1-SNAPSHOT", code=None)
+    site.central.failing.pop(name, None)
+    upstream_deploys(site, name, "20990101.000000", 3)
+    for version, code in ((first, 3), (fix, 0 if upstream == "answers" else 3)):
+        Repository(tmp_path / version).add(name, version)
+        site.keel("check", tmp_path / version, code=code)
+        site.keel("fetch", "--to", tmp_path / "out", f"{GROUP}:{name}:{version}", code=code)
+
+
 def test_a_snapshot_is_stopped_by_name_while_upstream_cannot_say_its_builds(site, name):
     assert site.get(upstream_deploys(site, name, "20240101.000000", 1)).status == 200
     unseen = upstream_deploys(site, name, "20990101.000000", 2)

@@ -10,6 +10,7 @@ from keelmirror.agent.control import DEFAULT_PORT, asked_port
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
+from keelmirror.client.series import stopped_builds
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin, Unread
 from keelmirror.ecosystems.targets import Target
@@ -53,6 +54,7 @@ class Judge:
                 targets.update(it for it in _bearing_on(pin) if it and it.digest)
         refusals = await self._refusals(targets)
         carriers = await self._carriers(targets)
+        builds = await stopped_builds(self._client, targets)
         # A closer look, at the few pins that anything stopped bears on.
         asked = {
             pin: _questions(pin)
@@ -63,10 +65,12 @@ class Judge:
         found = await self._client.lookup(questions) if questions else []
         leaves = dict(zip(questions, found, strict=True))
         result = {}
-        for holding, pin in pins if refusals or carriers else ():
+        for holding, pin in pins if refusals or carriers or builds else ():
             refusal = _refusal(pin, leaves) if pin in asked else None
             if pin.release and not pin.digests:
                 refusal = refusal or carriers.get(pin.release)
+            if pin.release:
+                refusal = refusal or builds.get(pin.release)
             if refusal:
                 # An installed package may be judged both with and without its digest.
                 key = pin._replace(digests=()) if pin.installed else pin

@@ -12,7 +12,8 @@ from keelmirror.cli.report import count, finish
 from keelmirror.cli.targets import file_fields, from_option, gather, targets_argument
 from keelmirror.client.client import Client
 from keelmirror.client.delivery import Delivery
-from keelmirror.errors import UsageError
+from keelmirror.client.series import stopped_builds
+from keelmirror.errors import Refused, UsageError
 
 CONNECTIONS = 8
 
@@ -39,6 +40,8 @@ def fetch(
 
     async def download(client: Client, _: Path) -> Delivery:
         await client.locate()
+        if stops := await stopped_builds(client, targets):
+            raise Refused(stops.values())
         with progress("Fetching") as advance:
             delivery = await client.fetch(targets, advance, connections=CONNECTIONS)
             await delivery.save(folder)

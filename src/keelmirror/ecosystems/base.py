@@ -127,6 +127,10 @@ class Ecosystem(ABC):
         """
         return []
 
+    def standing_for(self, build: "Target", known: "list[Target]") -> "list[Target]":
+        """Those of its series' `known` builds whose stop is also one of this build."""
+        return []
+
     def is_exact(self, version: str) -> bool:
         """Whether it names one version, and is no tag or range."""
         return self.version_order(version) is not None

@@ -63,6 +63,11 @@ class Maven(Ecosystem):
 
         return so_far(series, page, now)
 
+    def standing_for(self, build: "Target", known: "list[Target]") -> "list[Target]":
+        from keelmirror.ecosystems.maven.snapshots import standing_for
+
+        return standing_for(build, known)
+
     def version_order(self, version: str) -> Any | None:
         from keelmirror.ecosystems.maven.versions import order
 
