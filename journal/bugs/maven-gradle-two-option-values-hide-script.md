@@ -6,3 +6,4 @@
 - **Fix:** One is passed over for each `o` or `O` in it.
 - **Test:** tests/installers/test_jvm_settings.py::test_a_gradle_whose_script_sets_all_its_variables_is_refused
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.
