@@ -8,6 +8,7 @@ import pytest
 
 from keelmirror.wire import messages
 from tests.support.agent import RunningAgent
+from tests.support.cluster import eventually
 from tests.support.liar import lying_mirror
 from tests.support.maven import Repository
 from tests.support.paths import file_server
@@ -53,6 +54,30 @@ def test_a_repository_lists_only_versions_that_it_has(site, name, team):
     assert b"<version>1<" in body and b"99<" not in body.partition(b"<lastUpdated")[0]
     team.add(name, "2")
     assert "only that index has version 2" in ask(site.agent, team.url, listing).json["detail"]
+
+
+def test_a_comparison_outlasts_a_change_of_upstreams_page(site, name, tmp_path):
+    """No mirror then delivers the page that the catalog had when the comparison began."""
+    listing = f"{name}/maven-metadata.xml"
+
+    def upstream_adds(version):
+        site.central.add(name, version)
+        site.becomes(jar(name, version), 200)
+        # Intake has stored one reading before it begins the next.
+        readings = site.central.hits[page := f"/org/example/{listing}"] + 2
+        eventually(lambda: site.central.hits[page] >= readings, 120)
+
+    class Slow(SimpleHTTPRequestHandler):
+        def do_GET(self):
+            upstream_adds("2")
+            super().do_GET()
+
+    upstream_adds("1")
+    Repository(tmp_path).add(name, "1")
+    with file_server(tmp_path, Slow) as url:
+        answer = ask(site.agent, url, listing)
+    # On a busy machine the agent may not wait that long for the repository.
+    assert answer.status == 200 or "a project of its own" in answer.json["detail"], answer
 
 
 @pytest.mark.parametrize("way", ["differs", "fails"])

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.callers import CALLER, Process
-from keelmirror.agent.comparison import difference, known_of, listed_by, only_named
+from keelmirror.agent.comparison import Known, difference, known_of, listed_by, only_named
 from keelmirror.agent.listings import Listings
 from keelmirror.agent.vouched import Vouched
 from keelmirror.client.client import Client
@@ -200,13 +200,24 @@ class Indexes:
                 return await self._compare(leaf, leaves, index, headers, source)
             except (Refused, NotAtIndex) as error:
                 if pins := self._pins(project):
-                    known = await known_of(self._client, leaf, leaves)
+                    known = await self._known(leaf, leaves)
                     if files := known.locked_by(pins):
                         return files
                 for installer in self._calling():
                     if installer.end and isinstance(error, Refused):
                         installer.end(Refused(error.refusals))
                 raise
+
+    async def _known(self, leaf: Project, leaves: list[Leaf]) -> Known:
+        """Once intake has stored a newer page of the source, no mirror delivers the earlier one."""
+
+        async def read(newest: list[Leaf]) -> Known:
+            now = _project(Target.of(leaf), newest)
+            if now and now.upstream and now.source == leaf.source:
+                return await known_of(self._client, now, newest)
+            return await known_of(self._client, leaf, leaves)
+
+        return await self._listings.with_leaves(Target.of(leaf), read)
 
     async def _compare(
         self, leaf: Project, leaves: list[Leaf], index: str, headers: Headers, source: str | None
@@ -230,7 +241,7 @@ class Indexes:
                     if not probe.logs_in and any(_same(it, index) for it in await _defaults()):
                         return every
                     raise NotAtIndex(f"{index} does not have {project}")
-                known = await known_of(self._client, leaf, leaves)
+                known = await self._known(leaf, leaves)
                 if not (leaf.document or await self._client.upstream.proved_addresses()):
                     # An intake before 0.3.0 tells neither where its upstream is nor all that it
                     # has. So this may be that upstream, and only the files of both can be compared.
@@ -325,7 +336,7 @@ class Indexes:
                 return False
             if any(is_below(address, it) for it in await self._source_pages(leaf)):
                 return False  # so it need not wait for a page that only mirrors have
-            return address not in map(address_of, (await known_of(self._client, leaf, leaves)).urls)
+            return address not in map(address_of, (await self._known(leaf, leaves)).urls)
         every = await self._client.upstream.proved_addresses()
         upstreams = {it.source: it.url for it in every if it.ecosystem == file.ecosystem}
         at = {
