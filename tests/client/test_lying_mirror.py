@@ -64,9 +64,13 @@ async def test_no_altered_chunk_of_a_large_file_is_passed_on(
         data[len(data) - len(published["large-1.0.0.tgz"]) + 1_500_000] ^= 1
         return web.Response(status=response.status, body=data)
 
-    liar.lie, received = alters_second_chunk, b""
-    async with client_of(shared_cluster, tmp_path, liar.url, timeout=3) as client:
+    # A stream waits only briefly for the chunk hashes, and passes nothing on without them.
+    async with client_of(shared_cluster, tmp_path, liar.url, timeout=120) as client:
         ((entry,),) = await client.allowed([parse_target(TARGETS[2])])
+        await client.blobs([entry.manifest])
+
+    liar.lie, received = alters_second_chunk, b""
+    async with client_of(shared_cluster, tmp_path, liar.url, timeout=8) as client:
         with pytest.raises(Refused):
             async for chunk in client.stream(entry):
                 received += chunk

@@ -174,3 +174,21 @@ def test_time_in_which_the_client_was_suspended_is_no_mirrors_silence(simulate, 
 
     (done, _), seconds = simulate(Transfer(kind).run(), suspend())
     assert done == arrives and (arrives or seconds == pytest.approx(3 * TIMEOUT, abs=1))
+
+
+@pytest.mark.parametrize("stall", [2, 10])
+def test_a_client_that_is_always_behind_with_its_work_still_gives_up(simulate, stall):
+    async def overload():
+        while True:
+            await asyncio.sleep(0.01)
+            asyncio.get_running_loop().now += stall
+
+    async def install():
+        other_work = asyncio.create_task(overload())
+        done = await Transfer(STALLED).run()
+        other_work.cancel()
+        await asyncio.wait([other_work])
+        return done
+
+    results, seconds = simulate(install())
+    assert results == [False] and seconds < 3 * TIMEOUT

@@ -143,6 +143,7 @@ class Race:
         self._progressed -= wasted
         job, progress, ticked = self._job, self._job.progress, self._started
         latest = self._progressed  # from when the timeout counts
+        excused = 0.0  # the longest that this process has stood still since the last progress
         try:
             while not job.done():
                 now = time.monotonic()
@@ -150,7 +151,7 @@ class Race:
                     if now - self._progressed >= PATIENCE and self._pace < TRICKLE:
                         self._stalled += now - self._progressed
                     progress, self._progressed = job.progress, now
-                    self._unproved, self._flowed = 0, now
+                    self._unproved, self._flowed, excused = 0, now, 0.0
                 call.progressed = max(call.progressed, self._flowed)
                 if call.progressed > shared:
                     latest = max(latest, call.progressed)
@@ -178,10 +179,11 @@ class Race:
                     await asyncio.sleep(pause)
                 if (late := time.monotonic() - now - pause) > 2 * LOOK:
                     Race._starved = time.monotonic()
-                if (
-                    late > PROMPT
-                ):  # this process was suspended or starved, which is no place's fault
-                    latest, self._progressed = latest + late, self._progressed + late
+                # A suspension is no place's fault. Only the longest is excused: every turn of an
+                # overloaded process is late, and only the timeout takes work away from it.
+                if late > max(PROMPT, excused):
+                    more, excused = late - excused, late
+                    latest, self._progressed = latest + more, self._progressed + more
                 for task in [task for task in self._running if task.done()]:
                     self._collect(task, rounds)
             call.progressed = time.monotonic()
