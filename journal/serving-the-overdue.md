@@ -40,8 +40,28 @@ The [run with an outage of 110 s](slow-and-partial-reach.md#recovery-after-an-ou
 
 - With 36 mirrors each, side by side on six cores, writes were saved again after 3.0 s against 3.9 before, the median wait was 0.16 s against 0.13, and neither broke a promise.
 - With 120 mirrors on six cores both overloaded the cores. Before, 34 of 104 later installs failed. **After, the run had not ended in 11 minutes and was stopped**; tests shared its cores for the last five.
-  Earlier code has done much the same there, so this neither shows nor rules out a regression. It needs eleven cores.
+  Earlier code has done much the same there, and it needs eleven cores. But part of it was a regression, as follows.
 
 A longer surge than 12 s was not measured.
 
 A client of 0.3.0 makes no claim, so it is overdue only from 10 to 13 s of its first call.
+
+## A timeout that did not end
+
+The same commit took each turn of a search that came over 1.5 s late off its timeout, for the sake of a suspended command. In an overloaded process every turn is late, and the timeout is all that
+takes work away from it. On simulated time, turns of 2 s made a timeout of 30 s last 277 s, and turns of 10 s 1,381 s. Now only the longest stall since the last progress is excused.
+Telling a suspension from an overload by the process's CPU time was not built: a process on crowded cores gets little of that either.
+
+The outage was then run side by side with the code before these changes (`a02619d`), with four cores each on a busy machine. Each pair ran once.
+
+| Mirrors | Code | Writes again after, s | Outcome |
+|---|---|---|---|
+| 60 | Before | 37 | 192 of 314 installs had ended when the run was stopped, 160 s after the last began |
+| 60 | Every late turn excused | 13 | 131 of 314 |
+| 60 | Before | 40 | 222 of 314, stopped after about as long |
+| 60 | The longest excused | 23 | 230 of 314 |
+| 36 | Before | 2.7 | All ended. 6 of 54 later ones were refused as unlisted, and the median wait was 0.16 s |
+| 36 | The longest excused | 2.2 | All ended. The same 6 were refused, and the median wait was 0.19 s |
+
+With 60 mirrors the cores were overloaded from the first cold installs on, before the outage, and **neither code had come out of that when it was stopped**. Why the overload outlasts the load was not traced.
+The run with 120 mirrors was not repeated.

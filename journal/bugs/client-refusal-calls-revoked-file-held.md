@@ -6,3 +6,4 @@
 - **Fix:** Such a call proves holds again at the head, without asking the replicas, and names the version of its newest proof.
 - **Test:** tests/faults/test_slow_batches.py::test_a_file_is_not_called_held_in_a_version_that_has_revoked_it
 - **Cost:** One more round trip, where a call has both revoked and held files and the version has moved. A write during that round trip can still part the proofs of two batches.
+- **Attempt to break it:** An independent tester read the change and ran its test, and found nothing beyond the cost above.

@@ -8,3 +8,4 @@
   design](../slow-and-partial-reach.md).
 - **Test:** tests/mirror/test_partitions.py::test_bytes_and_the_time_go_as_far_as_beats
 - **Cost:** One more request for what no replica gives, until the beat is four periods old.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

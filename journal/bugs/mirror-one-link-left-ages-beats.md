@@ -8,3 +8,4 @@
   [the design](../slow-and-partial-reach.md).
 - **Test:** tests/mirror/test_partitions.py::test_a_relay_whose_beat_is_overdue_finds_the_one_region_in_reach
 - **Cost:** The probes come as often as before, and go to a few more peers.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

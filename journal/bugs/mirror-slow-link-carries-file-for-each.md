@@ -10,3 +10,4 @@
 - **Test:** tests/mirror/test_slow_misses.py::test_a_slow_owner_is_left_only_for_a_faster_replica
 - **Cost:** A slow mirror of one's own region is left after 6 s, not 2, and is kept if the replica that was tried is
   under four times as fast and slow too.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

@@ -9,3 +9,4 @@
   design](../slow-and-partial-reach.md).
 - **Test:** tests/client/test_odd_machines.py::test_a_beat_from_a_fast_clock_expires_no_certificate
 - **Cost:** A machine with a slow wall clock takes an expired certificate for that long, as under 0.3.0.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

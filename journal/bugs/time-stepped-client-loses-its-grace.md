@@ -9,3 +9,4 @@
 - **Test:** tests/client/test_time_bound.py::test_a_clock_that_is_put_right_in_an_outage_stops_no_install, and
   test_with_nobody_to_ask_a_step_counts_as_a_suspension
 - **Cost:** The step comes off that outage's 85 s.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.

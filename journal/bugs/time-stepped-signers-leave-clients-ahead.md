@@ -8,3 +8,4 @@
 - **Fix:** If signers contradict its bound, a client asks the replicas. See [the design](../slow-and-partial-reach.md).
 - **Test:** tests/client/test_time_bound.py::test_a_bound_that_the_signers_contradict_is_put_right
 - **Cost:** One more nonce, which mirrors batch, and up to a second for each install while it goes unanswered.
+- **Attempt to break it:** An independent tester only read the change, and found nothing.
