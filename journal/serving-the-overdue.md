@@ -42,7 +42,7 @@ The [run with an outage of 110 s](slow-and-partial-reach.md#recovery-after-an-ou
 - With 120 mirrors on six cores both overloaded the cores. Before, 34 of 104 later installs failed. **After, the run had not ended in 11 minutes and was stopped**; tests shared its cores for the last five.
   Earlier code has done much the same there, and it needs eleven cores. But part of it was a regression, as follows.
 
-A longer surge than 12 s was not measured.
+A surge of 50 s, on eight cores and once each, got 65% of installs refused before and 56% after. The median wait 10 s afterwards was 0.7 s and 1.0 s.
 
 A client of 0.3.0 makes no claim, so it is overdue only from 10 to 13 s of its first call.
 
