@@ -39,7 +39,7 @@ pnpm 12 left it there when an install built it. So keel keeps a package unless i
 - pnpm's record has another hash for it, or none, as after a kill;
 - a file of the archive is empty or all zeros, as after a power cut.
 
-An edit to a built package cannot be told from the build, since nothing says what a script writes. It stays, as under pnpm, until the next install with scripts.
+An edit to a built package cannot be told from the build, since nothing says what a script writes. At first it stayed, as under pnpm. It is now refused: see below.
 Its commands are read from the folder, because a build may have put a binary in a script's place.
 
 ## What a second look found
@@ -50,10 +50,11 @@ Its commands are read from the folder, because a build may have put a binary in 
   have that script too, but pnpm does not run theirs.
 - **The scripts cannot always make their output again**: after `--omit dev` the generator is gone. Such output now stays.
 
-Two things are not fixed:
-
-- pnpm 12, when it copies, reuses a left-over folder of the same name and version, and records the new lockfile's hash for it. So after three installs without keel, another archive's files
+- **A namesake passed for a build.** pnpm 12, when it copies, reuses a left-over folder of the same name and version, and records the new lockfile's hash for it. So after three installs without keel, another archive's files
   passed for a build of the locked one, though that archive was revoked by its digest. pnpm 10 replaced the folder. The files are the same as those of a build that rewrites them, and a
-  revocation holds only the archive's digest. Keeping only what keel saw laid would undo the builds in every tree that pnpm made or a CI cache restored. Not built.
-- A script that cannot meet its own output fails over a tree that pnpm alone has built. A second try with the folder set aside would mend that, but would run every failing script twice,
+  revocation holds only the archive's digest. Keeping only what keel saw laid would undo the builds in every tree that pnpm made or a CI cache restored. So a build
+  now stays only if it has added files, put a binary in a command's place as esbuild does, or put one of its own files in another's as vue-demi does. Any other change
+  refuses the install, which loses nothing. A namesake that differs from the locked archive in just those ways would still stay.
+
+One thing is not fixed. A script that cannot meet its own output fails over a tree that pnpm alone has built. A second try with the folder set aside would mend that, but would run every failing script twice,
   and a kill meanwhile would leave the user's work displaced. Not built.

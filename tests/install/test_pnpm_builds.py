@@ -92,6 +92,26 @@ def test_a_build_stays_where_no_script_is_to_run(site, app, how):
     assert "revoked" in app.keel("install", NO_SCRIPTS, code=3).stderr
 
 
+@pytest.mark.parametrize("changed", ["index.js", "package.json", "tool"])
+def test_what_may_be_another_archives_file_neither_stays_nor_is_lost(site, app, changed):
+    path = with_script(site, app, "echo built > built.js") / changed
+    app.keel("install")
+    text = f"{path.read_text()}\n "
+    path.unlink()  # it may be linked to pnpm's store
+    path.write_text(text)
+    assert f"{changed} is not as in its archive" in app.keel("install", NO_SCRIPTS, code=1).stderr
+    assert path.read_text() == text
+    app.keel("install")
+    assert path.read_text() != text
+
+
+def test_a_build_that_picks_one_of_its_own_files_stays(site, app):
+    package = with_script(site, app, "rm index.js && cp tool index.js")
+    app.keel("install")
+    assert app.keel("install", NO_SCRIPTS, "--json").json["unverified"]
+    assert "unbuilt" in (package / "index.js").read_text()
+
+
 def test_what_a_build_by_hand_has_added_stays(site, app):
     addon = with_script(site, app, BUILD) / "addon.node"
     app.keel("install", NO_SCRIPTS)

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Collection
+from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.layout import StoredPackage
@@ -39,6 +40,24 @@ def is_built(
         is_plain = not (file.executable or file.path in commands)
         differs |= is_plain and bool(path.stat().st_mode & 0o111)
     return "package.json" in found and (not only_by_adding if differs else has_more)
+
+
+def rewritten(folder: Path, package: StoredPackage, commands: Collection[str]) -> str | None:
+    """A file of the archive that is gone or has changed, as it would be under another archive.
+
+    Builds are known to put a binary in a command's place, and one of its files in another's.
+    """
+    own = {sha256(package.read(path)).digest() for path in package.paths}
+    for path in package.paths:
+        if not (folder / path).is_file():
+            return path
+        content = (folder / path).read_bytes()
+        if sha256(content).digest() not in own and not (
+            content == with_unix_shebang(package.read(path))
+            or (path in commands and content.startswith(b"\x7fELF"))
+        ):
+            return path
+    return None
 
 
 def has_other_packages(slot: Path, folder: Path, package: StoredPackage) -> bool:

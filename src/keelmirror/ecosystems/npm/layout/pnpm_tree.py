@@ -21,7 +21,7 @@ from keelmirror.ecosystems.layout import (
     TreeChanges,
     Unsupported,
 )
-from keelmirror.ecosystems.npm.layout.built import has_other_packages, is_built
+from keelmirror.ecosystems.npm.layout.built import has_other_packages, is_built, rewritten
 from keelmirror.ecosystems.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
@@ -50,6 +50,7 @@ from keelmirror.ecosystems.npm.layout.project import (
 from keelmirror.ecosystems.npm.layout.shims import PackageCommand, read_commands, shim
 from keelmirror.ecosystems.npm.pnpm_lock import NEEDS
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
+from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Entry
 
 MODULES_STATE = "node_modules/.modules.yaml"
@@ -137,9 +138,15 @@ class PnpmLayout(Layout):
             others = {name: it for name, it in slot.needs.items() if name != slot.name}
             links = self._links(f"{slot.folder}/node_modules", others)
             if has_scripts and self._has_build(key, archive, package, files):
+                if changed := rewritten(folder := self.base / slot.place, package, files):
+                    raise KeelError(
+                        f"{folder / changed} is not as in its archive, and a build cannot be told"
+                        " from another package's files\nnext: install without --ignore-scripts,"
+                        f" or delete {folder}"
+                    )
                 if self._plan.foreign:  # pnpm would fill its folder again in adding those
                     raise self._hand_over_for_build(slot.name)
-                if has_other_packages(self.base / slot.folder, self.base / slot.place, package):
+                if has_other_packages(self.base / slot.folder, folder, package):
                     raise self._hand_over_for_build(slot.name)  # `keel run` judges all that stays
                 del self._commands[key]  # a build may have put a binary in a script's place
                 self._built.append(str(archive.target.release))
