@@ -1,0 +1,45 @@
+# What the fixes of 0.4.0 cost
+
+This release put correctness before speed, and tuned nothing. These runs say what that cost against 0.3.0 (`131b0f5`). Each was made on an idle
+machine with 32 cores of AMD EPYC, the two versions taking turns. Every run is given, the worse ones too.
+
+## Installs
+
+`python -m bench compare install --rounds 1 --other OLD_KEEL --wrapped --no-agent`, three times, at `cd0823c`. Both clients used a cluster of the new code. Seconds:
+
+| | Cold, 0.3.0 | Cold, new | Warm, 0.3.0 | Warm, new |
+|---|---|---|---|---|
+| `keel install`, pnpm's lockfile | 1.95, 1.88, 1.74 | 2.05, 2.12, 2.15 | 0.28, 0.33, 0.28 | 1.24, 1.30, 1.60 |
+| `keel install`, uv's | 2.20, 2.35, 2.32 | 2.95, 2.89, 2.87 | 0.16, 0.15, 0.16 | 0.67, 0.75, 0.81 |
+| `keel run -- pnpm install` | 3.94, 4.05, 4.28 | 5.39, 5.26, 5.19 | 1.20, 1.33, 1.48 | 1.95, 2.07, 1.98 |
+| `keel run -- uv sync` | 4.02, 3.63, 3.86 | 3.63, 3.80, 3.98 | 0.42, 0.50, 0.51 | 0.46, 0.50, 0.56 |
+| pnpm alone | | 1.63, 1.76, 1.80 | | 0.63, 0.74, 0.85 |
+| uv alone | | 2.41, 2.19, 2.56 | | 0.34, 0.36, 0.43 |
+
+A warm install takes between four and five times as long as it did, and is no longer quicker than pnpm's or uv's. We did not measure which fix costs what. Two
+touch every file: each [gets the time of the install, and has its state noted](what-may-stay-in-a-tree.md#costs) so that the next run can tell what has changed.
+
+## A mirror's CPU
+
+`compare cpu --versions 100000 --tls true --rounds 1`, three times each, the new code at `b7b2499`. Microseconds for a file, and in brackets the share of nginx's in the same run:
+
+| Files | 0.3.0 | New |
+|---|---|---|
+| Up to 16 kB | 11.7 (0.36), 10.6 (0.26), 9.2 (0.26) | 9.5 (0.26), 9.9 (0.26), 11.1 (0.28) |
+| npm's mix | 48.3 (0.62), 49.7 (0.53), 45.1 (0.53) | 53.0 (0.59), 50.6 (0.66), 52.6 (0.59) |
+| Wheels | 10,450 (1.20), 9,296 (1.11), 10,859 (1.31) | 9,512 (1.04), 10,370 (1.12), 12,159 (1.16) |
+
+Only npm's mix lies outside the earlier range, by about a tenth.
+
+## Revocations
+
+`compare bursts --rounds 1`, at the same commits. Our time limit cut three of the six runs short, so this is one run of 0.3.0 and two of the new code.
+Milliseconds until a client holds it, at the 99th percentile:
+
+| | 0.3.0 | New |
+|---|---|---|
+| 10 in 5 s | 234 | 248, 257 |
+| 500 in 5 s | 312 | 308, 325 |
+| 50 in 5 s, a new writer each | 334 | 566, 349 |
+| 500 at once | 291 | 499, 430 |
+| 1,100 at once | 448 | 556, 533 |
