@@ -35,7 +35,8 @@ from keelmirror.run.installers import INSTALLERS
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES
 
-HEADER = b"keel served 2\n"
+HEADER = b"keel served 3\n"
+_EARLIER_HEADER = b"keel served 2\n"  # its lines have no carriers
 OTHER = "other"  # beside the ecosystems' folders, for the programs that keel does not know
 # An installer may store a file this long after it was served, so that is taken out a second time.
 SETTLING_SECONDS = 30
@@ -48,6 +49,13 @@ class Served(NamedTuple):
 
     digest_start: bytes = b""
     size: int = 0
+    carriers: tuple[CachedFile, ...] = ()  # then the files that it came in, if all are known
+
+    def after(self, earlier: "Served | None") -> "Served":
+        if not earlier or self.digest_start:
+            return self
+        carriers = dict.fromkeys((*earlier.carriers, *self.carriers))
+        return Served(carriers=tuple(carriers) if earlier.carriers and self.carriers else ())
 
 
 _lines = msgspec.json.Decoder(tuple[Target, Served])
@@ -71,9 +79,11 @@ class InstallerCache:
         self.noted = 0  # files, since this agent started
         try:
             record = self._record.read_bytes()
-            if not record.startswith(HEADER) or not record.endswith(b"\n"):
+            if not record.startswith((HEADER, _EARLIER_HEADER)) or not record.endswith(b"\n"):
                 raise ValueError
             self._served = dict(_lines.decode_lines(record[len(HEADER) :]))
+            if not record.startswith(HEADER):
+                self._rewrite()
         except (OSError, ValueError):
             _discard(root, [root / ecosystem])  # numbered folders, from before 0.3.0
             self._erase()
@@ -122,21 +132,38 @@ class InstallerCache:
     def has_served(self, file: Target) -> bool:
         return file.filename is not None and file in self._served and file not in self._evicted
 
-    async def note(self, entries: Iterable[Entry], bundled: Iterable[Target] = ()) -> None:
-        """Returns once these are on disk. Requests that arrive together share one sync."""
+    async def note_unknown(self, found: Iterable[Target]) -> None:
+        """The releases in the folder that the agent has not put there, as when CI restores it."""
+        known = {it.release for it in self._served.keys() - self._evicted}
+        await self.note([], {it.release for it in found} - known)
+
+    async def note(
+        self,
+        entries: Iterable[Entry],
+        bundled: Iterable[Target] = (),
+        carriers: Iterable[CachedFile] = (),
+    ) -> None:
+        """Returns once these are on disk. Requests that arrive together share one sync.
+
+        Unless it is told which files carry the `bundled`, a stop of one erases the whole folder.
+        """
         new = {Target.of(it): Served(it.digest[:DOUBT_BYTES], it.size) for it in entries}
         self.noted += len(new)
-        new |= dict.fromkeys(bundled, Served())
+        new |= dict.fromkeys(bundled, Served(carriers=tuple(carriers)))
         self._settled_at |= dict.fromkeys(new, time.monotonic() + SETTLING_SECONDS)
         self._unchecked |= self._evicted.intersection(new)
         self._evicted.difference_update(new)
-        while missing := {key: it for key, it in new.items() if self._served.get(key) != it}:
-            self._unwritten |= missing
+        while missing := [key for key, it in new.items() if not self._has_noted(key, it)]:
+            self._unwritten |= {key: new[key].after(self._unwritten.get(key)) for key in missing}
             await asyncio.shield(self._write())
+
+    def _has_noted(self, key: Target, served: Served) -> bool:
+        return served.after(noted := self._served.get(key)) == noted
 
     async def _write(self) -> None:
         async with self._writing:
-            batch, self._unwritten = self._unwritten, {}
+            batch = {key: it.after(self._served.get(key)) for key, it in self._unwritten.items()}
+            self._unwritten = {}
             if batch:
                 if not (self._in_memory or await asyncio.to_thread(self._append, batch)):
                     self._erase()
@@ -171,7 +198,7 @@ class InstallerCache:
         """Whether vetting would ask a mirror about files that no record doubts."""
         if not self._served or (client.head and client.head.record == self._checked_at):
             return False
-        starts, doubts = {it for it, _ in self._served.values()}, self._doubts(client)
+        starts, doubts = {it.digest_start for it in self._served.values()}, self._doubts(client)
         return doubts is None or (b"" in starts and doubts.isdisjoint(starts))
 
     async def vet(self, client: Client, stopping: Callable[[Target, Refusal], None]) -> None:
@@ -188,8 +215,8 @@ class InstallerCache:
         suspects = set(self._served if doubts is None else self._unchecked)
         if doubts is not None and at != self._checked_at:
             # What has no digest here may never have been listed, and then no record doubts it.
-            served = self._served.items()
-            suspects.update(key for key, (it, _) in served if not it or it in doubts)
+            starts = ((key, it.digest_start) for key, it in self._served.items())
+            suspects.update(key for key, it in starts if not it or it in doubts)
         targets = list(suspects - self._evicted)
         gone = set()
         for refusal in await client.verdicts(targets) if targets else []:
@@ -207,14 +234,9 @@ class InstallerCache:
     async def _evict(self, gone: set[Target]) -> None:
         async with self._writing:
             now = time.monotonic()
-            # One without a file name is inside another file, or was copied from elsewhere.
-            known = [self._served.get(it) if it.filename else None for it in gone]
-            files = [
-                CachedFile(key.project, key.version or "", it.size, key in self._evicted)
-                for key, it in zip(gone, known, strict=True)
-                if it
-            ]
-            if len(files) < len(gone) or not await asyncio.to_thread(self._take_out, files):
+            known = [self._files_of(it) for it in gone]
+            files = [it for each in known for it in each]
+            if not all(known) or not await asyncio.to_thread(self._take_out, files):
                 self._erase()
                 return
             settled = {it for it in gone if self._settled_at.get(it, 0) < now}
@@ -223,6 +245,14 @@ class InstallerCache:
                 self._served = {key: it for key, it in self._served.items() if key not in settled}
                 with suppress(OSError):  # a record that names too much is sound
                     await asyncio.to_thread(self._rewrite)
+
+    def _files_of(self, key: Target) -> list[CachedFile]:
+        """One without a file name is inside another file, or was copied from elsewhere."""
+        if not (served := self._served.get(key)):
+            return []
+        own = CachedFile(key.project, key.version or "", served.size)
+        files = [own] if key.filename else served.carriers
+        return [it._replace(again=key in self._evicted) for it in files]
 
     def _take_out(self, files: list[CachedFile]) -> bool:
         self.evictions += 1
@@ -236,7 +266,7 @@ class InstallerCache:
         return True
 
     async def _has_other_bytes(self, client: Client) -> bool:
-        served = {key: it for key, (it, _) in self._served.items() if self.has_served(key)}
+        served = {key: it.digest_start for key, it in self._served.items() if self.has_served(key)}
         try:
             files = await client.allowed(list(served)) if served else []
         except Refused as error:

@@ -5,6 +5,7 @@ proxy it would use without keel. So a connection needs no session, and survives 
 """
 
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -23,6 +24,8 @@ COMMAND = "KEEL_RUN"  # the same for everything below one `keel run`
 PROXY = "KEEL_PROXY"  # the agent's address, wherever the baseline applies
 
 _SHORT = ("-f", "-i")  # pip's options for sources, which mean other things to curl
+_RETRYING = ("--retry", "--retry-delay", "--retry-max-time")  # curl's
+_LONGEST_PAUSE = 600  # seconds, as curl has it
 _recent: deque[int] = deque(maxlen=8)
 
 
@@ -197,6 +200,21 @@ class ProxyCaller:
                 found = stated.get((host, str(port))) or stated.get(("*", str(port))) or host
                 return found.partition(",")[0].strip("[]")
         return host
+
+    def retry_pauses(self) -> Iterator[float]:
+        """Those that curl is told to make while a port is closed. It cannot see that by a proxy."""
+        with suppress(OSError, ValueError):
+            if not self.process or (call := self.process.call).name != "curl":
+                return
+            words = Words(call.arguments, _RETRYING)
+            if not words.has("--retry-connrefused") or words.has("--retry-all-errors"):
+                return
+            times, pause, limit = (float(words.value(it) or 0) for it in _RETRYING)
+            began = time.monotonic()
+            for number in range(int(times)):
+                if limit and time.monotonic() - began >= limit:
+                    return
+                yield pause or min(2**number, _LONGEST_PAUSE)
 
     def proxy_for(self, scheme: str, authority: str) -> str:
         """The user's own proxy for `host:port`, or nothing."""

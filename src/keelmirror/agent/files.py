@@ -12,6 +12,7 @@ from keelmirror.agent.requests import PROXIED
 from keelmirror.agent.service import Service
 from keelmirror.client.bundles import check_bundled
 from keelmirror.client.cache import Bytes
+from keelmirror.ecosystems.installer import CachedFile
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.registry import Exchange, Problem
 from keelmirror.ecosystems.targets import Target
@@ -34,7 +35,8 @@ async def serve_file(exchange: Exchange, service: Service, target: Target) -> we
     ((entry,),) = delivery.files
     bundled = await check_bundled(client, [entry])
     if request[PROXIED]:
-        await service.caches[entry.ecosystem].note([entry], bundled)
+        carrier = CachedFile(entry.project, entry.version, entry.size)
+        await service.caches[entry.ecosystem].note([entry], bundled, [carrier])
     headers = _headers(request) | {"Accept-Ranges": "bytes", "ETag": f'"{entry.digest.hex()}"'}
     status, start, stop = 200, 0, entry.size
     if span := _range(request, entry.size, headers["ETag"]):

@@ -2,10 +2,13 @@
 
 import asyncio
 import re
+import select
 import socket
 import ssl
 from base64 import b64encode
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
+from functools import partial
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from keelmirror.agent import socks
@@ -71,6 +74,7 @@ async def forward(
     proxy: str,
     withheld: Withheld,
     tls: ssl.SSLContext | None,
+    pauses: Iterable[float],
 ) -> None:
     """`proxy` is the user's own, if any. What fails at the far end fails at the near one too."""
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
@@ -79,7 +83,7 @@ async def forward(
             head = await reader.readuntil(END_OF_HEAD)
             tunnel, through = head.startswith(b"CONNECT "), urlsplit(proxy) if proxy else None
             try:
-                far = await _connect(host, port, through)
+                far = await _retried(partial(_connect, host, port, through), pauses, connection)
             except (OSError, ValueError) as error:
                 place = str(through.hostname) if through else host
                 if through:
@@ -140,6 +144,23 @@ async def _relay(near: Stream, far: Stream, request: bytes | None) -> None:
         await _copy(far[0], near[1])
     finally:
         sending.cancel()
+
+
+async def _retried(
+    connect: Callable[[], Awaitable[Stream]], pauses: Iterable[float], caller: socket.socket
+) -> Stream:
+    """The request of a caller that has given up meanwhile must not reach the server."""
+    (hangup := select.poll()).register(caller, select.POLLRDHUP)
+    pauses = iter(pauses)
+    while True:
+        try:
+            return await connect()
+        except OSError:
+            if (pause := next(pauses, None)) is None:
+                raise
+            await asyncio.sleep(pause)
+            if hangup.poll(0):
+                raise
 
 
 async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:

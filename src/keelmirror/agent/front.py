@@ -86,7 +86,8 @@ class ProxyListener:
                 # Some clients open no tunnel for an https address, and leave its TLS to the proxy.
                 tls = await trusted_by(caller) if asked["secure"] else None
                 host = host if proxy else caller.address_for(host, port)
-                await forward(connection, host, port, proxy, self._service().withheld, tls)
+                withheld, pauses = self._service().withheld, caller.retry_pauses()
+                await forward(connection, host, port, proxy, withheld, tls, pauses)
                 return
             context = None
             if asked["tunnel"]:

@@ -88,6 +88,14 @@ class CachedFile(NamedTuple):
         return _words(self.project) in _words(text)
 
 
+def carrying(path: Path, releases: Iterable[Target]) -> list[CachedFile]:
+    """A local file under each name by which installers may keep it."""
+    with suppress(OSError):
+        size = path.stat().st_size
+        return [CachedFile(it.project, it.version or "", size) for it in releases if it.project]
+    return []
+
+
 def _words(text: str) -> str:
     return re.sub(r"(%2f|%40|[^a-z0-9])+", "-", f"-{text.lower()}-")
 
@@ -104,6 +112,8 @@ class Plan:
     mend: Callable[[Holding, list[Target]], bool] | None = None
     after_mending: Callable[[], None] | None = None  # once `mend` has dealt with all
     hides_stopped: bool = False  # `mend` has kept them from it, so they may be why it fails
+    # Reads what it could run from the vetted cache, where a script may have restored anything.
+    cached: Callable[[], Iterable[Holding]] | None = None
     # Reads what it has left, once it has ended. So a wrong guess in `mend` never gives exit 0.
     left: Callable[[], list[Holding]] | None = None
     left_is_new: bool = False  # `left` reads only what this command has brought

@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
-from keelmirror.ecosystems.installer import Fill, Installer, Invocation, Plan
+from keelmirror.ecosystems.installer import CachedFile, Fill, Installer, Invocation, Plan
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
@@ -40,7 +40,12 @@ class CacheRecord(Protocol):
     def has_served(self, file: Target) -> bool: ...
     def linked(self) -> list[Path]: ...
     def note_linked(self, paths: Iterable[Path]) -> None: ...
-    async def note(self, entries: Iterable[Entry], bundled: Iterable[Target] = ()) -> None: ...
+    async def note(
+        self,
+        entries: Iterable[Entry],
+        bundled: Iterable[Target] = (),
+        carriers: Iterable[CachedFile] = (),
+    ) -> None: ...
     async def erase(self) -> None: ...
 
 

@@ -207,7 +207,9 @@ class Conversations:
         """By its hook, or by the shim that has started it."""
         above = self._guard.commands.launcher(process.parent)
         is_shims = above and above.installer is installer and not installer.vetted_again
-        return bool(is_shims) or installer.is_hooked(process.call)
+        if above and is_shims and (installer.starts_by_shell or not _is_changed(above, process)):
+            return True
+        return installer.is_hooked(process.call)
 
     async def _vet_noticed(self, process: Process) -> None:
         """A launcher has found it running without keel's variables, or without some of them."""
@@ -441,6 +443,21 @@ class Conversations:
             "first": list(plan.first),
             "judged": bool(command.plan and command.plan.left),
         }
+
+
+def _is_changed(command: Command, process: Process) -> bool:
+    """Whether a wrapper script has given it another folder, arguments or cache than were vetted."""
+    vetted, call = command.call, process.call
+    if not (vetted and command.installer and command.tried):
+        return False
+    planned = command.plan.env if command.plan else {}
+    caches = planned.keys() & command.installer.caches(Path())
+    has_caches = all(call.env.get(it) == planned[it] for it in caches)
+    if has_caches and (vetted.cwd, list(command.started)) == (call.cwd, list(call.arguments)):
+        return False
+    with suppress(OSError, KeelError), open_regular(command.tried[-1]) as file:
+        return file.read(4) != b"\x7fELF"
+    return False
 
 
 def _is_shell_script(program: Path) -> bool:

@@ -62,7 +62,7 @@ def baseline(
     """It may be applied over itself. The user's own values are kept beside those that it sets."""
 
     def own(name: str) -> str | None:
-        values = (env[it] for it in spellings(env, name))
+        values = (env[it] for it in spellings(env, name) if env[it] or name not in _EXEMPTIONS)
         value = next((it for it in values if not _is_ours(it, env, access)), own_value(env, name))
         # The agent reads those, and a command below this one may run in another folder.
         return str(cwd / value) if value and name in _CERTIFICATES else value
@@ -74,7 +74,8 @@ def baseline(
     result |= {"KEEL_HOME": str(access.folder.parent), "KEEL_PYTHON": sys.executable}
     result["PATH"] = os.pathsep.join([*_shims(result, access), *_real_path(env)])
     changes: Changes = {PROXY: access.url, **dict.fromkeys(PROXIES, access.url)}
-    changes |= dict.fromkeys(_EXEMPTIONS) | cache_settings(caches)
+    changes |= {name: "" for name in _EXEMPTIONS if name in env}  # `set -u` fails on an unset one
+    changes |= cache_settings(caches)
     system = own("SSL_CERT_FILE") or _system_bundle()
     changes |= {name: _with_ca(own(name) or system, access) for name in _BUNDLES}
     for toolchain in TOOLCHAINS.values():

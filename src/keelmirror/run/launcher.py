@@ -51,7 +51,7 @@ def restore_own_proxy() -> None:
     agent = os.environ.get("KEEL_PROXY")
     for name in ("http_proxy", "https_proxy", "all_proxy", "no_proxy") if agent else ():
         for spelling in (name, name.upper()):
-            if os.environ.get(spelling, agent) == agent:
+            if (os.environ.get(spelling) or agent) == agent:
                 os.environ.pop(spelling, None)
                 if own := os.environ.get(spelling + KEPT):
                     os.environ[spelling] = own

@@ -1,6 +1,8 @@
 """Bun and bunx."""
 
+import os
 import re
+import shutil
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -18,6 +20,7 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.finder import bun_cache
+from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
@@ -27,6 +30,7 @@ from keelmirror.ecosystems.npm.installers.common import (
 )
 from keelmirror.ecosystems.npm.installers.npm import already_here
 from keelmirror.ecosystems.npm.project import NpmProject
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.settings_files import configured
 
 _OURS = ("--cache-dir", "--backend", "--ca", "--cafile")
@@ -80,7 +84,9 @@ class Bun(JsInstaller):
         """It copies local and cached files while only its downloads wait for their certificates."""
         if _is_script(call) and self.exemptions(call):
             return True
-        return _read(call)[0] in (*_ADDS, *_CHANGES) or self.may_keep_cache(call)
+        if _read(call)[0] in (*_ADDS, *_CHANGES) or self.may_keep_cache(call):
+            return True
+        return _may_run_cached(call)
 
     def may_keep_cache(self, call: Invocation) -> bool:
         """For a tool or a script, it is judged by what that cache holds."""
@@ -93,11 +99,9 @@ class Bun(JsInstaller):
         """A script may install what it imports, which the proxy and the cache vet."""
         if not _is_script(call):
             return True
-        around = (it / "node_modules" for it in (call.cwd, *call.cwd.parents))
-        return bool(
-            (_own_cache(call) or (call.paused and self.exemptions(call)))
-            and _read(call)[0] not in ("", "pm")
-        ) and not any(map(Path.is_dir, around))
+        if _own_cache(call) or (call.paused and self.exemptions(call)):
+            return _installs_imports(call)
+        return _may_run_cached(call)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return _read(call)[0] in (*_ADDS, *_REPAIRS)
@@ -112,9 +116,10 @@ class Bun(JsInstaller):
             if (own := _own_cache(call)) and not (command == "x" and already_here(call.cwd, specs)):
                 plan.check += bun_cache(own)
             plan.offline = {}
-            if command == "x":  # older ones keep what they install in the temporary folder
-                (cache / "bunx").mkdir(exist_ok=True)
-                plan.env = {"TMPDIR": str(cache / "bunx")}
+            if _may_run_cached(call):
+                plan.cached = partial(_contents, cache / "bun")
+            if command == "x":
+                _erase_stopped_tools(plan, call)
             return plan
         plan.arguments = words.rewritten(without=_OURS)
         if command in _ADDS:
@@ -146,6 +151,48 @@ class Bun(JsInstaller):
 
 def _is_script(call: Invocation) -> bool:
     return _read(call)[0] not in _COMMANDS
+
+
+def _installs_imports(call: Invocation) -> bool:
+    around = (it / "node_modules" for it in (call.cwd, *call.cwd.parents))
+    return _read(call)[0] not in ("", "pm") and not any(map(Path.is_dir, around))
+
+
+def _may_run_cached(call: Invocation) -> bool:
+    command, words = _read(call)
+    if not any(Path(call.env.get("BUN_INSTALL_CACHE_DIR") or os.devnull).glob("*")):
+        return False
+    if command != "x":
+        return command in ("create", "c") or (_is_script(call) and _installs_imports(call))
+    tool = "".join(words.plain[-1:])
+    here = (it / "node_modules/.bin" / tool for it in (call.cwd, *call.cwd.parents))
+    return words.has("--package", "-p") or not any(map(os.path.isfile, here))
+
+
+def _contents(cache: Path) -> list[Holding]:
+    return [*bun_cache(cache), *trees.installed(_tools(cache, ".bunx*/"))]
+
+
+def _tools(folder: Path, start: str) -> list[Path]:
+    """The projects that bunx has made. A scope takes a folder of its own."""
+    found = (it for at in ("*", "@*/*") for it in folder.glob(f"{start}{at}/node_modules"))
+    return [it.parent for it in found]
+
+
+def _erase_stopped_tools(plan: Plan, call: Invocation) -> None:
+    """Older Buns keep them in the temporary folder, which no stop reaches."""
+    named = (call.env.get(it) for it in ("BUN_TMPDIR", "TMPDIR", "TMP", "TEMP"))
+    folders = {call.cwd / it for it in (*named, "/tmp") if it}
+    tools = trees.installed(it for each in folders for it in _tools(each, f"bunx-{os.getuid()}-"))
+
+    def mend(holding: Holding, _stopped: object) -> bool:
+        if not any(holding is it for it in tools):
+            return False
+        shutil.rmtree(holding.path.parent, ignore_errors=True)
+        return not holding.path.exists()
+
+    plan.check += tools
+    plan.mend = mend
 
 
 def _own_cache(call: Invocation) -> Path | None:

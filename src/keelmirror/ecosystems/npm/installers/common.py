@@ -121,6 +121,8 @@ class JsInstaller(Installer):
         `more` is for the preloaded script.
         """
         told = {"family": self.commands[0], "agent": access.url if access else "", **more}
+        if not call.env.get("KEEL_JS_NODE"):  # a wrapper or a native pnpm hands the plan on
+            told["program"] = os.path.realpath(call.program)
         # The preloaded script is its proxy, and the scripts that it runs are to see the user's own.
         env = {name: own_value(call.env, name) for name in _PROXY_SETTINGS} | env
         if access and call.program.resolve().suffix in (".js", ".cjs"):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from keelmirror.ecosystems.installer import carrying
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.installed import read_project_cache
 from keelmirror.ecosystems.pins import Holding, Pin, digest_of
@@ -40,8 +41,9 @@ async def answer(agent: AgentServices, question: str, *paths: str) -> dict[str, 
     stopped = {pin.release for pin in await agent.stopped([cached])}
     doubtful |= {file: each for file, each in readings.items() if stopped.intersection(each)}
     # Yarn copies the others into its own cache without asking.
-    clear = (it for file, each in readings.items() if file not in doubtful for it in each)
-    await agent.caches["npm"].note([], clear)
+    clear = (file for file in readings if file not in doubtful)
+    notes = (agent.caches["npm"].note([], readings[it], carrying(it, readings[it])) for it in clear)
+    await asyncio.gather(*notes)
     return {"doubtful": [each.name for each in doubtful]}
 
 
@@ -52,7 +54,8 @@ async def _require_not_stopped(agent: AgentServices, path: Path) -> None:
     kept = [Target(digest=digest) for pin in holding.pins for digest in pin.digests]
     kept += [pin.release for pin in holding.pins if pin.release]
     stopped = {it.position for it in await agent.client.verdicts(kept) if it.state != "unlisted"}
-    await agent.caches["npm"].note([], [it for at, it in enumerate(kept) if at not in stopped])
+    clear = [it for at, it in enumerate(kept) if at not in stopped]
+    await agent.caches["npm"].note([], clear, carrying(path, kept))
 
 
 async def _require_listed(agent: AgentServices, path: Path, locked: set[Target]) -> None:

@@ -172,6 +172,7 @@ class NpmCli(JsInstaller):
             is_here = (_runs_what_is_here(call.cwd / prefix, it) for it in specs)
             if not all(it and command in ("exec", "x") for it in is_here):
                 plan.check += _in_own_cache(call, words, access)
+                plan.cached = partial(_contents, cache / "npm")
             plan.offline = {"npm_config_offline": "true"}
             return plan
         if command not in _REPAIRS:
@@ -253,11 +254,13 @@ def _in_own_cache(call: Invocation, words: Words, access: AgentAccess) -> list[H
         *configured(NpmCli.source_files, "cache", call.env, call.cwd),
         Path(call.env.get("HOME", "/"), ".npm"),
     ]
-    found: list[Holding] = []
-    for cache in own_folders(call, access, caches):
-        if os.path.isdir(cache / "_cacache/index-v5"):
-            found += (it for it in npm_cache(cache / "_cacache") if isinstance(it, Holding))
-        found += trees.installed(cache.glob("_npx/*"))
+    return [it for cache in own_folders(call, access, caches) for it in _contents(cache)]
+
+
+def _contents(cache: Path) -> list[Holding]:
+    found = trees.installed(cache.glob("_npx/*"))
+    if os.path.isdir(cache / "_cacache/index-v5"):
+        found += (it for it in npm_cache(cache / "_cacache") if isinstance(it, Holding))
     return found
 
 

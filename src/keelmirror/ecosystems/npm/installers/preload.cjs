@@ -223,12 +223,17 @@ function overseeCorepack() {
   }
 }
 
+function isSameFile(one, other) {
+  return fs.existsSync(other) && fs.realpathSync(one) === fs.realpathSync(other)
+}
+
 function takePlan() {
   const plan = JSON.parse(process.env.KEEL_JS_PLAN || '{}')
   // What this installer starts in turn needs a plan of its own.
   delete process.env.KEEL_JS_PLAN
   Object.assign(process.env, plan.env)
-  return plan
+  const isOthers = plan.program && !(fs.existsSync(plan.program) && isSameFile(plan.program, ENTRY))
+  return isOthers ? {} : plan
 }
 
 // npm was started before the agent, with this file as it is shipped. Its plan comes down a pipe.

@@ -36,7 +36,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     variables,
 )
 from keelmirror.ecosystems.npm.project import settings
-from keelmirror.ecosystems.pins import read_text
+from keelmirror.ecosystems.pins import Holding, Pin, read_text
 
 _CACHE_OPTIONS = ("--cache-folder", "--preferred-cache-folder")
 _VALUED = (
@@ -206,6 +206,7 @@ class Yarn(JsInstaller):
         plan.wants = plan.wants if installs else []
         if command in ("dlx", "create"):
             plan.offline = {"YARN_ENABLE_NETWORK": "false"}
+            plan.cached = partial(_contents, cache / "yarn/cache")
         return plan
 
     def _require_known(self, successors: Sequence[str]) -> None:
@@ -217,6 +218,12 @@ class Yarn(JsInstaller):
                     "Yarn would hand over to a program that keel does not know by that name",
                     "name it as `yarn set version` does, such as yarn-4.9.1.cjs",
                 )
+
+
+def _contents(cache: Path) -> list[Holding]:
+    """A file's name can mean several releases, of which the agent may have served one."""
+    readings = read_project_cache(cache) if cache.is_dir() else {}
+    return [Holding(cache, tuple(map(Pin, readings)))]
 
 
 def _is_production(call: Invocation, words: Words) -> bool:

@@ -134,25 +134,17 @@ def allow_pip_library() -> None:
         os.environ[_PIP_LIST] = os.environ.get(_PIP_LIST + launcher.KEPT, "")
 
 
-def return_from_pip_main(spec: Any) -> None:
+def return_from_pip_main(module: Any) -> None:
     """pip starts itself again under the hook, and would then end the program that has called it."""
-    load = spec.loader.exec_module
+    main = module.main
 
-    def exec_module(module: Any) -> None:
-        load(module)
-        if module.__name__ != spec.name:  # a loader may serve other modules too
-            return
-        main = module.main
+    def returning(*arguments: Any, **options: Any) -> Any:
+        try:
+            return main(*arguments, **options)
+        except SystemExit as ending:
+            return ending.code
 
-        def returning(*arguments: Any, **options: Any) -> Any:
-            try:
-                return main(*arguments, **options)
-            except SystemExit as ending:
-                return ending.code
-
-        module.main = returning
-
-    spec.loader.exec_module = exec_module
+    module.main = returning
 
 
 def _refuse_builds(event: str, arguments: tuple[Any, ...]) -> None:
@@ -208,8 +200,11 @@ def _watch_archives(env: dict[str, str]) -> set[str]:
     import re
 
     caches, cleared = os.path.join(launcher.home_of(env), launcher.FOLDER, ""), set()
+    made: set[str] = set()  # by their names, since a user's folder may look like one of pip's
 
     def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "tempfile.mkdtemp":
+            made.add(f"/{os.path.basename(os.fsdecode(arguments[0]))}/")
         if event != "open" or isinstance(arguments[0], int) or arguments[2] & os.O_ACCMODE:
             return
         path = os.fsdecode(arguments[0])
@@ -217,7 +212,7 @@ def _watch_archives(env: dict[str, str]) -> set[str]:
             return
         # What came from the agent, or was built here, is in its caches or pip's temporary folders.
         path = os.path.abspath(path)
-        if path.startswith(caches) or re.search(_PIP_FOLDER, path):
+        if path.startswith(caches) or any(it[0] in made for it in re.finditer(_PIP_FOLDER, path)):
             return
         try:
             launcher.Conversation(

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
-from keelmirror.ecosystems.installer import Invocation, Plan
+from keelmirror.ecosystems.installer import Invocation, Plan, carrying
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.holdings import archive, sites_of
 from keelmirror.ecosystems.pypi.installers import sites
@@ -55,9 +55,8 @@ class PyPIToolchain(Toolchain):
             kept += [pin.release for pin in pins if pin.release]
             verdicts = await agent.client.verdicts(kept) if kept else []
             stopped = {it.position for it in verdicts if it.state != "unlisted"}
-            await agent.caches["pypi"].note(
-                [], [it for at, it in enumerate(kept) if at not in stopped]
-            )
+            clear = [it for at, it in enumerate(kept) if at not in stopped]
+            await agent.caches["pypi"].note([], clear, carrying(holdings[0].path, kept))
         return {"clear": True}
 
     async def before_install(self, agent: AgentServices) -> None:

@@ -198,6 +198,8 @@ class Uv(Installer):
         if command == "pip install" and words.has("-U", "--upgrade"):
             again = words.rewritten(dropped, ["--reinstall"])
             common.upgrade_away(plan, job.wanted.versions, again)
+        if not plan.left:
+            plan.cached = partial(uv_cache.downloads, cache / uv_links.COPIED)
         if command in ("run", "tool run", "tree", "export", "version"):
             plan.offline = {"UV_OFFLINE": "true"}
             if (job.root / "uv.lock").is_file():  # elsewhere it would warn

@@ -37,6 +37,19 @@ def contents(cache: Path) -> Holding:
     return Holding(cache, tuple(dict.fromkeys(pins)), way_out)
 
 
+def downloads(cache: Path) -> list[Holding]:
+    """What it has from indexes and addresses, by the names of its notes, which is quick."""
+    named: set[tuple[str, str]] = set()
+    for source in ("pypi", "index/*", "url/*"):
+        wheels = cache.glob(f"wheels-v*/{source}/*/*.http")
+        named.update((it.parent.name, it.name.partition("-")[0]) for it in wheels)
+    for source in ("pypi", "index/*"):
+        sdists = cache.glob(f"sdists-v*/{source}/*/*/*.http")
+        named.update((it.parts[-3], it.parts[-2]) for it in sdists)
+    files = (file_target(f"{name}-{version}.tar.gz") for name, version in named)
+    return [Holding(cache, tuple(Pin(it.release) for it in files if it))]
+
+
 def forget_replaced(cache: Path, archives: Sequence[Path]) -> None:
     """uv takes what it has unpacked from a folder of links, even if the file is another by now.
 

@@ -44,6 +44,10 @@ def _hooked():
     return _load("keel_hooked", "../hooked.py")
 
 
+def _http_libraries():
+    return _load("keel_http_libraries", "../http_libraries.py")
+
+
 def _program(word):
     name = os.path.basename(word.partition("m")[2] if word.startswith("-") else word)
     return "pip" if name == "__pip-runner__.py" else name.rstrip("0123456789.")
@@ -55,20 +59,37 @@ def _is_build(script):
 
 
 class _Imports:
-    """Notices the programs that use pip as a library."""
+    """Notices the programs that use pip, requests or urllib as a library."""
 
     @staticmethod
     def find_spec(name, path=None, target=None):
         if name.endswith("pip._internal.cli.parser"):
             _hooked().allow_pip_library()
         elif name == "pip._internal.cli.main" and "PIP_PYTHON" in os.environ:
-            from importlib.machinery import PathFinder
-
-            spec = PathFinder.find_spec(name, path)
-            if spec and hasattr(spec.loader, "exec_module"):
-                _hooked().return_from_pip_main(spec)
-                return spec
+            return _changed(name, path, _hooked().return_from_pip_main)
+        elif name == "requests.sessions":
+            return _changed(name, path, _http_libraries().keep_own_ca)
+        elif name == "urllib.request":
+            return _changed(name, path, _http_libraries().report_closed_ports)
         return None
+
+
+def _changed(name, path, change):
+    """A module's spec, by which `change` gets the module once it has run."""
+    from importlib.machinery import PathFinder
+
+    spec = PathFinder.find_spec(name, path)
+    if not (spec and spec.loader and hasattr(spec.loader, "exec_module")):
+        return None
+    load = spec.loader.exec_module
+
+    def exec_module(module):
+        load(module)
+        if module.__name__ == name:  # a loader may serve other modules too
+            change(module)
+
+    spec.loader.exec_module = exec_module  # type: ignore[method-assign]
+    return spec
 
 
 def _start_old_pip(words):

@@ -1,0 +1,114 @@
+"""What reaches an installer by way of a wrapper, another installer or a restored cache."""
+
+import shutil
+
+import pytest
+
+from tests.installers.test_bystanders import WAIT, running
+from tests.installers.test_past_the_hooks import javascript, sh
+from tests.support.packages import npm_tarball
+from tests.support.paths import REASON
+from tests.support.pythons import Python
+from tests.support.tools import PROGRAMS
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm"])
+def test_the_installer_behind_a_wrapper_is_judged_where_it_installs(trial, installer):
+    js = javascript(trial, installer)
+    shutil.copy(js.publish(), js.project / "local.tgz")
+    js.manifest({js.name: "file:local.tgz" if installer == "pnpm" else "1.0.0"})
+    more = "--cache ~/own --prefer-offline" if installer == "npm" else ""
+    (wrapper := trial.user / js.program).write_text(
+        f'#!/bin/sh\ncd {js.project}\nexec {trial.folder}/bin/{js.program} "$@" {more}\n'
+    )
+    wrapper.chmod(0o755)
+    (elsewhere := trial.folder / "elsewhere").mkdir()
+    trial.plain(wrapper, "install")
+    js.clean()
+    trial.run(wrapper, "install", cwd=elsewhere)
+    assert js.versions()
+    js.clean()
+    trial.revoke()
+    assert REASON in trial.run(wrapper, "install", cwd=elsewhere, code=3).stderr
+    assert not js.versions()
+
+
+def test_a_pnpm_on_node_does_not_take_the_plan_of_the_native_one(trial):
+    js = javascript(trial, "pnpm")
+    js.publish()
+    js.manifest({js.name: "1.0.0"})
+    line = f"cd {js.project} && node {PROGRAMS['pnpm10']['pnpm']} install --store-dir ~/own"
+    trial.plain("sh", "-c", line)
+    js.clean()
+    outer = js.write(trial.folder / "outer/package.json", {"scripts": {"old": line}}).parent
+    trial.revoke()
+    result = trial.run("pnpm", "run", "old", cwd=outer, code=None)
+    assert result.returncode and REASON in result.output and not js.versions()
+
+
+def ran_from_a_restored_cache(trial, where, command, word):
+    trial.plain("sh", "-ec", f'{command.replace("--offline", "")}; cp -a "$({where})" ~/saved')
+    script = f'at=$({where}); mkdir -p "$at"; cp -a ~/saved/. "$at"; {command}'
+    trial.revoke()
+    return word in sh(trial, script, code=None).stdout
+
+
+@pytest.mark.parametrize(
+    ("installer", "where", "command"),
+    [
+        ("npm", "npm config get cache", "npx --yes --prefer-offline NAME"),
+        ("bun", "bun pm cache", "bunx NAME"),
+        ("bun", "bun pm cache", "cd ~; bun -e \"console.log('NAME', require('NAME').version)\""),
+    ],
+)
+def test_a_tool_does_not_run_from_what_a_script_has_restored(trial, installer, where, command):
+    js = javascript(trial, installer)
+    js.publish(bin=js.name)
+    command = command.replace("NAME", js.name)
+    assert not ran_from_a_restored_cache(trial, where, command, f"{js.name} 1.0.0")
+
+
+def test_uv_runs_nothing_from_what_a_script_has_restored(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    options = f"--no-project --offline --default-index {py.index()} --with {py.name}"
+    assert not ran_from_a_restored_cache(trial, "uv cache dir", f"uv run {options} echo ran", "ran")
+
+
+def test_what_an_older_bunx_keeps_in_the_temporary_folder_is_erased_once_it_is_stopped(trial):
+    js = javascript(trial, "bun")
+    js.publish()
+    user = trial.plain("id", "-u").stdout.strip()
+    kept = trial.folder / f"bunx-{user}-tool@latest"
+    js.write(kept / f"node_modules/{js.name}/package.json", {"name": js.name, "version": "1.0.0"})
+    js.write("node_modules/.bin/tool", '#!/bin/sh\necho "$TMPDIR"\n').chmod(0o755)
+    assert trial.run("bunx", "tool").stdout == f"{trial.folder}\n" and kept.exists()
+    trial.revoke()
+    trial.run("bunx", "tool")
+    assert not kept.exists()
+
+
+@pytest.mark.parametrize("way", ["local", "bundled"])
+def test_a_stop_of_a_package_without_a_file_of_its_own_spares_a_running_tool(trial, way):
+    js = javascript(trial, "npm")
+    spec = js.publish()
+    js.publish(tool := f"good{js.name[::-1]}z", bin="tool")
+    if way == "bundled":
+        spec = f"outer{tool}"
+        trial.publish(npm_tarball(trial.dist, spec, bundled={js.name: "1.0.0"}))
+    trial.run("npm", "install", spec)
+    js.delete("node_modules", "package-lock.json")
+    js.manifest()
+    with running(trial, "npx", "--yes", "--package", tool, "-c", f"{WAIT}; tool"):
+        trial.revoke()
+        trial.run("true")  # by when the agent has acted on the stop
+    assert trial.run("npm", "install", "--prefer-offline", spec, code=None).returncode
+
+
+def test_pip_is_judged_in_a_folder_that_is_named_like_one_of_its_own(trial):
+    py = Python(trial, "pip")
+    (folder := trial.project / "pip-wheel-metadata").mkdir()
+    shutil.copy(py.bad_wheel(), folder)
+    trial.revoke()
+    result = trial.run(*py.install, "--no-index", "--target", "out", *folder.iterdir(), code=3)
+    assert REASON in result.stderr and not list(trial.project.glob("out/*"))

@@ -1,0 +1,47 @@
+"""Programs that install nothing connect as they do without keel."""
+
+import ssl
+import sys
+
+import pytest
+
+from keelmirror.cluster.ports import free_ports
+from keelmirror.trust import certificates
+from tests.installers.test_passing_on import echo
+from tests.support.tools import CURL
+
+
+@pytest.mark.parametrize("verify", ["'ca.pem'", "False"])
+def test_a_sessions_own_verify_counts(trial, verify):
+    ca, tls = certificates.new_ca(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    (pem := trial.project / "tls.pem").write_bytes(certificates.issue(ca, "own", "127.0.0.1"))
+    (trial.project / "ca.pem").write_text(certificates.public_part(ca))
+    tls.load_cert_chain(pem)
+    url = echo(trial, "hello", tls)[0].replace("http:", "https:")
+    code = f"import requests; it = requests.Session(); it.verify = {verify}; it.get({url!r})"
+    trial.run(sys.executable, "-c", code, env={"REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""})
+
+
+@pytest.mark.parametrize("comes_up", [True, False])
+def test_curl_waits_for_a_server(trial, comes_up):
+    port = free_ports(1)[0]
+    server = f"{sys.executable} -m http.server -b 127.0.0.1 {port}" if comes_up else "cat"
+    retries = f"--retry {200 if comes_up else 1} --retry-delay 1 --retry-connrefused"
+    # The server starts only once curl has sent its request.
+    script = (
+        f"(until grep -qs '^> Host' log; do sleep 0.1; done; exec {server}) >/dev/null 2>&1 &"
+        f" {CURL} -sv {retries} http://127.0.0.1:{port}/ 2>log; code=$?; kill $!; exit $code"
+    )
+    assert (trial.run("sh", "-c", script, code=None).returncode == 0) == comes_up
+
+
+def test_urllib_says_that_a_port_is_closed(trial):
+    code = f"import urllib.request as it; it.urlopen('http://127.0.0.1:{free_ports(1)[0]}/')"
+    last = trial.run(sys.executable, "-c", code, code=1).stderr
+    assert "URLError" in last and "Connection refused" in last
+
+
+def test_a_list_of_exemptions_stays_defined_and_its_value_is_kept(trial):
+    script = 'set -u; echo "$no_proxy/$no_proxy_WITHOUT_KEEL"'
+    inner = [*trial.cluster.program, "run", "--", "sh", "-c", script]
+    assert trial.run(*inner, env={"no_proxy": "127.0.0.1"}).stdout == "/127.0.0.1\n"
