@@ -20,7 +20,7 @@ A real pip 22.0 then found no package: it asks only for `text/html`, which the a
 - Yarn 1 downloads development dependencies for a production install too. A stand-in in its cache would have outlived a hold. The preloaded script
   hides `devDependencies` instead, only if the lockfile has something stopped.
 - uv had to be kept from a stopped file in a folder of links, also for a build. A folder of links without it cannot replace one that the settings name. Constraints
-  `NAME!=VERSION` apply wherever it is named. `uv sync` takes none from its arguments, so **run-unneeded-stop-refuses stays open** for projects with such a folder, and for a uv by its path.
+  `NAME!=VERSION` apply wherever it is named. `uv sync` takes none from its arguments, so **run-uv-sync-refused-for-unused-link stays open** for projects with such a folder, and for a uv by its path.
 
 ## A cache of its own
 
@@ -38,26 +38,21 @@ Such a page is the same as that of a repository which merges the team's 1.5 with
 | Believe npm's `time`, which keeps unpublished versions | A stranger can publish and unpublish the team's numbers |
 | **Offer a release that is asked for exactly** | Built. Nothing else on the page can change that choice, but a local version of it, which still refuses |
 
-So **intake-proxy-with-deleted-release-refused stays open for ranges**. No answer to one is right for both repositories.
+So **intake-proxy-with-deleted-release-refuses-range stays open**. No answer to a range is right for both repositories.
 
 ## A closed port
 
-**run-wait-for-server-gives-up stays open.** curl retries only a connection that was refused, and its connection to the agent has succeeded. A status that it
+run-wait-for-server-gives-up stayed open at first. curl retries only a connection that was refused, and its connection to the agent has succeeded. A status that it
 retries would be exit 0 without `-f`, which was [a bug](bugs/run-closed-port-answers.md). Exempting loopback from the proxy would open the registries there.
 
 ## A refusal in a log
 
 The agent appended to a paused installer's log through a descriptor of its own, and the script's next line then overwrote that. It now borrows the very descriptor with
-`pidfd_getfd`. Yama and Docker forbid that to most users, so **run-refusal-is-overwritten-in-log stays open** there.
+`pidfd_getfd`. Yama and Docker forbid that to most users, so **run-refusal-is-overwritten-in-container-log stays open** there.
 
 ## Two leads that were true
 
 A pnpm 10 by its path with `NODE_OPTIONS` replaced had no check for a proxy in pnpm-workspace.yaml, and is now refused for one. With a lockfile that lacks one of the project's needs,
 it and Yarn 1 may resolve by a cache of their own, which is now judged as if there were no lockfile.
 
-## Not attempted
-
-- **run-restored-cache-by-path-is-trusted.** An npm, uv or Bun that is started by its path names the vetted cache, and what CI restores there is trusted. Only a record of what is in that folder, and not of what was served, would end it.
-- **run-small-differences-break-scripts.** `no_proxy` is unset, and `bunx` gets another `TMPDIR`.
-- **run-wrapper-script-inherits-the-verdict** and **run-native-pnpm-hands-its-plan-on.** A plan reaches a program for which it was not made. It would have to carry its folder and arguments.
-- **run-bundle-overrides-sessions-ca** and **run-stop-of-local-tarball-breaks-bystanders.**
+The finds that were left after these are in [a later entry](what-is-handed-on.md).

@@ -46,7 +46,7 @@ The tests do not rest on that race: their installer waits in the loader, for a l
 
 ## What it does not cover
 
-- A `keel setup` shell has no launcher above it. Another user's process cannot be read, and a daemon has left the tree.
+- A `keel setup` shell has no launcher above it, so **run-setup-shell-misses-cleared-environment stays open**. Another user's process cannot be read, and a daemon has left the tree.
 - What a cleared installer resolves by itself has been on the disk, and its scripts have run, before it is taken out.
 - **run-library-path-hides-script-default and run-pythonpath-hides-projects-default stay open.** A default applies only to an empty variable, so the hooks
   would have to go, and with them the only guards that make a process wait and the only ones in a `keel setup` shell. `LD_PRELOAD` would pause every program, and has defaults too.

@@ -1,0 +1,41 @@
+# What is handed on to an installer
+
+A tester got revoked packages past `keel run` with a restored cache, a wrapper script and a nested pnpm. In each case keel trusted something for where it was, and not for what it was.
+
+## A restored cache
+
+| Option | Verdict |
+|---|---|
+| Have the query name the user's own folder, as the shim does | Not built. A paused uv or Bun has its variables already, and a script may use `$UV_CACHE_DIR` without asking |
+| Tell a restore by its folder's dates | Not built. That is a guess, and a plain `cp -r` passes it |
+| Judge all of the cache for each command | Not built. It would ask a mirror about thousands of releases for each `npx` |
+| **Add what the record lacks to the record** | Chosen. It is then judged once, and watched like the rest. All 3 of the tester's jobs ran the package before, and none does now |
+
+Only commands that run from the cache read it, since what the others leave is judged. uv's is read by the names of its notes of downloads: its unpacked wheels include
+local builds, and a fork with a revoked release's name would have erased the cache at each run. Bun needed a pause at its start, because with a full cache it opens no certificates.
+A restored copy is known only by its name and version. So one whose bytes differ from a release that the agent has served is not told from that.
+
+## A plan's program
+
+A plan could have carried its folder and arguments. But those may change after it is written, and a mismatch would start the installer again without end.
+So it names its program, and any other starts again through keel, which then runs Node itself. A native installer has no hook, so the agent compares its folder, arguments and caches,
+but only behind a script: `uvx` starts `uv` with other arguments, and rightly so.
+
+## A package without a file
+
+A local or bundled package was noted by its name alone. Its size as a second field would be overwritten when two files carry one release. So the record lists the carriers, and merges
+the lists. One note without a carrier makes the list unknown for good, and then the folder is erased as before.
+
+## Programs that install nothing
+
+- **A closed port.** A status that curl retries would be exit 0 at the last try, and a probe before the request would use up a server that accepts once. So the agent repeats its own
+  connection, as often as curl's arguments say, and not once curl has hung up. For urllib a 502 would be a `URLError` too, but some loops take any status for a server that is up. So after
+  a reset the hook connects by itself, and raises what that gives.
+- **A session's CA.** Without the variables, requests would not trust the agent, since it reads no `SSL_CERT_FILE`. Taking them out inside Python would take them from its children too.
+- **`no_proxy`** is empty if the user had it. A placeholder would have hidden scripts' defaults.
+- **`TMPDIR`.** An older bunx keeps its tools there. They are now judged before each `bunx`, and one with a stopped package is erased.
+
+## Two leads that were true
+
+- pip's hook skipped archives in a folder that was named like pip's temporary ones, and `metadata` has the eight letters of a random name. It now skips only the folders that this pip has made.
+- What pnpm left in a `modulesDir` was not judged. With a local tarball that only `.pnpmfile.cjs` names, nothing else saw it.
