@@ -18,10 +18,9 @@ def test_the_installer_behind_a_wrapper_is_judged_where_it_installs(trial, insta
     shutil.copy(js.publish(), js.project / "local.tgz")
     js.manifest({js.name: "file:local.tgz" if installer == "pnpm" else "1.0.0"})
     more = "--cache ~/own --prefer-offline" if installer == "npm" else ""
-    (wrapper := trial.user / js.program).write_text(
-        f'#!/bin/sh\ncd {js.project}\nexec {trial.folder}/bin/{js.program} "$@" {more}\n'
-    )
-    wrapper.chmod(0o755)
+    lines = f'#!/bin/sh\ncd {js.project}\nexec {trial.folder}/bin/{js.program} "$@" {more}\n'
+    js.write(trial.user / "bin" / (wrapper := js.program), lines).chmod(0o755)
+    trial.env["PATH"] = f"{trial.user}/bin:{trial.env['PATH']}"
     (elsewhere := trial.folder / "elsewhere").mkdir()
     trial.plain(wrapper, "install")
     js.clean()
@@ -110,5 +109,5 @@ def test_pip_is_judged_in_a_folder_that_is_named_like_one_of_its_own(trial):
     (folder := trial.project / "pip-wheel-metadata").mkdir()
     shutil.copy(py.bad_wheel(), folder)
     trial.revoke()
-    result = trial.run(*py.install, "--no-index", "--target", "out", *folder.iterdir(), code=3)
+    result = trial.run(*py.install, "--no-index", "--target", "out", "-f", folder, py.name, code=3)
     assert REASON in result.stderr and not list(trial.project.glob("out/*"))

@@ -22,9 +22,11 @@ def test_a_sessions_own_verify_counts(trial, verify):
     trial.run(sys.executable, "-c", code, env={"REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""})
 
 
+@pytest.mark.parametrize("is_source", [False, True])
 @pytest.mark.parametrize("comes_up", [True, False])
-def test_curl_waits_for_a_server(trial, comes_up):
+def test_curl_waits_for_a_server(trial, comes_up, is_source):
     port = free_ports(1)[0]
+    trial.env |= {"npm_config_registry": f"http://127.0.0.1:{port}/npm/"} if is_source else {}
     server = f"{sys.executable} -m http.server -b 127.0.0.1 {port}" if comes_up else "cat"
     retries = f"--retry {200 if comes_up else 1} --retry-delay 1 --retry-connrefused"
     # The server starts only once curl has sent its request.

@@ -6,7 +6,7 @@ import select
 import socket
 import ssl
 from base64 import b64encode
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterator
 from contextlib import closing, suppress
 from functools import partial
 from urllib.parse import SplitResult, unquote, urlsplit
@@ -14,7 +14,7 @@ from urllib.parse import SplitResult, unquote, urlsplit
 from keelmirror.agent import socks
 from keelmirror.agent.callers import ProxyCaller
 from keelmirror.agent.namespaces import NAMESPACE
-from keelmirror.agent.passing import reset_on_close, unreachable
+from keelmirror.agent.passing import reset_on_close, retried, unreachable
 from keelmirror.agent.service import Service
 from keelmirror.agent.withheld import Withheld
 from keelmirror.ecosystems.installer import authority
@@ -74,7 +74,7 @@ async def forward(
     proxy: str,
     withheld: Withheld,
     tls: ssl.SSLContext | None,
-    pauses: Iterable[float],
+    pauses: Iterator[float],
 ) -> None:
     """`proxy` is the user's own, if any. What fails at the far end fails at the near one too."""
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
@@ -83,7 +83,9 @@ async def forward(
             head = await reader.readuntil(END_OF_HEAD)
             tunnel, through = head.startswith(b"CONNECT "), urlsplit(proxy) if proxy else None
             try:
-                far = await _retried(partial(_connect, host, port, through), pauses, connection)
+                (hangup := select.poll()).register(connection, select.POLLRDHUP)
+                connect = partial(_connect, host, port, through)
+                far = await retried(connect, OSError, pauses, lambda: hangup.poll(0))
             except (OSError, ValueError) as error:
                 place = str(through.hostname) if through else host
                 if through:
@@ -144,23 +146,6 @@ async def _relay(near: Stream, far: Stream, request: bytes | None) -> None:
         await _copy(far[0], near[1])
     finally:
         sending.cancel()
-
-
-async def _retried(
-    connect: Callable[[], Awaitable[Stream]], pauses: Iterable[float], caller: socket.socket
-) -> Stream:
-    """The request of a caller that has given up meanwhile must not reach the server."""
-    (hangup := select.poll()).register(caller, select.POLLRDHUP)
-    pauses = iter(pauses)
-    while True:
-        try:
-            return await connect()
-        except OSError:
-            if (pause := next(pauses, None)) is None:
-                raise
-            await asyncio.sleep(pause)
-            if hangup.poll(0):
-                raise
 
 
 async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:

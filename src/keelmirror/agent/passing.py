@@ -7,9 +7,10 @@ import socket
 import struct
 import tempfile
 import zlib
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mapping
 from contextlib import aclosing, suppress
-from typing import IO
+from functools import partial
+from typing import IO, TypeVar
 from urllib.parse import urljoin
 
 import aiohttp
@@ -30,6 +31,7 @@ from keelmirror.wire.calls import describe
 
 ARCHIVES = tuple(it for each in ECOSYSTEMS.values() for it in each.suffixes + each.zip_suffixes)
 _ARCHIVE_STARTS = (b"PK\x03\x04", b"\x1f\x8b")
+T = TypeVar("T")
 _RANGE = ("range", "if-range")
 _OF_ONE_HOP = ("connection", "keep-alive", "te", "transfer-encoding", "upgrade", "expect")
 _ADDED_BY_AIOHTTP = ("Accept", "Accept-Encoding", "Content-Type", "User-Agent")
@@ -47,6 +49,24 @@ def unreachable(host: str, error: Exception) -> Refusal:
     return Refusal(host, Cause.UNAVAILABLE, "unavailable", describe(error), step)
 
 
+async def retried(
+    connect: Callable[[], Awaitable[T]],
+    failure: type[OSError],
+    pauses: Iterator[float],
+    has_hung_up: Callable[[], object],
+) -> T:
+    """The request of a caller that has given up meanwhile must not reach the server."""
+    while True:
+        try:
+            return await connect()
+        except failure:
+            if (pause := next(pauses, None)) is None:
+                raise
+            await asyncio.sleep(pause)
+            if has_hung_up():
+                raise
+
+
 async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamResponse:
     """With its own login. An archive goes out only once its digest is known not to be stopped."""
     url = URL(origin_of(request) + request.rel_url.raw_path_qs, encoded=True)
@@ -61,7 +81,8 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
     )
 
     async def send(*without: str, body: bool = False) -> aiohttp.ClientResponse:
-        return await client.request(
+        ask = partial(
+            client.request,
             request.method,
             url,
             headers=_end_to_end(request.headers, *without),
@@ -71,6 +92,8 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
             proxy=connector.http_proxy(url),
             ssl=await trusted_by(caller),
         )
+        failure, pauses = aiohttp.ClientConnectorError, caller.retry_pauses()
+        return await retried(ask, failure, pauses, lambda: not request.transport)
 
     try:
         async with client, await send(*dropped, body=request.body_exists) as answer:

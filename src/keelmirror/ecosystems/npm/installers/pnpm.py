@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -56,8 +57,10 @@ _OURS = tuple(
         "package-import-method",
     )
 )
+_MODULES_OPTIONS = ("--modules-dir", "--config.modules-dir", "--config.modulesDir")
 _VALUED = (
     *_OURS,
+    *_MODULES_OPTIONS,
     *("--dir", "-C", "--prefix", "--lockfile-dir", "--filter", "-F", "--package", "--registry"),
     *("--reporter", "--loglevel", "--allow-build", "--node-linker", "--filter-prod"),
 )
@@ -210,6 +213,17 @@ class Pnpm(JsInstaller):
             found += (it for it in pnpm_store(store) if isinstance(it, Holding)) if caches else ()
         return found
 
+    def _modules_folders(self, call: Invocation, words: Words, root: Path) -> set[str]:
+        """What its settings name in place of node_modules."""
+        names = {*words.values(*_MODULES_OPTIONS)}
+        names.update(
+            it for at in ("npm", "pnpm") for it in variables(call, f"{at}_config_modules_dir")
+        )
+        names.update(
+            it for _, it in stated(self.source_files, "modules-dir|modulesDir", call.env, root)
+        )
+        return names - {"", trees.MODULES}
+
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         ours, (command, specs, words) = self.options_to_drop(call), self._read(call)
         store = call.env["pnpm_config_store_dir"]
@@ -265,6 +279,9 @@ class Pnpm(JsInstaller):
         )
         if lock_only or plan.offline is not None:
             plan.left = None
+        if (left := plan.left) and (names := self._modules_folders(call, words, project.root)):
+            since = time.time() if plan.left_is_new else 0
+            plan.left = lambda: [*left(), *trees.installed(project.members, since, names)]
         if call.program.resolve().suffix != ".cjs":  # after pnpm 10, it verifies against listings
             plan.prefetch += {Target("npm", it.project) for it in plan.prefetch}
             is_plain = command in _FROM_THE_LOCK and not (call.paused or repairs or specs)

@@ -65,7 +65,7 @@ class NpmToolchain(Toolchain):
         return []
 
     def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
-        if left.path.name == trees.MODULES:
+        if left.path.name == trees.MODULES or (left.path / ".modules.yaml").is_file():  # pnpm's
             trees.take_out(left.path, stopped, since)
 
     async def answer(self, agent: AgentServices, question: HookQuestion) -> Mapping[str, object]:

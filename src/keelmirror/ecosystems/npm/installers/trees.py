@@ -29,10 +29,12 @@ _STATES = (
 )
 
 
-def installed(projects: Iterable[Path], since: float = 0) -> list[Holding]:
+def installed(
+    projects: Iterable[Path], since: float = 0, names: Collection[str] = (MODULES,)
+) -> list[Holding]:
     """The trees of these folders, or only the packages that came after a time."""
     records, seen, found = InstallRecords(), set[str](), []
-    for modules in (it / MODULES for it in projects):
+    for modules in (it / name for it in projects for name in names):
         packages = (it for it in _packages(modules, seen) if not since or _came(it, since))
         releases = dict.fromkeys(it for each in packages for it in _releases(each, records))
         releases |= dict.fromkeys(_mapped(modules.parent, since))
@@ -55,7 +57,7 @@ def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
         is_noted = records.releases_of(package) or records.is_from_source(package)
         if not is_noted and f"{package}/" not in gone:  # `touch` makes the user's files new too
             continue
-        for tree in (it for it in Path(package).parents if it.name == MODULES):
+        for tree in (it for it in Path(package).parents if it.name in (MODULES, modules.name)):
             for state in (it for pattern in _STATES for it in tree.glob(pattern)):
                 state.unlink(missing_ok=True)
         with suppress(FileNotFoundError):  # it was inside another
