@@ -39,3 +39,16 @@ the lists. One note without a carrier makes the list unknown for good, and then 
 
 - pip's hook skipped archives in a folder that was named like pip's temporary ones, and `metadata` has the eight letters of a random name. It now skips only the folders that this pip has made.
 - What pnpm left in a `modulesDir` was not judged. With a local tarball that only `.pnpmfile.cjs` names, nothing else saw it.
+
+## Defaults for the hooks' variables: a failed attempt
+
+A default applies only to an empty variable, so we tried whether [the watcher](watching-descendants.md) can do without them. A Perl script started the installer by its path
+for a revoked local tarball, with the variable unset, and then looked for the package.
+
+| Installer | The next step had the package, with the variable | Without it |
+|---|---|---|
+| Bun, `LD_LIBRARY_PATH` | 0 of 10 | 10 of 10. `keel run` then exited 3 |
+| Yarn 4, `NODE_OPTIONS` | 0 of 3 | 3 of 3, with exit 0 |
+
+The watcher may not stop the child of a parent that it does not know, and a `keel setup` shell has none. `PYTHONPATH` was not tried, since Poetry already fails without it.
+So **run-library-path-hides-script-default and run-pythonpath-hides-projects-default stay open**. Reading a `.env` for `uv run` would mend one case, by imitating uv's parser, and was not built.
