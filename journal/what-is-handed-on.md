@@ -13,7 +13,8 @@ A tester got revoked packages past `keel run` with a restored cache, a wrapper s
 
 Only commands that run from the cache read it, since what the others leave is judged. uv's is read by the names of its notes of downloads: its unpacked wheels include
 local builds, and a fork with a revoked release's name would have erased the cache at each run. Bun needed a pause at its start, because with a full cache it opens no certificates.
-A restored copy is known only by its name and version. So one whose bytes differ from a release that the agent has served is not told from that.
+Our first version missed a file that was never listed and is revoked by its digest: all 3 jobs ran it. So a download that the catalog does not allow erases the folder. Yarn's file names are
+too ambiguous for that. A restored copy is known only by its name and version. So one whose bytes differ from a release that the agent has served is not told from that.
 
 ## A plan's program
 

@@ -6,4 +6,4 @@
 - **Fix:** The hook lets the session's value count, with the agent's certificate added, unless the user has set the
   variable ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_own_connections.py::test_a_sessions_own_verify_counts
-- **Cost:** The hook wraps one method of requests. A Python without the hook, as under `-I`, is as before.
+- **Cost:** The hook wraps one method of requests. A Python without the hook, as under `-I`, is as before: that is run-bundle-overrides-ca-without-hook.

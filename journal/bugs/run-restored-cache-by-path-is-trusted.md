@@ -11,3 +11,5 @@
   test_uv_runs_nothing_from_what_a_script_has_restored
 - **Cost:** Such a command first lists its cache, which was not timed. A stop of a restored package erases the whole
   folder.
+- **Attempt to break it:** a file that was never listed still ran. So a download that the catalog does not allow erases the folder
+  (test_nor_does_one_that_was_never_listed, which was not run without the fix).

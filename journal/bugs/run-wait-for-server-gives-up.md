@@ -7,4 +7,4 @@
   ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_own_connections.py::test_curl_waits_for_a_server and
   test_urllib_says_that_a_port_is_closed
-- **Cost:** curl's last failure has exit 56, and not 7. Other programs still see a reset.
+- **Cost:** curl's last failure has exit 56, and not 7. Other programs still see a reset: that is run-closed-port-looks-reset.

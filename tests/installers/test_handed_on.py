@@ -8,7 +8,7 @@ from tests.installers.test_bystanders import WAIT, running
 from tests.installers.test_past_the_hooks import javascript, sh
 from tests.support.packages import npm_tarball
 from tests.support.paths import REASON
-from tests.support.pythons import Python
+from tests.support.pythons import Python, sha256
 from tests.support.tools import PROGRAMS
 
 
@@ -65,6 +65,28 @@ def test_a_tool_does_not_run_from_what_a_script_has_restored(trial, installer, w
     js.publish(bin=js.name)
     command = command.replace("NAME", js.name)
     assert not ran_from_a_restored_cache(trial, where, command, f"{js.name} 1.0.0")
+
+
+@pytest.mark.parametrize(
+    ("installer", "where", "command"),
+    [
+        ("npm", "npm config get cache", "npx --yes --prefer-offline"),
+        ("bun", "bun pm cache", "bunx"),
+    ],
+)
+def test_nor_does_one_that_was_never_listed(trial, installer, where, command):
+    js = javascript(trial, installer)
+    trial.victim = f"sha256:{sha256(npm_tarball(trial.dist, js.name, bin=js.name))}"
+    assert not ran_from_a_restored_cache(trial, where, f"{command} {js.name}", f"{js.name} 1.0.0")
+
+
+@pytest.mark.parametrize("installer", ["npm", "bun", "yarn4"])
+def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, installer):
+    js = javascript(trial, installer)
+    js.publish(tool := f"@a-b/{js.name}", "1.0.0-rc.1", bin=js.name)
+    for _ in range(3):
+        trial.run(*js.execute, f"{tool}@1.0.0-rc.1")
+    assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
 
 
 def test_uv_runs_nothing_from_what_a_script_has_restored(trial):

@@ -28,7 +28,7 @@ from keelmirror.client.budget import Unit
 from keelmirror.client.client import Client
 from keelmirror.disk import locked, replace_file, sync_folder
 from keelmirror.ecosystems import ECOSYSTEMS
-from keelmirror.ecosystems.installer import EVICTED, CachedFile
+from keelmirror.ecosystems.installer import EVICTED, CacheContents, CachedFile
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.run.installers import INSTALLERS
@@ -132,10 +132,17 @@ class InstallerCache:
     def has_served(self, file: Target) -> bool:
         return file.filename is not None and file in self._served and file not in self._evicted
 
-    async def note_unknown(self, found: Iterable[Target]) -> None:
+    async def note_unknown(self, client: Client, found: CacheContents) -> None:
         """The releases in the folder that the agent has not put there, as when CI restores it."""
         known = {it.release for it in self._served.keys() - self._evicted}
-        await self.note([], {it.release for it in found} - known)
+        downloads, others = (
+            {pin.release.release for it in each for pin in it.pins if pin.release} - known
+            for each in found
+        )
+        if downloads and await client.verdicts(list(downloads)):
+            await self.erase()
+        else:
+            await self.note([], downloads | others)
 
     async def note(
         self,

@@ -88,6 +88,11 @@ class CachedFile(NamedTuple):
         return _words(self.project) in _words(text)
 
 
+class CacheContents(NamedTuple):
+    downloads: Sequence[Holding] = ()  # from registries, so the catalog must allow each
+    others: Sequence[Holding] = ()  # these may be local or bundled, and must only not be stopped
+
+
 def carrying(path: Path, releases: Iterable[Target]) -> list[CachedFile]:
     """A local file under each name by which installers may keep it."""
     with suppress(OSError):
@@ -113,7 +118,7 @@ class Plan:
     after_mending: Callable[[], None] | None = None  # once `mend` has dealt with all
     hides_stopped: bool = False  # `mend` has kept them from it, so they may be why it fails
     # Reads what it could run from the vetted cache, where a script may have restored anything.
-    cached: Callable[[], Iterable[Holding]] | None = None
+    cached: Callable[[], CacheContents] | None = None
     # Reads what it has left, once it has ended. So a wrong guess in `mend` never gives exit 0.
     left: Callable[[], list[Holding]] | None = None
     left_is_new: bool = False  # `left` reads only what this command has brought

@@ -197,10 +197,9 @@ class CommandVetter:
         if plan.follow:
             plan.check += await plan.follow(service)
         await toolchain.before_install(service)
-        if read := plan.cached:
-            pins = await asyncio.to_thread(lambda: [it for each in read() for it in each.pins])
-            await cache.note_unknown(it.release for it in pins if it.release)
         evictions = cache.evictions
+        if plan.cached:
+            await cache.note_unknown(client, await asyncio.to_thread(plan.cached))
         await self._guard.check(service)
         if cache.evictions != evictions:  # which a plan may depend on
             await asyncio.to_thread(command.ending.close)

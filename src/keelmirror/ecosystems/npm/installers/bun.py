@@ -11,6 +11,7 @@ from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
     VETTED,
     AgentAccess,
+    CacheContents,
     CachedFile,
     Changes,
     Invocation,
@@ -169,8 +170,15 @@ def _may_run_cached(call: Invocation) -> bool:
     return words.has("--package", "-p") or not any(map(os.path.isfile, here))
 
 
-def _contents(cache: Path) -> list[Holding]:
-    return [*bun_cache(cache), *trees.installed(_tools(cache, ".bunx*/"))]
+def _contents(cache: Path) -> CacheContents:
+    def is_download(entry: Holding) -> bool:
+        """Its name agrees with its package.json, as that of a fork or a local file does not."""
+        releases = (it.release for it in entry.pins)
+        return all(it and f"/{it.project}@{it.version}@@" in str(entry.path) for it in releases)
+
+    entries = bun_cache(cache)
+    tools = trees.installed(_tools(cache, ".bunx*/"))
+    return CacheContents(list(filter(is_download, entries)), [*entries, *tools])
 
 
 def _tools(folder: Path, start: str) -> list[Path]:

@@ -14,6 +14,7 @@ from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
     NO_HOST,
     AgentAccess,
+    CacheContents,
     CachedFile,
     Changes,
     Invocation,
@@ -254,14 +255,14 @@ def _in_own_cache(call: Invocation, words: Words, access: AgentAccess) -> list[H
         *configured(NpmCli.source_files, "cache", call.env, call.cwd),
         Path(call.env.get("HOME", "/"), ".npm"),
     ]
-    return [it for cache in own_folders(call, access, caches) for it in _contents(cache)]
+    contents = map(_contents, own_folders(call, access, caches))
+    return [it for each in contents for it in (*each.downloads, *each.others)]
 
 
-def _contents(cache: Path) -> list[Holding]:
-    found = trees.installed(cache.glob("_npx/*"))
-    if os.path.isdir(cache / "_cacache/index-v5"):
-        found += (it for it in npm_cache(cache / "_cacache") if isinstance(it, Holding))
-    return found
+def _contents(cache: Path) -> CacheContents:
+    index = npm_cache(cache / "_cacache") if os.path.isdir(cache / "_cacache/index-v5") else ()
+    downloads = [it for it in index if isinstance(it, Holding)]
+    return CacheContents(downloads, trees.installed(cache.glob("_npx/*")))
 
 
 def _takes_only_locked(call: Invocation, words: Words) -> bool:

@@ -12,6 +12,7 @@ from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import (
     CHECKPOINT,
     AgentAccess,
+    CacheContents,
     CachedFile,
     Changes,
     Invocation,
@@ -220,10 +221,10 @@ class Yarn(JsInstaller):
                 )
 
 
-def _contents(cache: Path) -> list[Holding]:
-    """A file's name can mean several releases, of which the agent may have served one."""
+def _contents(cache: Path) -> CacheContents:
+    """A file's name can mean several releases, so none is sure to be a download."""
     readings = read_project_cache(cache) if cache.is_dir() else {}
-    return [Holding(cache, tuple(map(Pin, readings)))]
+    return CacheContents(others=[Holding(cache, tuple(map(Pin, readings)))])
 
 
 def _is_production(call: Invocation, words: Words) -> bool:

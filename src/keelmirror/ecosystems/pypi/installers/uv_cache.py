@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from keelmirror.ecosystems.command_line import Words
-from keelmirror.ecosystems.installer import VETTED, Invocation
+from keelmirror.ecosystems.installer import VETTED, CacheContents, Invocation
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, read_bytes
 from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.pypi.holdings import installed, stated_release
@@ -37,7 +37,7 @@ def contents(cache: Path) -> Holding:
     return Holding(cache, tuple(dict.fromkeys(pins)), way_out)
 
 
-def downloads(cache: Path) -> list[Holding]:
+def downloads(cache: Path) -> CacheContents:
     """What it has from indexes and addresses, by the names of its notes, which is quick."""
     named: set[tuple[str, str]] = set()
     for source in ("pypi", "index/*", "url/*"):
@@ -47,7 +47,7 @@ def downloads(cache: Path) -> list[Holding]:
         sdists = cache.glob(f"sdists-v*/{source}/*/*/*.http")
         named.update((it.parts[-3], it.parts[-2]) for it in sdists)
     files = (file_target(f"{name}-{version}.tar.gz") for name, version in named)
-    return [Holding(cache, tuple(Pin(it.release) for it in files if it))]
+    return CacheContents([Holding(cache, tuple(Pin(it.release) for it in files if it))])
 
 
 def forget_replaced(cache: Path, archives: Sequence[Path]) -> None:
