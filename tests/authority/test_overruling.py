@@ -98,7 +98,7 @@ def test_a_second_attempt_ends_no_wider_hold_than_the_first(offline):
     [
         ([advise(), advise(versions=("1", "2"))], True),
         ([advise(Range("2")), advise(Range("0.5"))], True),
-        ([advise(Range("0.5"), versions=("1",))], True),
+        ([advise(Range("0.5"), versions=("1",))], False),
         ([advise(Range("1", "3")), replace(advise(Range("1", "3")), reason="reworded")], False),
     ],
 )

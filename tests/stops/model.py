@@ -93,12 +93,10 @@ class Model:
             self.claimed -= {(project, advisory)}
             self.claimed |= {(project, advisory)} if project in self.internal else set()
         earlier, self.names[project, advisory] = self.names[project, advisory], set(names)
-        for release, by in list(self.spared) if earlier else ():
+        for release, by in list(self.spared):
             naming = {release[1], ALL}
             unnamed = earlier & naming and not naming & set(names)
-            if (release[0], by) == (project, advisory) and (
-                unnamed or release[1] in {*names} - earlier
-            ):
+            if (release[0], by) == (project, advisory) and unnamed:
                 self.spared.remove((release, by))
         self.overruled[project, advisory] &= set(names)
         self._free_former()

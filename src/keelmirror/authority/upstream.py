@@ -193,23 +193,21 @@ def _advise(plan: Overlay, step: AdviseStep, key: bytes, project: Project) -> No
     plan.files += cost_of(changed.holds)
     plan.decides = True
     if earlier := holds_of(project, step.op.id):
-        _end_exemptions(plan, step, earlier)
+        _end_exemptions(plan, step._replace(op=op), earlier)
     free_former(plan, step.target)
     holds = active(holds_of(project, step.op.id) + holds_of(changed, step.op.id))
     sweep(plan, step.target, _covered(plan, step.target, holds))
 
 
 def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> None:
-    """An overruled version stays so while its advisory names it, and not once it is listed anew."""
+    """An overruled version stays so only while its advisory names it."""
     op, owner = step.op, (HoldSource.ADVISORY, step.op.id)
-    listed = {version for hold in earlier for version in hold.versions}
     named = Hold(*owner, versions=op.versions, ranges=op.ranges)
-    anew = Hold(*owner, versions=tuple(it for it in op.versions if it not in listed))
     for key, leaf in holders(plan, step.target):
         if isinstance(leaf, Entry | Release) and any(it.owner == owner for it in leaf.holds):
             covered = Target.of(leaf).is_covered_by
             stays = (op.versions or op.ranges) and covered(named)
-            if (not stays and any(map(covered, earlier))) or (anew.versions and covered(anew)):
+            if not stays and any(map(covered, earlier)):
                 holds = tuple(it for it in leaf.holds if it.owner != owner)
                 plan.put(key, replace(leaf, holds=holds))
 
