@@ -44,3 +44,13 @@ the replicas, the restarted one never began to serve. The tester's script cuts r
 
 Opening a stopped namesake first was rejected: the view would change under a person who has just ended its hold.
 A bare name or file name that several packages have still opens the first, beside the list of all with their states.
+
+## What a second look found
+
+Reading went only one way, from a snapshot to its builds. A build that is refused for its snapshot's stop was said to have none.
+It is now read with the snapshot's name, and with any build numbered 0 that stands for it.
+
+Only revocations and people's holds are read so. `keel review --release` and `--revoke` act on what a review finds of intake's holds.
+For a build, the first would then have overruled the build in vain, and the second revoked the whole snapshot.
+**Left open:** an advisory that names `1.5-SNAPSHOT` itself refuses the builds through the agent, but a review of a build does not show it.
+And `keel review --revoke` then revokes the name, and not the builds' bytes. `keel revoke` of the snapshot does.

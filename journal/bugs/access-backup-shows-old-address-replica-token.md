@@ -6,3 +6,4 @@
 - **Fix:** Only the confirmed addresses are used ([design](../what-an-older-copy-may-decide.md#addresses-and-members)).
 - **Test:** tests/cluster/test_backups.py::test_an_update_shows_no_token_where_a_replica_was_at_the_last_backup
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

@@ -6,3 +6,5 @@
 - **Fix:** It answers 503 before it uses a code, and the command goes on to the next ([design](../what-an-older-copy-may-decide.md#saved-sign-ins)).
 - **Test:** tests/signin/test_ending.py::test_a_replica_that_is_cut_off_stops_no_sign_in_and_no_logout
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester signed in just after killing the leader, and logged out just after
+  pausing it. Both worked.

@@ -6,3 +6,6 @@
 - **Fix:** Blobs, batches, fetches and catalogs are watched too ([design](../what-an-older-copy-may-decide.md#answers-that-have-begun)).
 - **Test:** tests/cluster/test_open_downloads.py::test_a_download_is_cut_when_its_token_is_withdrawn
 - **Cost:** An entry in a set for each request. Not measured.
+- **Attempt to break it:** An independent tester kept three slow downloads of 64 MiB open through a withdrawal, a new
+  root, a resend and a replica's new key. Only the withdrawn token's was cut. Short-lived tokens, feeds and catalog
+  copies were only read.

@@ -6,3 +6,4 @@
 - **Fix:** The last round asks the leader, and a revoked file is no loss ([design](../what-an-older-copy-may-decide.md#files-that-a-backup-cannot-get)).
 - **Test:** tests/cluster/test_backups.py::test_files_that_are_revoked_while_they_are_copied_leave_a_backup_whole
 - **Cost:** One request for each file that the last round lacks.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

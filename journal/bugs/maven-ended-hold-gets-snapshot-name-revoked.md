@@ -5,3 +5,4 @@
 - **Fix:** only files or an upstream count. See [the design](../what-the-page-may-claim.md).
 - **Test:** `tests/maven/test_snapshot_incident.py::test_an_ended_hold_on_the_name_does_not_get_the_name_revoked`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

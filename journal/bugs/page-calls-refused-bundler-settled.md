@@ -5,3 +5,4 @@
 - **Fix:** its history includes that of the stopped packages in it. See [the design](../what-the-page-may-claim.md).
 - **Test:** `tests/incident/test_page_claims.py::test_a_refused_tarball_waits_for_the_stop_of_what_it_bundles`.
 - **Cost:** the history is asked for after the package, and no longer beside it.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

@@ -5,3 +5,4 @@
 - **Fix:** a proposed revocation counts only for the target that it was made for. See [the design](../what-the-page-may-claim.md).
 - **Test:** `tests/incident/test_page_claims.py::test_a_proposed_revocation_is_ended_where_that_can_work`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

@@ -10,3 +10,4 @@
   ::test_a_first_store_that_has_missed_files_does_not_stay_alone
 - **Cost:** The command waits up to 10 s for the replicas. Dropping a working store waits up to 60 s for the leader's
   audit, and is refused while that goes on.
+- **Attempt to break it:** An independent tester only read the change and its tests, and found nothing.

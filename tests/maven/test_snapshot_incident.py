@@ -1,5 +1,7 @@
 """A snapshot's name means its builds, on the web page and in every command."""
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
@@ -8,9 +10,11 @@ from tests.incident.conftest import new_page, page
 from tests.incident.test_page_incident import as_admin
 from tests.incident.test_who import fetch
 from tests.maven.test_pages import upstream_deploys
+from tests.support import maven
 from tests.support.authority import write
 from tests.support.holds import Holds
 from tests.support.maven import GROUP, Repository
+from tests.support.upstream import advisory
 
 __all__ = ["new_page", "page"]
 
@@ -97,3 +101,34 @@ def test_an_ended_hold_on_the_name_does_not_get_the_name_revoked(site, name, dep
     fixed = deploy(2).rpartition("@")[2]
     assert site.get(f"{name}/1-SNAPSHOT/{name}-{fixed}.jar").status == 200
     site.keel("who", snapshot)
+
+
+def test_a_review_that_overrules_one_builds_advisory_succeeds(site, name, snapshot, tmp_path):
+    jar = upstream_deploys(site, name, "20240101.000000", 1)
+    assert site.get(jar).status == 200
+    record = advisory(f"MAL-{name}", "Maven", f"{GROUP}:{name}", ["1-20240101.000000-1"])
+    maven.write(tmp_path / "feed", json.dumps([record])).replace(site.central.folder / "feed.json")
+    site.becomes(jar, 403)
+    site.keel("review", "--release", snapshot, "--yes")
+    site.becomes(jar, 200)
+
+
+@pytest.mark.parametrize("stop, state", [("revoke", "revoked"), ("hold", "held")])
+def test_a_build_is_known_to_be_stopped_with_its_snapshot(site, page, name, snapshot, stop, state):
+    """The catalog has no stop of the build itself: it never saw it, or that hold has ended."""
+    jar = upstream_deploys(site, name, "20240101.000000", 1)
+    build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
+    assert stop == "revoke" or site.get(jar).status == 200
+    upstream_deploys(site, name, "20240102.000000", 2)
+    site.keel(stop, snapshot, "--yes", "--reason", "sends out tokens")
+    if stop == "hold":
+        site.keel("release", build)
+    site.agent.catch_up()
+    assert site.get(jar).status == 403
+    said = site.keel("review", build).stdout
+    assert f"{build}: {state}" in said and "sends out tokens" in said
+    assert "sends out tokens" in site.keel("log", build).stdout
+    as_admin(site.cluster, page, view=f"#target={build}")
+    expect(page.locator("#package h2")).to_have_text(f"{build} {state}")
+    later = snapshot.replace("SNAPSHOT", "20990101.000000-3")
+    assert "sends out tokens" not in site.keel("review", later).stdout

@@ -46,6 +46,19 @@ def test_a_logout_names_the_token_of_another_cluster_and_leaves_it(company):
     assert other.exists() and not own.exists()
 
 
+def test_the_token_of_another_cluster_makes_no_logout_need_a_mirror(company):
+    cluster = company.cluster
+    company.job()
+    (own,) = (company.home / "config").rglob("*.toml")
+    own.with_name("other.toml").write_text(own.read_text().replace("127.0.0.1", "127.0.0.2"))
+    cluster.kill(*cluster.names("mirror"))
+    try:
+        assert "Signed out" in company.keel("logout").stdout
+        assert "cannot tell" in company.keel("logout", "--timeout", "1", code=1).stderr
+    finally:
+        cluster.start(*cluster.names("mirror"))
+
+
 def test_a_replica_that_is_cut_off_stops_no_sign_in_and_no_logout(company):
     cluster = company.cluster
     first, *others = cluster.names("authority")

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from keelmirror.cli.findings import brief, distinct, more, revocable
 from keelmirror.cli.report import count
 from keelmirror.cli.targets import SHOWN
-from keelmirror.ecosystems.targets import parse_target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import UsageError
 from keelmirror.incident.review import Stops
 from keelmirror.verify.leaves import HoldSource
@@ -82,6 +82,8 @@ def release(stops: Stops) -> ReviewDecision:
     else:
         for asked, findings in stops.findings.items():
             for finding in filter(_is_intakes, findings):
+                if asked and _is_only_on_builds(finding, asked):
+                    continue  # each build is among the targets itself
                 # Overruling a project does not reach a hold that came to a file through its bytes.
                 through_bytes = finding.hold.via and asked and asked.project and not asked.version
                 for target in finding.files if through_bytes else [str(asked)]:
@@ -105,6 +107,15 @@ def release(stops: Stops) -> ReviewDecision:
     return ReviewDecision(
         ops, [f"This would overrule {count(len(held), 'hold')}{which}:", *brief(held)], []
     )
+
+
+def _is_only_on_builds(finding: Finding, asked: Target) -> bool:
+    """The findings of a snapshot include those of its builds."""
+    if not asked.is_series:
+        return False
+    if not (held := parse_target(finding.target)).project:
+        return asked.version not in {parse_target(it).version for it in finding.files}
+    return held.version != asked.version if held.version else not asked.is_covered_by(finding.hold)
 
 
 def unseen(decision: ReviewDecision, shown: Stops, now: Stops) -> str:

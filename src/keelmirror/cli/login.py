@@ -126,16 +126,23 @@ def logout(timeout: float) -> None:
         except KeelError as error:
             unread.append(str(error))
 
+    confirmed: tuple[Peer, ...] = ()  # by this configuration's own sign-ins, which come first
+
     @cache
     def present_urls() -> set[str]:
-        replicas = run_with_client(lambda client, _: client.replicas(), timeout)
+        try:
+            replicas = confirmed or run_with_client(lambda client, _: client.replicas(), timeout)
+        except KeelError as error:
+            raise KeelError(
+                f"a sign-in is left, since keel cannot tell whether it is this cluster's: {error}"
+            ) from None
         return {peer.url for peer in replicas}
 
     ended = False
     for each, saved in logins.items():
         urls = [peer.url for peer in saved.authorities]
         if each in own:
-            uvloop.run(_sign_out(config, saved, timeout))
+            confirmed += *saved.authorities, *uvloop.run(_sign_out(config, saved, timeout))
         elif saved.expires < time.time() - KEPT_SECONDS:
             continue
         elif present_urls().intersection(urls):
@@ -158,7 +165,9 @@ def logout(timeout: float) -> None:
     return say("Signed out." if ended else "You are not signed in.")
 
 
-async def _sign_out(config: ClientConfig, saved: Login, timeout: float) -> None:
+async def _sign_out(config: ClientConfig, saved: Login, timeout: float) -> tuple[Peer, ...]:
+    """Returns the replicas, as they are now."""
     replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
     async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
         await it.sign_out(len(saved.authorities) // 2 + 1)
+    return replicas

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.node.series import and_builds
+from keelmirror.node.series import and_builds, standing_for
 from keelmirror.node.server import read_message, read_targets, reply
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.time_slices import TimeSlicer
@@ -49,7 +49,11 @@ async def serve_log(signed_catalog: SignedCatalog, request: web.Request) -> web.
 
 async def read_log(view: View, ask: LogAsk) -> LogPage:
     page, pace, end = LogPage(view.version, []), TimeSlicer(), time.monotonic() + PAGE_SECONDS
-    targets = [it for each in read_targets(ask.targets) for it in await and_builds(view, each)]
+    targets = [
+        it
+        for each in read_targets(ask.targets)
+        for it in (*await and_builds(view, each), *await standing_for(view, each))
+    ]
     prefixes = _prefixes(view, targets)
     runs = [view.acts(action, ask.before) for action in set(ask.actions) or {""}]
     for position, rows in groupby(heapq.merge(*runs, reverse=True), lambda row: row[0]):

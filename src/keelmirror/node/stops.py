@@ -10,7 +10,7 @@ from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.audit_log import subject
 from keelmirror.node.coverage import Coverage, is_admitted
-from keelmirror.node.series import and_builds
+from keelmirror.node.series import and_builds, standing_for
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import (
     RELEASE_BYTES,
@@ -45,6 +45,8 @@ async def read_stops(
         page.summary = await summarize_together(view, parts)
     if target and target.project and not start:
         page.findings += await reader.around(parts)
+        for version in await _stops_of_series(view, target):
+            page.findings += await reader.findings(version, Target.of(version))
     within = ((it, *row) for it in parts for row in _within(view, it, start))
     rows = within if target else ((None, *row) for row in view.held(start))
     end, last = time.monotonic() + PAGE_SECONDS, b""
@@ -67,6 +69,11 @@ async def read_stops(
 async def summarize_together(view: View, parts: Sequence[Target]) -> Summary:
     """Of a target and its builds."""
     each = [await summarize(view, it) for it in parts]
+    if len(parts) == 1:
+        for leaf in await _stops_of_series(view, parts[0]):
+            ruling = Target.of(leaf).ruling([leaf])
+            if ruling.stopped and (each[0].partly or each[0].state is not State.REVOKED):
+                each = [Summary(ruling.state, ruling.reason, False)]
     known = [it for it in each if it.state is not State.UNLISTED] or each
     mildest = min(known, key=lambda it: _MILDEST_FIRST.index(it.state))
     stopped = {it.state in (State.REVOKED, State.HELD) for it in known}
@@ -95,6 +102,19 @@ async def summarize(view: View, target: Target) -> Summary:
     if target.project and not target.version and any(stopped) and not target.ruling(own).stopped:
         partly = True  # its next release would install
     return Summary(verdict.state, verdict.reason, partly)
+
+
+async def _stops_of_series(view: View, target: Target) -> list[Release]:
+    """What people have decided on the versions that stand for a build.
+
+    Not intake's holds: a review of the build would overrule them in vain.
+    """
+    return [
+        replace(leaf, holds=tuple(it for it in leaf.holds if it.source is HoldSource.PERSON))
+        for version in await standing_for(view, target)
+        for leaf in view.at(own_key(version.prefix))
+        if type(leaf) is Release and version.includes(leaf)
+    ]
 
 
 def _wider(view: View, target: Target) -> list[Leaf]:
