@@ -69,6 +69,13 @@ people's holds and releases were dated, and only some commands asked.
 would let the runbook's last step drop a revocation again. So it ends the hold if there is one, and otherwise the proposals. They are marked by the
 range of all versions, which changes no verdict. `via` was the first choice, but merges tell holds apart by it.
 
+## Exact dates for a busy term
+
+Once publishes were dated, they filled the 64 records within seconds. An independent tester let `--all-versions` wait 20 s among other
+projects' publishes, and it spared a version from before its start. For a hold, giving way is the safe error. For a revocation neither is.
+More saved records would be rewritten with every publish. So the leader also keeps its own latest dates exactly, in memory: 4,096 at most, of the last five minutes. The saved
+records still serve the next leader, and longer waits. There the error remains, and the command lists what it has left out.
+
 ## Older leaders
 
 A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by

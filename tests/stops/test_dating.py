@@ -133,6 +133,7 @@ def test_a_hold_says_that_a_later_release_has_left_a_part_of_it_free(tmp_path):
 
 def test_a_forgotten_decision_is_never_taken_for_an_earlier_one(tmp_path, monkeypatch):
     monkeypatch.setattr(dating, "KEPT", 3)
+    monkeypatch.setattr(dating, "RECENT", 1)
     offline, dates = Offline(tmp_path), dating.DecisionDates()
     for number in range(8):
         monkeypatch.setattr(dating.time, "monotonic", lambda number=number: float(number))
@@ -142,7 +143,11 @@ def test_a_forgotten_decision_is_never_taken_for_an_earlier_one(tmp_path, monkey
 
 
 @pytest.mark.parametrize("waited", [1, 10, 100])
-def test_many_decisions_date_a_waiting_command_only_a_little_early(tmp_path, monkeypatch, waited):
+@pytest.mark.parametrize(("recent", "error"), [(1, 1.5), (dating.RECENT, 1)])
+def test_many_decisions_date_a_waiting_command_only_a_little_early(
+    tmp_path, monkeypatch, waited, recent, error
+):
+    monkeypatch.setattr(dating, "RECENT", recent)
     offline, dates, made = Offline(tmp_path), dating.DecisionDates(), {}
     for second in [*range(0, 86_400, 3600), *(90_000 + it / 2 for it in range(400))]:
         for clock in ("monotonic", "time"):
@@ -152,7 +157,7 @@ def test_many_decisions_date_a_waiting_command_only_a_little_early(tmp_path, mon
         made[plan.version] = second
     ages = dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW))
     first_later = min(version for version, age in ages if age < waited)
-    assert waited - 0.5 <= second - made[first_later] <= 1.5 * waited
+    assert waited - 0.5 <= second - made[first_later] <= error * waited
 
 
 def test_revoking_all_versions_again_spares_the_fix_that_was_published_since(make_cluster):

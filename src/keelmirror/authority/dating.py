@@ -3,12 +3,15 @@ the leader can tell which of them came after its start.
 """
 
 import time
+from collections import deque
 
 from keelmirror.authority.overlay import Overlay
 from keelmirror.wire.messages import decode, encode
 
 SETTING = "decisions", "latest"  # their versions, each with its leader's wall clock
 KEPT = 64
+RECENT = 4096  # of a term's own dates are also kept exactly, in memory
+RECENT_SECONDS = 300
 
 
 class DecisionDates:
@@ -17,11 +20,15 @@ class DecisionDates:
     def __init__(self) -> None:
         self._term_began = time.monotonic()
         self._own: dict[int, float] = {}  # by version
+        self._recent: deque[tuple[int, float]] = deque(maxlen=RECENT)
 
     def note(self, plan: Overlay) -> None:
         """Date the version that a plan makes."""
         dates = [*_saved(plan), (plan.version, time.time())]
-        self._own[plan.version] = time.monotonic()
+        self._own[plan.version] = now = time.monotonic()
+        self._recent.append((plan.version, now))
+        while self._recent[0][1] < now - RECENT_SECONDS:
+            self._recent.popleft()
         if len(dates) > KEPT:
             # A record stands for the forgotten ones after it, so none is taken for earlier.
             at = min(range(1, KEPT - 1), key=lambda at: _error_of_joining(dates, at))
@@ -34,10 +41,14 @@ class DecisionDates:
     def ages(self, plan: Overlay) -> list[tuple[int, float]]:
         """Versions, and how many seconds ago each was made."""
         now, wall = time.monotonic(), time.time()
-        return [
-            (version, now - self._own.get(version, min(self._term_began, now - (wall - date))))
+        dates = [
+            (version, self._own.get(version, min(self._term_began, now - (wall - date))))
             for version, date in _saved(plan)
         ]
+        if self._recent:
+            first, date = self._recent[0]
+            dates = [(version, min(it, date)) for version, it in dates if version < first]
+        return [(version, now - date) for version, date in (*dates, *self._recent)]
 
 
 def _error_of_joining(dates: list[tuple[int, float]], at: int) -> float:
