@@ -1,5 +1,7 @@
 """The pages that the agent makes follow from the catalog, whatever deploys and upstream do."""
 
+import json
+
 import pytest
 
 from keelmirror.ecosystems.documents import parse_xml
@@ -7,6 +9,7 @@ from keelmirror.ecosystems.maven.pom import texts
 from tests.support import maven
 from tests.support.cluster import eventually
 from tests.support.maven import GROUP, Repository
+from tests.support.upstream import advisory
 
 pytestmark = pytest.mark.xdist_group("maven-pages")
 
@@ -226,3 +229,33 @@ def test_a_snapshot_is_stopped_by_name_while_upstream_cannot_say_its_builds(site
     site.agent.revoke(f"{GROUP}:{name}:1-SNAPSHOT", code=None)
     del site.central.failing[name]
     assert site.get(unseen).status == 403
+
+
+def test_an_advisory_on_a_namesake_spares_a_snapshot_that_is_published_here(
+    site, name, deploy, tmp_path
+):
+    def fetch(coordinates):
+        return site.keel("fetch", "--to", tmp_path / "out", f"{GROUP}:{coordinates}", code=None)
+
+    deploy(build := "1-20240101.000000-1")
+    jar = f"{name}/1-SNAPSHOT/{name}-{build}.jar"
+    ours = site.get(jar).body
+    records = [
+        advisory(f"MAL-{name}", "Maven", f"{GROUP}:{it}", events=[{"introduced": "0"}])
+        for it in (name, f"{name}x")
+    ]
+    records[0]["affected"] += records.pop()["affected"]
+    (site.central.folder / "feed.json").write_text(json.dumps(records))
+    eventually(lambda: "held" in fetch(f"{name}x:1").output)
+    eventually(lambda: site.get(f"{name}/9/{name}-9.jar").status == 403)
+    assert [site.get(it).status for it in (jar, f"{name}/1-SNAPSHOT/{PAGE}")] == [200, 200]
+    assert fetch(f"{name}:{build}").returncode == 0
+
+    copy = Repository(repository := tmp_path / "copy").add(name, "1-SNAPSHOT")
+    copy.with_suffix(".jar").write_bytes(ours)
+    copy.write_bytes(site.get(jar.replace(".jar", ".pom")).body)
+    site.keel("check", repository)
+    maven.jar(copy.with_suffix(".jar"), {"a stranger's": "bytes"})
+    site.keel("check", repository, code=3)
+    site.keel("hold", f"pkg:maven/{GROUP}/{name}", "--reason", "in doubt")
+    site.becomes(f"{name}/1-SNAPSHOT/{PAGE}", 403)

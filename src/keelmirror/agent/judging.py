@@ -10,7 +10,7 @@ from keelmirror.agent.control import DEFAULT_PORT, asked_port
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
-from keelmirror.client.series import stopped_builds
+from keelmirror.client.series import own_builds, stopped_builds
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin, Unread
 from keelmirror.ecosystems.targets import Target
@@ -56,17 +56,23 @@ class Judge:
         carriers = await self._carriers(targets)
         builds = await stopped_builds(self._client, targets)
         # A closer look, at the few pins that anything stopped bears on.
-        asked = {
-            pin: _questions(pin)
+        near = {
+            pin
             for _, pin in (pins if refusals else ())
             if any(it in refusals for it in _bearing_on(pin))
         }
-        questions = list({question for each in asked.values() for question in each})
+        # Maven copies a build to its snapshot's name. Only that name can stop an allowed build.
+        own = await own_builds(self._client, (it.release for it in near if it.release))
+        asked = {
+            pin: pin._replace(digests=()) if own.issuperset(_questions(pin)) else pin
+            for pin in near
+        }
+        questions = list({question for each in asked.values() for question in _questions(each)})
         found = await self._client.lookup(questions) if questions else []
         leaves = dict(zip(questions, found, strict=True))
         result = {}
         for holding, pin in pins if refusals or carriers or builds else ():
-            refusal = _refusal(pin, leaves) if pin in asked else None
+            refusal = _refusal(asked[pin], leaves) if pin in asked else None
             if pin.release and not pin.digests:
                 refusal = refusal or carriers.get(pin.release)
             if pin.release:

@@ -6,6 +6,8 @@ from keelmirror.client.client import Client
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
+from keelmirror.verify.leaves import Project
+from keelmirror.verify.verdict import allowed_files
 
 
 async def stopped_builds(client: Client, releases: Iterable[Target]) -> dict[Target, Refusal]:
@@ -29,4 +31,18 @@ async def stopped_builds(client: Client, releases: Iterable[Target]) -> dict[Tar
         for build, each in wider.items()
         for stop in map(stops.get, each)
         if stop and stop.cause is Cause.REVOKED
+    }
+
+
+async def own_builds(client: Client, releases: Iterable[Target]) -> set[Target]:
+    """Each series that is published here, with the digest of each allowed file of its builds."""
+    if not (series := list({it for it in releases if it.is_series})):
+        return set()
+    found = await client.lookup([it.whole for it in series], from_upstream=False)
+    return {
+        name.with_digest(file.digest)
+        for name, leaves in zip(series, found, strict=True)
+        if any(type(it) is Project and not it.upstream for it in leaves)
+        for file in allowed_files(leaves)
+        if ecosystem(name.ecosystem).series(file.version) == name.version
     }

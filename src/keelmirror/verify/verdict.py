@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
@@ -35,6 +37,8 @@ class Versions(Protocol):
     def graph_suffixes(self) -> tuple[str, ...]: ...
 
     def __hash__(self) -> int: ...
+
+    def is_series(self, version: str) -> bool: ...
 
     def release_id(self, version: str) -> str: ...
 
@@ -82,6 +86,10 @@ def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | Non
         like = stopped if len(stopped) == len(files) else [it for it in stopped if not it.digest]
         files = [it for it in files if it.digest == question.digest] or like
     if not files:
+        if versions and question.version and versions.is_series(question.version):
+            about = (
+                about if question.digest else [_for_series(question.version, it) for it in about]
+            )
         return ruling(question, about, versions)
     # A version needs all its files. Any of a project's will do, and so will any name of some bytes.
     if question.version is None and (allowed := allowed_files(files)):
@@ -188,6 +196,16 @@ def is_stopped(file: Entry) -> bool:
 def is_revoked(file: Entry, release: Release | None) -> bool:
     """Or else only the graph still needs it, since its version is."""
     return State.REVOKED in (file.state, release and release.state)
+
+
+def _for_series(series: str, leaf: Leaf) -> Leaf:
+    """In a project that is published here, a snapshot's name stands for its own builds. So an
+    advisory on the public namesake holds it only by naming it.
+    """
+    if type(leaf) is not Project or leaf.upstream:
+        return leaf
+    holds = (it for it in leaf.holds if it.source is HoldSource.PERSON or series in it.versions)
+    return replace(leaf, holds=tuple(holds))
 
 
 def _is_partly_listed(leaf: Leaf) -> bool:
