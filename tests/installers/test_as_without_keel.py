@@ -63,6 +63,17 @@ def test_a_uv_below_uv_run_does_not_take_its_env_file(trial):
     assert trial.run("uv", "run", "--env-file", ".env", "sh", "-c", inner).stdout == "test\n"
 
 
+@pytest.mark.parametrize("command", ["run", "tool run"])
+def test_an_older_uv_is_given_no_option_that_it_does_not_know(trial, command):
+    Python(trial, "uv")
+    (uv := trial.folder / "bin/uv").write_text(
+        f'#!/bin/sh\ncase "$*" in *--env-file*) exit 2; esac\nexec {BIN}/uv "$@"\n'
+    )
+    uv.chmod(0o755)
+    show = "python", "-c", "import os; print(os.environ['SSL_CERT_DIR'])"
+    assert "checkpoint" in trial.run("uv", *command.split(), *show).stdout
+
+
 def test_a_poetry_below_poetry_run_keeps_its_own_folder_of_environments(trial):
     py = Python(trial, "poetry")
     py.write("api/pyproject.toml", py.project().read_text())

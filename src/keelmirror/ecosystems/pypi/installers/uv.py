@@ -57,6 +57,7 @@ _CONSTRAINING = {
     "UV_CONSTRAINT": ("--constraint", "--constraints", "-c"),
     "UV_BUILD_CONSTRAINT": ("--build-constraint", "--build-constraints", "-b"),
 }
+_ENV_OPTIONS = ("--env-file", "--no-env-file")
 _PATIENT = "600"  # seconds
 # Where no checkpoint can be had. Only commands that resolve or install read these. There are two,
 # as a script may set one itself.
@@ -173,9 +174,13 @@ class Uv(Installer):
             env["UV_OFFLINE"] = "false"
             dropped.append("--offline")
         more = []
-        if command.endswith("run"):  # not by its variable, which a uv below it would read too
-            more, env["UV_NO_ENV_FILE"] = _env_files(call, words, access), None
-            dropped += ["--env-file", "--no-env-file"]
+        if command.endswith("run"):
+            files, env["UV_NO_ENV_FILE"] = _env_files(call, words, access), None
+            dropped += _ENV_OPTIONS
+            if words.has(*_ENV_OPTIONS):  # a uv below it would read the variable too
+                more = [f"--env-file={it}" for it in files]
+            else:  # an older uv does not know the option
+                env["UV_ENV_FILE"] = " ".join(files)
         installed = job.read()
         plan = Plan(
             env=env,
@@ -307,10 +312,10 @@ def _env_files(call: Invocation, words: Words, access: AgentAccess) -> list[str]
     text = "".join(f'{name}="{value}"\n' for name, value in zip(names, values, strict=True))
     path = access.folder / "uv-env" / sha256(os.fsencode(text)).hexdigest()[:16]
     ours = str(generate(path, text)).replace(" ", "\\ ")
-    own = words.values("--env-file") or [call.env.get("UV_ENV_FILE", "")]
+    own = words.values("--env-file") or [call.env.get("UV_ENV_FILE", "").replace(ours, "").strip()]
     if words.has("--no-env-file") or uv_files.is_true(call.env.get("UV_NO_ENV_FILE")):
         own = []
-    return [f"--env-file={it}" for it in (ours, *own) if it.strip()]
+    return [it for it in (ours, *own) if it.strip()]
 
 
 def _read(call: Invocation) -> tuple[str, Words]:
