@@ -22,6 +22,9 @@ env = {name: os.environ[name] for name in ("HOME", "XDG_CONFIG_HOME") if name in
 env |= dict.fromkeys(["XDG_CACHE_HOME", "XDG_DATA_HOME"], os.environ["HOME"] + "/own")
 if how == "replaced":
     env = {**os.environ, "NODE_OPTIONS": "", "LD_LIBRARY_PATH": "/opt/lib"}
+if how == "old pip":  # which ignores PIP_PYTHON
+    env = {name: it for name, it in os.environ.items() if name != "PIP_PYTHON"}
+    env |= {"PIP_REQUIREMENT": env["OWN_LIST"]} if "OWN_LIST" in env else {}
 env |= {"LD_PRELOAD": "/dev/stdin", "PATH": os.environ["OWN_PATH"]}
 child = subprocess.Popen(command, env=env, stdin=subprocess.PIPE)
 while child.poll() is None:
@@ -88,6 +91,22 @@ def test_a_stopped_local_tarball_is_refused_before_it_is_installed(trial, how, i
     result = held(trial, how, *in_project(js), code=None)
     assert "ended -9" in result.stdout and REASON in result.stderr
     assert not (js.project / "node_modules").exists()
+
+
+@pytest.mark.parametrize("way", ["--isolated", "its own list"])
+def test_a_pip_with_neither_hook_nor_leased_list_is_refused_before_it_installs(trial, way):
+    py = Python(trial, "pip")
+    archive, target = py.bad_wheel(), trial.folder / "layer"
+    command = [py.python, "-I", "-m", "pip", "install", "--no-index", "--target", target]
+    if way == "--isolated":
+        command += [way, archive]
+    else:
+        trial.env["OWN_LIST"] = str(py.write("own.txt", f"{archive}\n"))
+    assert "ended 0" in held(trial, "old pip", *command).stdout
+    shutil.rmtree(target)
+    trial.revoke()
+    result = held(trial, "old pip", *command, code=None)
+    assert "ended -9" in result.stdout and REASON in result.stderr and not target.exists()
 
 
 def test_a_pnpm_with_a_cleared_environment_keeps_its_own_store(trial):

@@ -171,6 +171,7 @@ class Installer(ABC):
     started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
     # Up to a dot, hyphen or version, the names by which it is noticed without keel's variables.
     watched_as: tuple[str, ...] = ()
+    isolating_option = ""  # with it, it ignores its variables, and so the `leased_list`
     starts_by_shell = False  # its own program is a shell script
     takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     vetted_again = False  # at the checkpoint, also after its shim
@@ -263,6 +264,10 @@ class Installer(ABC):
 
     def is_hooked(self, call: Invocation) -> bool:
         """Whether a paused call has keel's code inside it, which sees to its vetting."""
+        return False
+
+    def misses_guards(self, call: Invocation) -> bool:
+        """Whether neither a hook nor the `leased_list` will hold up this running call."""
         return False
 
     def is_vetted_at_start(self, call: Invocation) -> bool:

@@ -222,7 +222,7 @@ class Conversations:
         outer, env, cwd = above[0][0], dict(above[0][1].env), str(call.cwd)
         has_title = INTERPRETER.fullmatch(call.program.name) and not call.interpreter
         command = Command(process, False, call=call, began=outer.began, since=outer.since)
-        if PROXY in call.env:
+        if PROXY in call.env and not installer.misses_guards(call):
             if not has_title and self._is_to_vet_at_start(process.pid, leased=False):
                 self._judge_when_ended(command, env, cwd)  # it may have been stopped too late
                 await self.paused_at_start(process.pid, leased=False)
@@ -439,10 +439,19 @@ class Conversations:
             "env": environment.changed(env, plan.env),
             "watch": plan.watch,
             # The outermost launcher looks for installers whose environment lacks one of these.
-            "watched": None if COMMAND in request.env else [WATCHED, [f"{PROXY}=", AT_START]],
+            "watched": None if COMMAND in request.env else self._watched(),
             "first": list(plan.first),
             "judged": bool(command.plan and command.plan.left),
         }
+
+    def _watched(self) -> list[object]:
+        lists = {
+            name: (str(self._access.leased_list or ""), it.isolating_option)
+            for it in INSTALLERS
+            if it.isolating_option
+            for name in it.watched_as
+        }
+        return [WATCHED, [f"{PROXY}=", AT_START], lists]
 
 
 def _is_changed(command: Command, process: Process) -> bool:

@@ -30,9 +30,17 @@ _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout
 
 class DescendantWatcher:
     def __init__(
-        self, names: Collection[str], guards: Collection[str], vet: Callable[[int], object]
+        self,
+        names: Collection[str],
+        guards: Collection[str],
+        own_guards: dict[str, tuple[str, str]],
+        vet: Callable[[int], object],
     ) -> None:
-        """`vet` gets the id of each program of these names whose environment lacks a guard."""
+        """`vet` gets the id of each program of these names whose environment lacks a guard.
+
+        Some names have one more guard of their own, and an option by which they ignore it.
+        """
+        self._own_guards = own_guards
         self._names, self._guards, self._vet = names, list(map(os.fsencode, guards)), vet
         self._root = os.getpid()
         loads, (ended, self._running) = _watch_libraries(), os.pipe()
@@ -82,7 +90,8 @@ class DescendantWatcher:
         if _plain(name) not in self._names:
             return False
         env = _read(f"{pid}/environ")
-        return not all(it in env for it in self._guards)
+        own, option = self._own_guards.get(_plain(name), ("", None))
+        return option in words or not all(it in env for it in (*self._guards, os.fsencode(own)))
 
     def _may_stop(self, pid: int) -> bool:
         """If not, it is vetted as it runs. A shell with job control would go on without it."""

@@ -76,6 +76,7 @@ class Pip(Installer):
     ecosystem = "pypi"
     commands = ("pip", "pip3")
     watched_as = ("pip", "__pip")
+    isolating_option = "--isolated"
     hooked = skips_indexes = True
     own_variables = ("PIP_PROXY",)
     cache_keys = "cache[-_]dir"
@@ -122,6 +123,15 @@ class Pip(Installer):
             return False  # it only starts another pip, which the hook sees
         return "".join(words.plain[:1]) in _INSTALLING and not words.has("-h", "--help")
 
+    def misses_guards(self, call: Invocation) -> bool:
+        if call.env.get(_LIST, "").endswith(CHECKPOINT) and "--isolated" not in call.arguments:
+            return False
+        if "_PIP_RUNNING_IN_SUBPROCESS" in call.env:
+            return str(HOOK) not in call.env.get("PYTHONPATH", "")
+        found = (it.name for site in _searched(call) for it in site.glob("pip-*.dist-info"))
+        version = [*map(int, re.findall(r"\d+", next(found, "")))]
+        return "PIP_PYTHON" not in call.env or [] < version < [22, 3]
+
     def manages(self, call: Invocation) -> bool:
         """What CI restores at that path must not be taken for vetted."""
         return _words(call).plain[:2] == ["cache", "dir"]
@@ -149,7 +159,10 @@ class Pip(Installer):
         caches = [it for it in words.names() if _in_full(it) == "--cache-dir"]
         command, *requirements = words.plain
         wanted.add_words(requirements, call.cwd)
-        for place in words.values("-r", "--requirement"):
+        lists = [*words.values("-r", "--requirement")]
+        if call.cleared and not words.has("--isolated"):
+            lists += (_own_lists(call.env) or "").split()
+        for place in lists:
             if (path := local_path(place, call.cwd)) and os.path.isfile(path):
                 wanted.add_file(path, call.cwd, call.env)
         links = _named(words, call, self.source_files, "-f", "--find-links")
