@@ -6,7 +6,7 @@ import pytest
 
 from tests.installers.test_bystanders import WAIT, running
 from tests.installers.test_past_the_hooks import javascript, sh
-from tests.support.packages import npm_tarball
+from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python, sha256
 from tests.support.tools import PROGRAMS
@@ -87,6 +87,14 @@ def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, insta
     for _ in range(3):
         trial.run(*js.execute, f"{tool}@1.0.0-rc.1")
     assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
+
+
+def test_a_wheel_with_a_long_version_leaves_uvs_cache_as_it_is(trial):
+    py = Python(trial, "uv")
+    py.publish(wheel(trial.dist, py.name, f"1.0.dev20270106+git{'a1' * 20}"))
+    for _ in range(2):
+        trial.run("uv", "run", "--no-project", "--with", py.name, "true")
+    assert not (trial.home / "run/caches/vetted/pypi/evicted").exists()
 
 
 def test_uv_runs_nothing_from_what_a_script_has_restored(trial):

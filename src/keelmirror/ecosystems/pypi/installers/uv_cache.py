@@ -42,12 +42,19 @@ def downloads(cache: Path) -> CacheContents:
     named: set[tuple[str, str]] = set()
     for source in ("pypi", "index/*", "url/*"):
         wheels = cache.glob(f"wheels-v*/{source}/*/*.http")
-        named.update((it.parent.name, it.name.partition("-")[0]) for it in wheels)
+        named.update((it.parent.name, _version_of(it)) for it in wheels)
     for source in ("pypi", "index/*"):
         sdists = cache.glob(f"sdists-v*/{source}/*/*/*.http")
         named.update((it.parts[-3], it.parts[-2]) for it in sdists)
     files = (file_target(f"{name}-{version}.tar.gz") for name, version in named)
     return CacheContents([Holding(cache, tuple(Pin(it.release) for it in files if it))])
+
+
+def _version_of(note: Path) -> str:
+    """uv cuts a long version short in that name. The link beside it leads to the unpacked wheel."""
+    start = note.name.partition("-")[0]
+    infos = note.with_suffix("").glob("*.dist-info") if len(start) > 40 else ()
+    return next((it.stem.rpartition("-")[2] for it in infos), start)
 
 
 def forget_replaced(cache: Path, archives: Sequence[Path]) -> None:
