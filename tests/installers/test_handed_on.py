@@ -8,7 +8,7 @@ from tests.installers.test_bystanders import WAIT, running
 from tests.installers.test_past_the_hooks import javascript, sh
 from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import REASON
-from tests.support.pythons import Python, sha256
+from tests.support.pythons import BIN, Python, sha256
 from tests.support.tools import PROGRAMS
 
 
@@ -30,6 +30,17 @@ def test_the_installer_behind_a_wrapper_is_judged_where_it_installs(trial, insta
     trial.revoke()
     assert REASON in trial.run(wrapper, "install", cwd=elsewhere, code=3).stderr
     assert not js.versions()
+
+
+def test_a_uv_behind_a_wrapper_is_judged_by_the_input_that_its_shim_has_read(trial):
+    py = Python(trial, "uv")
+    (uv := trial.folder / "bin/uv").write_text(f'#!/bin/sh\nexec {BIN}/uv --no-progress "$@"\n')
+    uv.chmod(0o755)
+    trial.run(*py.install, "-r", "-", input=(line := str(py.bad_wheel())))
+    assert py.has()
+    py.reset()
+    trial.revoke()
+    assert REASON in trial.run(*py.install, "-r", "-", input=line, code=3).stderr and not py.has()
 
 
 def test_a_pnpm_on_node_does_not_take_the_plan_of_the_native_one(trial):

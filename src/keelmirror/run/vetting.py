@@ -114,6 +114,9 @@ class CommandVetter:
         if not installer.only_runs(call) and (setting := self._escape(installer, call)):
             why = f"it was started past the shim, with its own {setting}"
             raise unsafe(f"this {call.name}", why, way_out)
+        shim = self._guard.commands.launcher(command.process.parent)
+        if shim and shim.call and shim.installer is installer:  # with a wrapper in between
+            call = call._replace(input=shim.call.input)
         try:
             await self.vet(service, installer, call, command)
         except NeedsInput:
