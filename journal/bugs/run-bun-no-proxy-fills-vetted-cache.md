@@ -6,3 +6,4 @@
 - **Fix:** One that may install, for lack of a node_modules, is refused if `no_proxy` covers a source.
 - **Test:** tests/installers/test_past_the_hooks.py::test_a_bun_script_may_not_install_past_the_agent
 - **Cost:** Also if it imports nothing.
+- **Attempt to break it:** An independent tester only read the change.

@@ -6,3 +6,5 @@
 - **Fix:** Only the commands that print its path do.
 - **Test:** tests/installers/test_as_without_keel.py::test_a_cache_that_is_cleared_or_turned_off_gives_no_earlier_build
 - **Cost:** They no longer free the user's own cache.
+- **Attempt to break it:** An independent tester installed after `pip cache purge`, `uv cache clean`, `uv cache prune` and
+  `bun pm cache rm`, and with `--no-cache` and its variable. All ended as without keel.

@@ -5,3 +5,4 @@
 - **Fix:** a command that downloads is refused if that setting covers a registry, in a variable, an option or a file. See [the design](../pausing-at-the-loader.md#what-a-second-tester-found).
 - **Test:** tests/installers/test_js_hooks.py::test_a_pnpm_without_the_preloaded_script_is_judged_by_its_files_exemptions, and ::test_one_without_the_preloaded_script_may_not_go_around_the_agent
 - **Cost:** such a pnpm is refused for valid packages too. A proxy that pnpm-workspace.yaml names is not looked for.
+- **Attempt to break it:** An independent tester only read the change.

@@ -6,3 +6,4 @@
 - **Fix:** A plan counts only for the program that it names ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_handed_on.py::test_a_pnpm_on_node_does_not_take_the_plan_of_the_native_one
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change.

@@ -7,3 +7,5 @@
   `true` and `false` count as values.
 - **Test:** tests/installers/test_past_the_hooks.py::test_npx_gets_the_vetted_cache_however_its_own_is_named
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester gave npx and `npm exec` cache options in eight places, before and after the
+  tool's name. The tool got the same arguments as without keel.

@@ -6,3 +6,5 @@
 - **Fix:** The hook has `main()` return that code.
 - **Test:** tests/installers/test_as_without_keel.py::test_a_program_goes_on_after_it_has_called_pip
 - **Cost:** It also returns where it would have exited without keel, as for `--help`. A caller under `-I` has no hook.
+- **Attempt to break it:** An independent tester called pip's `main` twice in one program, and ran pip by `runpy`. Both ended
+  as without keel.

@@ -6,3 +6,4 @@
 - **Fix:** So are those on `PYTHONPATH` that have a `.dist-info`.
 - **Test:** tests/installers/test_past_the_hooks.py::test_pip_is_not_satisfied_by_a_stopped_package_on_pythonpath
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change.

@@ -6,3 +6,4 @@
 - **Fix:** It is passed over, as its other failures are.
 - **Test:** tests/installers/test_as_without_keel.py::test_pnpm_mends_a_lockfile_with_a_conflict
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change.

@@ -7,3 +7,4 @@
 - **Test:**
   tests/installers/test_as_without_keel.py::test_a_poetry_below_poetry_run_keeps_its_own_folder_of_environments
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester only read the change.

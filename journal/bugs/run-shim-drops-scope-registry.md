@@ -6,3 +6,5 @@
 - **Fix:** They run in bash where there is one.
 - **Test:** tests/installers/test_as_without_keel.py::test_a_shim_passes_on_variables_whose_names_no_shell_could_set
 - **Cost:** A machine without `/bin/bash` still depends on its `sh`.
+- **Attempt to break it:** An independent tester installed with a scope's registry in a variable, by npm, pnpm, Yarn 1 and
+  Bun. All ended as without keel.

@@ -6,3 +6,4 @@
 - **Fix:** It names those files, and only their copies are taken out ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_handed_on.py::test_a_stop_of_a_package_without_a_file_of_its_own_spares_a_running_tool
 - **Cost:** `.served` is at format 3. What format 2 has noted in this way still erases the folder.
+- **Attempt to break it:** An independent tester only read the change.

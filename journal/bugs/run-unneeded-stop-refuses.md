@@ -11,3 +11,5 @@
   tests/installers/test_bystanders.py::test_a_stopped_development_dependency_refuses_no_command_that_does_without.
   Whether they were seen to fail without the fix was not recorded.
 - **Cost:** Not measured.
+- **Attempt to break it:** An independent tester ran Yarn 1 with `--production true` and `false`, with nothing stopped, and
+  it ended as without keel. A revoked `.tgz` with no Python name in a folder of links still refuses `uv pip install`.

@@ -9,3 +9,4 @@
 - **Test:**
   tests/installers/test_past_the_hooks.py::test_uv_does_not_take_its_copy_of_a_file_that_was_replaced_in_a_folder_of_links
 - **Cost:** Two folders with a project of one name have it unpacked again in turn.
+- **Attempt to break it:** An independent tester only read the change.

@@ -8,3 +8,6 @@
   caches ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_handed_on.py::test_the_installer_behind_a_wrapper_is_judged_where_it_installs
 - **Cost:** An installer on Node behind a wrapper, such as a version manager's, is vetted twice.
+- **Attempt to break it:** An independent tester ran valid installs by npm, pnpm, Yarn 1, Bun and uv behind wrappers that add
+  an option. Two failed, both with uv: [run-wrapped-uv-refuses-piped-list](run-wrapped-uv-refuses-piped-list.md), and a
+  wrapper that adds `--quiet`, which is still refused because uv then does not name its environment.

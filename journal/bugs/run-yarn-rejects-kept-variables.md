@@ -6,3 +6,4 @@
 - **Fix:** Those of npm, pnpm and Yarn begin with `KEEL_`.
 - **Test:** tests/installers/test_as_without_keel.py::test_yarn_4_takes_no_kept_value_for_an_unknown_setting
 - **Cost:** A script that reads one of them must use the new name.
+- **Attempt to break it:** An independent tester only read the change.
