@@ -48,3 +48,8 @@ with its version leaves nothing to record.
 
 A notice that was taken back needed a mark. A new field would change every release's leaf, and `flags` makes the migration from format 1
 take it for an advisory. `reason` is read only for a stopped release, so it carries the mark.
+
+## A large feed
+
+An independent tester ran `python -m bench.feed` (220,000 records) once before and once after these fixes, side by side on two cores each, at a load of about 100.
+The first admission came after 139 s before and 117 s after. After a restart it came after 22 s before and 27 s after. That shows no large change, and is too noisy to show a small one.

@@ -8,3 +8,4 @@
 - **Fix:** It is checked for both.
 - **Test:** tests/stops/test_overlaps.py::test_a_proposal_holds_nothing_that_was_overruled_while_it_asked
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

@@ -9,3 +9,4 @@
   ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_a_proposal_of_all_versions_ends_by_a_release_that_can_mean_nothing_else
 - **Cost:** Where the project is held too, it takes two releases.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

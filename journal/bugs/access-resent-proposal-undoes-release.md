@@ -9,3 +9,4 @@
   ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_a_revocation_that_is_sent_again_undoes_no_release_of_its_proposal
 - **Cost:** Such a command exits 4, as an overtaken hold does.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

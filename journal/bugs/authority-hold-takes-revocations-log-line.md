@@ -8,3 +8,4 @@
   lists a file that it found revoked.
 - **Test:** tests/stops/test_interrupted_log.py::test_the_log_names_a_file_whose_tombstone_another_write_has_met
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -8,3 +8,4 @@
   again.
 - **Test:** tests/stops/test_interrupted_log.py::test_an_interrupted_revocation_leaves_no_version_half_revoked
 - **Cost:** A part touches more buckets when versions have several files. Not timed.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

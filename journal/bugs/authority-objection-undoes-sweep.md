@@ -8,3 +8,4 @@
 - **Fix:** A version ends where a sweep does.
 - **Test:** tests/stops/test_interrupted_log.py::test_a_later_objection_does_not_undo_the_end_of_a_sweep
 - **Cost:** One more version after each stop of over 2,000 files in a longer write.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -9,3 +9,4 @@
 - **Test:** tests/stops/test_overlaps.py::test_a_large_review_that_is_rejected_has_revoked_nothing. No test has an
   objection between two parts.
 - **Cost:** The leader plans such a write twice. Not timed.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -8,3 +8,4 @@
 - **Test:** tests/intake/test_lost_holds.py::test_a_hold_shares_no_batch_with_an_upload_that_is_refused, and
   ::test_a_rejected_advisory_is_sent_again_after_the_next_reading
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

@@ -6,3 +6,4 @@
 - **Fix:** Removals are saved first, by themselves ([design](../what-intake-has-saved.md)).
 - **Test:** tests/faults/test_full_takedown.py::test_a_takedown_is_held_on_a_full_disk
 - **Cost:** Two writes in place of one.
+- **Attempt to break it:** an independent tester ran the bug's script again, and took a version down on a page with 1,500 tags. It was held.

@@ -6,3 +6,4 @@
 - **Fix:** The files that an advisory's change frees get a line "release".
 - **Test:** tests/stops/test_overlaps.py::test_the_log_calls_it_a_release_when_a_record_no_longer_names_a_version
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester only read the change, and found nothing.

@@ -11,3 +11,4 @@
   each rewording. An exemption in another project, from a hold that came through the bytes, is not removed.
 - **Test:** tests/authority/test_overruling.py::test_an_overruled_version_is_held_once_its_advisory_names_it_anew
 - **Cost:** A change of a record reads all its project's leaves.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

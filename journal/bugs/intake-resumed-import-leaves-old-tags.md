@@ -6,3 +6,4 @@
 - **Fix:** A tag moves in the write that publishes its version ([design](../what-intake-has-saved.md)).
 - **Test:** tests/intake/test_import_again.py::test_an_import_that_was_killed_ends_with_the_registrys_tags
 - **Cost:** The new files of a project that has tags are saved one by one.
+- **Attempt to break it:** an independent tester only ran the bug's script again, which passed.

@@ -7,3 +7,4 @@
   ([design](../what-intake-has-saved.md)).
 - **Test:** tests/intake/test_slow_items.py::test_silent_records_delay_no_other_and_count_when_they_come
 - **Cost:** While a record hangs, each reading takes 4 to 8 s longer.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

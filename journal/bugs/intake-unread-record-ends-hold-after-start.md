@@ -6,3 +6,4 @@
 - **Fix:** That is decided for each id ([design](../what-intake-has-saved.md)).
 - **Test:** tests/intake/test_lost_holds.py::test_a_record_that_is_unread_since_a_start_keeps_its_holds
 - **Cost:** If a record has left one feed for good, only a person can end that id's holds after a restart.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

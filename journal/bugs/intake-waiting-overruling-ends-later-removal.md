@@ -6,3 +6,4 @@
 - **Fix:** It has one ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_an_overruling_that_waits_ends_no_hold_that_intake_placed_meanwhile
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

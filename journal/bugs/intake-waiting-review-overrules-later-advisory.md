@@ -8,3 +8,4 @@
   ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_an_overruling_that_waits_ends_no_hold_that_intake_placed_meanwhile
 - **Cost:** One more round trip for that command.
+- **Attempt to break it:** an independent tester ran the bug's script again, and placed, narrowed and overruled holds after a restore and at each step of a rolling upgrade from 0.3.0. Nothing broke.

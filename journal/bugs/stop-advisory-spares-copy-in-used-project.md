@@ -7,3 +7,4 @@
 - **Fix:** It keeps the stopped ones too, and a new hold brings a look at once ([design](../what-intake-has-saved.md)).
 - **Test:** tests/intake/test_slow_items.py::test_an_advisory_holds_the_bytes_of_an_unseen_version_of_a_project_in_use
 - **Cost:** For npm, those tarballs are downloaded once.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** It has the version of the preview ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_revoking_all_versions_spares_a_fix_that_is_published_while_it_waits
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

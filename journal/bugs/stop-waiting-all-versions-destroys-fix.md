@@ -7,3 +7,4 @@
 - **Fix:** Publishes are dated too ([design](../dating-a-command.md#what-else-has-a-date)).
 - **Test:** tests/stops/test_overlaps.py::test_revoking_all_versions_spares_a_fix_that_is_published_while_it_waits
 - **Cost:** Each version with a publish rewrites a setting of about 1 kB. Not timed.
+- **Attempt to break it:** an independent tester revoked all versions right after a publish, after a restore, and at each step of a rolling upgrade from 0.3.0, and none was spared. After a wait among many other publishes one was: [stop-all-versions-spares-earlier-version](stop-all-versions-spares-earlier-version.md).
