@@ -149,6 +149,23 @@ deleted. The suite has only the portable Java; Debian's was run by the bug's scr
   and the launcher's search among its descendants now includes Java and Cargo. Clippy with its own home, wrapper and library path has none.
 - A distribution's Cargo was not run. It may load neither library, and then its `cargo vendor` is not seen.
 
+**What that cost C++ programs.** With about 900 processes and a load of 40 to 80, on four shared cores, 200 starts of an empty C++ program took, in seconds:
+
+| | Without keel | Each waits | A crowd is let past |
+|---|---|---|---|
+| One at a time | 0.5 to 0.6 | 3.7 and 5.7 | 1.2 |
+| Four at a time | 0.3 to 0.6 | 3.1 and 2.8 | 0.6 |
+
+The last column had 760 processes. With six test workers on the same cores, 500 starts still took 11.4 s in place of 2.1 s.
+Of each wait, 7 ms of processor time went on the search through `/proc`. Asking `/proc/locks` who waits took 386 ms.
+
+- Not leasing the library would have let a revoked jar in again, since Debian's Java looks for nothing there that other programs do not. The launcher's
+  watcher could take over, but a `keel setup` shell has none.
+- `$ORIGIN` in `LD_LIBRARY_PATH` could pick out Java's folder. It was not built: scripts `eval` that variable, and a Java that is installed later would be missed.
+- Chosen: after eight needless waits in close succession, the link is moved aside for 0.1 s. Then it is put back, and the agent vets those that have
+  passed, as they run. That is a race, but only in such a crowd, and Java takes far longer to reach a package. Beside an endless loop of C++ programs, a
+  Gradle on Debian's Java with its own variables and home was refused 6 times of 6. A rustc that ends within that moment is not seen.
+
 **A Go with its own `GOPRIVATE`** was led to the agent only if its command line named a private module, or it had a project. But a public
 module can require a private one. Any such Go that chooses versions is now led there. With its own `GONOPROXY`, which the checkpoint cannot
 override, it is refused, also for a public module that needs nothing private.

@@ -41,6 +41,7 @@ The tests do not rest on that race: their installer waits in the loader, for a l
 
 - `su`, `sudo` and `unshare` stop themselves when their child stops, and nobody would have continued them. A shell with job control would go on without it.
   So an installer is stopped only below a parent that is known to take no notice. Otherwise it is vetted as it runs.
+- The watcher has its own process group. In the launcher's, it died of a `kill -9` to that group, and an installer in another session stayed stopped.
 - pnpm's plan rewrites the name of the store in `node_modules`, which broke the next install of one that keeps its own. A paused pnpm 10 with `--store-dir` had that fault already.
 - npm's title has lost its options. One that is noticed that late is judged only afterwards, or `npm ci --omit=dev` could be refused by chance.
 

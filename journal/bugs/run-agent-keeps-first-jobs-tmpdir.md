@@ -7,3 +7,4 @@
 - **Test:**
   tests/installers/test_as_without_keel.py::test_installs_outlast_the_temporary_folder_of_the_job_that_started_the_agent
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change and ran the bug's reproduction again, and found nothing. No other inputs were tried.

@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_lost_variables.py::test_a_stopped_local_tarball_is_refused_before_it_is_installed,
   which does not isolate. The tester's script showed the isolated case before and after.
 - **Cost:** As for run-cleared-environment-installs-revoked.
+- **Attempt to break it:** An independent tester read the change and ran the bug's reproduction again, and found nothing. No other inputs were tried.

@@ -8,3 +8,4 @@
   it has, and that are no environments, are hidden.
 - **Test:** tests/installers/test_as_without_keel.py::test_isolation_keeps_the_environments_in_a_named_cache
 - **Cost:** What is written into one of those hidden folders is still lost.
+- **Attempt to break it:** An independent tester read the change and ran the bug's reproduction again, and found nothing. No other inputs were tried.

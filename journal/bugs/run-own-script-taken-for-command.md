@@ -7,3 +7,4 @@
   project's scripts is no command for accounts.
 - **Test:** tests/installers/test_past_the_hooks.py::test_a_projects_script_with_the_name_of_a_command_lifts_no_guard
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester read the change and ran the bug's reproduction again, and found nothing. No other inputs were tried.

@@ -6,3 +6,4 @@
 - **Fix:** One more line goes before such a return, for those shells alone.
 - **Test:** tests/installers/test_setup.py::test_a_shell_that_leaves_its_bashrc_early_is_protected
 - **Cost:** Each command over ssh starts the agent. Only the usual one-line forms and Debian's are recognised.
+- **Attempt to break it:** An independent tester tried eight forms of the return, each with a rerun and `--undo`, and both of those over 0.3.0's lines. Two forms were missed: run-setup-misses-other-returns.

@@ -8,3 +8,4 @@
 - **Cost:** A machine without `/bin/bash` still depends on its `sh`.
 - **Attempt to break it:** An independent tester installed with a scope's registry in a variable, by npm, pnpm, Yarn 1 and
   Bun. All ended as without keel.
+  Another passed exported functions, `BASH_ENV`, `CDPATH` and `SHELLOPTS` through a shim, and found run-shim-drops-shell-options. With an `LC_ALL` that the machine lacks, bash also prints a warning at each shim, which is not mended.

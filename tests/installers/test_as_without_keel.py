@@ -82,6 +82,14 @@ def test_a_poetry_below_poetry_run_keeps_its_own_folder_of_environments(trial):
     assert (trial.project / "api/envs").is_dir()
 
 
+def test_a_shim_passes_on_the_exported_options_of_bash(trial):
+    (trial.project / "step.sh").write_text("echo $SHELLOPTS $BASHOPTS; false; echo went on")
+    script = "set -eo pipefail; shopt -s nullglob; export SHELLOPTS BASHOPTS; "
+    command = "bash", "-c", script + "uv run --no-project bash step.sh"
+    Python(trial, "uv")
+    assert trial.run(*command, code=1).stdout == trial.plain(*command, code=1).stdout
+
+
 def test_a_command_ends_when_its_launcher_is_killed(trial):
     command = [*trial.cluster.program, "run", "--", "sh", "-c", "echo $PPID; exec sleep 600"]
     with subprocess.Popen(command, env=trial.env, stdout=subprocess.PIPE) as running:

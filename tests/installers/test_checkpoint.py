@@ -1,13 +1,14 @@
 """Nobody passes the leased file without being seen, whatever else locks files on the machine."""
 
 import asyncio
+import os
 import subprocess
 import sys
 from contextlib import ExitStack
 from pathlib import Path
 
 from keelmirror.ecosystems.installer import CHECKPOINT
-from keelmirror.run.checkpoint import Checkpoint
+from keelmirror.run.checkpoint import CXX, Checkpoint, LibraryCheckpoint
 from tests.support.cluster import eventually
 
 LOCKER = """
@@ -67,3 +68,32 @@ async def test_readers_that_wait_together_each_get_only_their_own_settings(tmp_p
         stack.callback(serving.cancel)
         for reader in readers:
             assert await asyncio.to_thread(reader.stdout.read) == b"%d\n" % reader.pid
+
+
+async def test_a_cxx_program_waits_at_the_library_unless_many_crowd_in(tmp_path):
+    vetted, searched, is_wanted = [], asyncio.Event(), True
+
+    async def vet(pid):
+        vetted.append(pid)
+        return b""
+
+    async def vet_passed():
+        searched.set()
+
+    async def python(code):
+        env = os.environ | {"LD_LIBRARY_PATH": str(checkpoint.folder)}
+        command = [sys.executable, "-c", f"{code}\nimport os; print(os.getpid())"]
+        return int(await asyncio.to_thread(subprocess.check_output, command, env=env, timeout=300))
+
+    checkpoint = LibraryCheckpoint(tmp_path / "checkpoint")
+    link = checkpoint.folder / CXX
+    serving = asyncio.create_task(checkpoint.serve_starts(vet, lambda: is_wanted, vet_passed))
+    with ExitStack() as stack:
+        stack.callback(serving.cancel)
+        opens = f"open({str(link)!r}).close()"
+        assert await python(f"import ctypes; ctypes.CDLL({CXX!r})") in vetted
+        is_wanted = False
+        await python(f"try:\n while True: {opens}\nexcept FileNotFoundError: pass")
+        is_wanted = True
+        await asyncio.wait_for(searched.wait(), 300)
+        await asyncio.to_thread(eventually, link.exists)

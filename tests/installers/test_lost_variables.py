@@ -1,10 +1,16 @@
 """Installers that have lost keel's variables, which `keel run` notices among its descendants."""
 
+import os
 import shutil
+import signal
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from keelmirror.agent import control
+from tests.support.cluster import eventually
 from tests.support.nodes import Js
 from tests.support.packages import wheel
 from tests.support.paths import REASON
@@ -131,3 +137,28 @@ def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
     if parent != "waits":
         command = [*parent.split(), f"{line}; echo $?"]
     assert trial.run(*command).stdout.splitlines()[-1] == "0" and py.has("good")
+
+
+def test_no_installer_stays_stopped_when_the_launchers_group_is_killed(trial):
+    """The agent is paused, so the installer is held for as long as the test needs."""
+    trial.start_agent()
+    agent = control.find(trial.home).pid
+    (pip := trial.folder / "pip").write_text("import sys; sys.stdin.read()")
+    inner = f"echo $$; read go; env -i {sys.executable} {pip}; echo went on"
+    command = [*trial.cluster.program, "run", "--", "sh", "-c", 'setsid sh -c "$0"; :', inner]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=trial.env, start_new_session=True, **pipes) as running:
+        shell = int(running.stdout.readline())
+
+        def is_held():
+            children = Path(f"/proc/{shell}/task/{shell}/children").read_text().split()
+            return any(") T " in Path(f"/proc/{it}/stat").read_text() for it in children)
+
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            print(file=running.stdin, flush=True)
+            eventually(is_held)
+            os.killpg(running.pid, signal.SIGKILL)
+        finally:
+            os.kill(agent, signal.SIGCONT)
+        assert running.communicate(timeout=120)[0] == "went on\n"

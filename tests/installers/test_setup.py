@@ -53,7 +53,13 @@ def test_it_shows_its_change_and_undoes_it_to_the_byte(trial, before):
 
 
 @pytest.mark.parametrize(
-    "returning", ["case $- in\n    *i*) ;;\n      *) return;;\nesac", '[ -z "$PS1" ] && return']
+    "returning",
+    [
+        "case $- in\n    *i*) ;;\n      *) return;;\nesac",
+        'case "$-" in *i*) ;; *) return ;; esac',
+        '[ -z "$PS1" ] && return',
+        "if [[ $- != *i* ]] ; then\n\t# Nothing more for a script.\n\treturn\nfi",
+    ],
 )
 def test_a_shell_that_leaves_its_bashrc_early_is_protected(trial, returning):
     (file := trial.user / ".bashrc").write_text(before := f"a=1\n{returning}\nb=2\n")

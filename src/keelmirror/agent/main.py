@@ -27,7 +27,7 @@ from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.installer import AT_START, CHECKPOINT, AgentAccess
-from keelmirror.run.checkpoint import Checkpoint, in_library_path
+from keelmirror.run.checkpoint import Checkpoint, LibraryCheckpoint
 from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.launcher import NAMESPACES
@@ -70,7 +70,7 @@ async def serve(
         checkpoint = Checkpoint(folder.run / "checkpoint", public.read_bytes())
         bundle = Checkpoint(folder.run / "checkpoint-bundle", public.read_bytes())
         leased = bundle.folder and bundle.folder / CHECKPOINT
-        start = in_library_path(folder.run / AT_START)
+        start = LibraryCheckpoint(folder.run / AT_START)
         wants = Checkpoint(folder.run / "checkpoint-list", _NOT_VETTED, replaces=True)
         listed = wants.folder and wants.folder / CHECKPOINT
         leases = checkpoint.folder, leased, start.folder, listed
@@ -90,7 +90,9 @@ async def serve(
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
                 wants.serve(talks.paused_at_list),
-                start.serve(talks.paused_at_start, talks.any_to_vet_at_start),
+                start.serve_starts(
+                    talks.paused_at_start, talks.any_to_vet_at_start, talks.passed_start
+                ),
             ]
             tasks = list(map(group.create_task, jobs))
             # Once its home is erased nobody can find or stop it, and it would only hold the port.

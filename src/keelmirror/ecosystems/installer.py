@@ -33,6 +33,16 @@ CHECKPOINT = "keel-ca.pem"  # the one file in `AgentAccess.checkpoint`
 AT_START = "checkpoint-start"  # the name of `AgentAccess.at_start`
 VETTED = "/run/caches/"  # in the path of each vetted cache, whatever KEEL_HOME is
 EVICTED = "evicted"  # a file in each ecosystem's cache from which something was ever taken out
+# bash exports its own options in place of those that it was given, and lets nobody assign them.
+# So `env` puts those back, before each program that the script hands over to.
+_BASH = """/bin/bash -p
+keel_env=()
+while IFS= read -rd '' keel_it; do
+  case $keel_it in SHELLOPTS=*|BASHOPTS=*)
+    keel_env=("${keel_env[@]:-/usr/bin/env}" "$keel_it")
+  esac
+done </proc/self/environ
+"""
 
 
 class Invocation(NamedTuple):
@@ -372,8 +382,10 @@ def script(path: Path, env: Mapping[str, str], body: str) -> Path:
     names = [name for name in ("KEEL_HOME", "KEEL_CONFIG", "KEEL_PYTHON") if name in env]
     lines = (f'[ -n "${name}" ] || export {name}={shlex.quote(env[name])}\n' for name in names)
     # dash drops variables such as npm_config_@scope:registry. With -p, bash reads no BASH_ENV.
-    shell = "/bin/bash -p" if os.access("/bin/bash", os.X_OK) else "/bin/sh"
-    return generate(path, f"#!{shell}\n{''.join(lines)}{body}\n")
+    shell = "/bin/sh\n"
+    if os.access("/bin/bash", os.X_OK):
+        shell, body = _BASH, re.sub(r"\bexec ", 'exec "${keel_env[@]}" ', body)
+    return generate(path, f"#!{shell}{''.join(lines)}{body}\n")
 
 
 def in_front(folder: Path, search_path: str) -> str:

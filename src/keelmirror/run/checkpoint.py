@@ -13,7 +13,7 @@ import platform
 import signal
 import struct
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
@@ -26,8 +26,10 @@ _SPARES = 3
 _BREAK_SECONDS = 45  # after which the kernel ends a lease that somebody waits for
 # The portable builds of Node and Bun load it. Where it is part of the C library, little else does.
 _LIBRARY = "libdl.so.2"
-_CXX = "libstdc++.so.6"
-_OF_DISTRIBUTIONS = "libuv.so.1", _CXX  # which their builds of Node, and of Java and rustc, load
+CXX = "libstdc++.so.6"
+_OF_DISTRIBUTIONS = "libuv.so.1", CXX  # which their builds of Node, and of Java and rustc, load
+_UNGUARDED_SECONDS = 0.1  # far less than Java takes to reach a package
+_CROWD = 8  # needless waits in close succession
 # The header of a 32-bit library for no processor. A loader passes over it, as over any other's.
 _FOREIGN_LIBRARY = b"\x7fELF\1\1\1".ljust(16, b"\0") + struct.pack("<HHI16xHH8x", 3, 0, 1, 52, 32)
 _EVENTS: WeakSet[asyncio.Event] = WeakSet()  # of all checkpoints, since they share one signal
@@ -90,7 +92,9 @@ class Checkpoint:
         return lease
 
     async def serve(
-        self, vet: Callable[[int], Awaitable[bytes]], any_to_vet: Callable[[], bool] | None = None
+        self,
+        vet: Callable[[int], Awaitable[bytes]],
+        any_to_vet: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         """Until cancelled, let each process that waits go on once `vet` has seen its id. It then
         also reads what `vet` gives for it, and for no other.
@@ -102,7 +106,7 @@ class Checkpoint:
             answers: dict[int, bytes] = {}
             written = None
             try:
-                if any_to_vet and not await asyncio.to_thread(any_to_vet):
+                if any_to_vet and not await any_to_vet():
                     return
                 # Whoever found the file just before it was replaced may begin to wait only later.
                 while waiting := await _waiting_for(lease):
@@ -138,18 +142,52 @@ class Checkpoint:
                 os.close(self._lease)
 
 
-def in_library_path(folder: Path) -> Checkpoint:
+class LibraryCheckpoint(Checkpoint):
     """For LD_LIBRARY_PATH. The dynamic loader waits there, and then takes the system's library."""
-    for name in (_LIBRARY, _CXX):
-        with suppress(OSError):
-            ctypes.CDLL(name)  # or a later import could leave the agent waiting for itself
-    checkpoint = Checkpoint(folder, _FOREIGN_LIBRARY.ljust(1024, b"\0"), _LIBRARY)
-    for link in map(folder.joinpath, _OF_DISTRIBUTIONS):
-        link.unlink(missing_ok=True)
-        if platform.libc_ver()[0] == "glibc":  # musl would fail on it, and never wants the other
+
+    def __init__(self, folder: Path) -> None:
+        for name in (_LIBRARY, CXX):
             with suppress(OSError):
-                link.symlink_to(_LIBRARY)
-    return checkpoint
+                ctypes.CDLL(name)  # or a later import could leave the agent waiting for itself
+        super().__init__(folder, _FOREIGN_LIBRARY.ljust(1024, b"\0"), _LIBRARY)
+        for link in map(folder.joinpath, _OF_DISTRIBUTIONS):
+            link.unlink(missing_ok=True)
+            if platform.libc_ver()[0] == "glibc":  # musl would fail on it, and wants no other
+                with suppress(OSError):
+                    link.symlink_to(_LIBRARY)
+
+    async def serve_starts(
+        self,
+        vet: Callable[[int], Awaitable[bytes]],
+        any_to_vet: Callable[[], bool],
+        vet_passed: Callable[[], Coroutine[None, None, None]],
+    ) -> None:
+        """As `serve`. Each wait costs a search through all processes, so while programs crowd in,
+        those in C++ are let past for a moment at a time. `vet_passed` follows each such moment.
+        """
+        needless, last, crowded = 0, 0.0, asyncio.Event()
+
+        async def search() -> bool:
+            nonlocal needless, last
+            follows = time.monotonic() - last < _UNGUARDED_SECONDS
+            found = await asyncio.to_thread(any_to_vet)
+            needless, last = needless + 1 if follows and not found else 0, time.monotonic()
+            if needless >= _CROWD:
+                crowded.set()
+            return found
+
+        link, aside = self._folder / CXX, self._folder / "aside"
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.serve(vet, search))
+            while await crowded.wait():
+                with suppress(OSError):  # there is no such link
+                    link.replace(aside)
+                await asyncio.sleep(_UNGUARDED_SECONDS)
+                with suppress(OSError):
+                    aside.replace(link)
+                    group.create_task(vet_passed())
+                last = time.monotonic()
+                crowded.clear()
 
 
 def _open_again(pid: int) -> bool:

@@ -37,6 +37,7 @@ from keelmirror.ecosystems.targets import parse_target
 from keelmirror.ecosystems.toolchain import HookQuestion
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
 from keelmirror.run import environment, launcher
+from keelmirror.run.checkpoint import CXX
 from keelmirror.run.commands import Command, tell
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, TOOLCHAINS, WATCHED, installer_named
@@ -88,6 +89,7 @@ class Conversations:
         self._leftovers = Leftovers()
         self._last_config: Path | None = None
         self._vetted_at_start: list[Process] = []
+        self._starting: dict[int, asyncio.Task[None]] = {}
 
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Answer one request, and then the exit code of its command."""
@@ -241,12 +243,33 @@ class Conversations:
 
     async def paused_at_start(self, pid: int, leased: bool = True) -> bytes:
         """As `paused`, for a program that the dynamic loader is still putting together."""
-        with suppress(OSError):
-            if self._is_to_vet_at_start(pid, leased):
-                await self._vet_paused(pid)
-                vetted = (*self._vetted_at_start, Process(pid))
-                self._vetted_at_start = [it for it in vetted if it.alive]
+
+        async def vet() -> None:
+            with suppress(OSError):
+                if self._is_to_vet_at_start(pid, leased):
+                    await self._vet_paused(pid)
+                    vetted = (*self._vetted_at_start, Process(pid))
+                    self._vetted_at_start = [it for it in vetted if it.alive]
+
+        # One that waits at a second library may be found by `passed_start` too.
+        if not (vetting := self._starting.get(pid)):
+            vetting = self._starting[pid] = asyncio.create_task(vet())
+            vetting.add_done_callback(lambda _: self._starting.pop(pid))
+        await vetting
         return b""
+
+    async def passed_start(self) -> None:
+        """Vet, as they run, those that have loaded C++'s library while it made nobody wait."""
+
+        def has_passed(pid: int) -> bool:
+            with suppress(OSError):
+                maps = Path(f"/proc/{pid}/maps")
+                return self._is_to_vet_at_start(pid) and CXX.encode() in maps.read_bytes()
+            return False
+
+        with suppress(OSError):  # out of descriptors
+            passed = await asyncio.to_thread(list, filter(has_passed, running(_STARTED_AS)))
+            await asyncio.gather(*map(self.paused_at_start, passed))
 
     async def paused_at_bundle(self, pid: int) -> bytes:
         """As `paused`, for any program that takes the leased file for all that it trusts."""

@@ -47,7 +47,8 @@ class DescendantWatcher:
         self._pid = os.fork()
         if not self._pid:
             try:
-                signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - {signal.SIGTSTP})
+                signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+                os.setpgid(0, 0)  # to let its installers go on if the launcher's group is killed
                 for opened in set(map(int, os.listdir("/proc/self/fd"))) - {ended, *loads}:
                     os.closerange(opened, opened + 1)
                 self._watch(ended, loads)

@@ -30,7 +30,8 @@ _OURS = re.compile(
 )
 # Debian's .bashrc and others end here in a shell that is not interactive, such as ssh's.
 _RETURNS = re.compile(
-    r"^(case \$- in\s+\*i\*\)\s*;;\s+\*\)\s*return\b|[^#\s].*(\$-|\$\{?PS1).*(&&|\|\|)\s*return\b)",
+    r"^((case|if)\b.*(\$\{?-|\$\{?PS1)(.*\n(?!fi\b|esac\b)){0,8}?[^#\n]*\breturn\b"
+    r"|[^#\s].*(\$-|\$\{?PS1).*(&&|\|\|)\s*return\b)",
     re.M,
 )
 _EARLY = "  # keel setup, for a shell that returns below\n"
