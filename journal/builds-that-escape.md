@@ -164,7 +164,8 @@ Of each wait, 7 ms of processor time went on the search through `/proc`. Asking 
 - `$ORIGIN` in `LD_LIBRARY_PATH` could pick out Java's folder. It was not built: scripts `eval` that variable, and a Java that is installed later would be missed.
 - Chosen: after eight needless waits in close succession, the link is moved aside for 0.1 s. Then it is put back, and the agent vets those that have
   passed, as they run. That is a race, but only in such a crowd, and Java takes far longer to reach a package. Beside an endless loop of C++ programs, a
-  Gradle on Debian's Java with its own variables and home was refused 6 times of 6. A rustc that ends within that moment is not seen.
+  Gradle on Debian's Java with its own variables and home was refused 6 times of 6. That proved little, since it was also refused without the closing search.
+  A Java with Gradle's mark that only sleeps for 1 s was ended 15 times of 15 with that search, and never without it. A rustc that ends within that moment is not seen.
 
 **A Go with its own `GOPRIVATE`** was led to the agent only if its command line named a private module, or it had a project. But a public
 module can require a private one. Any such Go that chooses versions is now led there. With its own `GONOPROXY`, which the checkpoint cannot
