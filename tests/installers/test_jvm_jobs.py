@@ -61,6 +61,41 @@ def test_jobs_with_a_repository_each_do_not_share_what_they_install(trial, named
     assert "lib:jar:1-SNAPSHOT" in mvn("first", "-B compiler:compile", code=1).output
 
 
+def settings_with(trial, repository):
+    usual = (trial.user / ".m2/settings.xml").read_text()
+    return usual.replace("<settings>", f"<settings><localRepository>{repository}</localRepository>")
+
+
+def test_jobs_whose_settings_name_a_repository_each_do_not_share_what_they_install(trial):
+    first, second = (
+        write(trial.dist / f"{it}.xml", settings_with(trial, trial.dist / it)) for it in "ab"
+    )
+    trial.run("mvn", "-s", first, *installing(trial, "own").split())
+    maven.maven_project(trial.project, needing("lib:1-SNAPSHOT"))
+    trial.run("mvn", "-s", first, "-B", "compiler:compile")
+    for other in (["-s", second], []):
+        result = trial.run("mvn", *other, "-B", "compiler:compile", code=1)
+        assert "lib:jar:1-SNAPSHOT" in result.output
+    result = trial.run("sh", "-c", f"{MVN} -s {second} -B validate", code=3)
+    assert "localRepository" in result.stderr
+
+
+def test_maven_and_gradle_follow_the_repository_in_the_users_settings(trial):
+    """Also where the script writes them. A job for which they name another does not share it."""
+    text = settings_with(trial, f"{trial.dist}/${{env.JOB}}")
+    writing = f"cp {write(trial.dist / 'own.xml', text)} {trial.user}/.m2/settings.xml"
+    maven.gradle_project(gradle := trial.dist / "g", [f"'{GROUP}:lib:1-SNAPSHOT'"], "mavenLocal()")
+    maven.maven_project(user := trial.dist / "m", needing("lib:1-SNAPSHOT"))
+    compiling = f"{MVN} -f {user} -B compiler:compile"
+    for job in ("first", "second"):
+        trial.env["JOB"] = job
+        if job == "second":
+            assert "lib:jar:1-SNAPSHOT" in trial.run("sh", "-c", compiling, code=1).output
+        script = f"{writing}; mvn {installing(trial, job)}; {compiling}; cd {gradle}; gradle gather"
+        trial.run("sh", "-ec", script)
+        assert f"lib/{job}.class".encode() in (gradle / "out/lib-1-SNAPSHOT.jar").read_bytes()
+
+
 def test_a_jobs_repository_has_what_gradle_published_until_it_is_emptied(trial):
     for name in ("MAVEN_OPTS", "GRADLE_OPTS"):
         trial.env[name] += f" -Dmaven.repo.local={(named := trial.dist / 'job')}"

@@ -99,7 +99,9 @@ class Gradle(jvm.JvmInstaller):
         if call.paused:  # its script may have written settings since
             self.furnish(cache)
         if not call.cleared:
-            local_repositories.begin(cache, _own_repository({**call.env, "PWD": str(call.cwd)}))
+            local_repositories.begin(
+                cache, _own_repository({**call.env, "PWD": str(call.cwd)}, claiming=True)
+            )
         env = {} if call.paused else _settings(call.env, access, cache, own)
         env["SSL_CERT_DIR"] = call.env.get("SSL_CERT_DIR")
         # Nothing counts before this home, and no other script runs before this one.
@@ -141,8 +143,8 @@ def _own_home(env: Mapping[str, str]) -> Path:
     return Path(env.get("PWD", "/"), own) if own else jvm.user_home(env, *options) / ".gradle"
 
 
-def _own_repository(env: Mapping[str, str]) -> Path | None:
-    return jvm.own_repository(env, "JAVA_OPTS", "GRADLE_OPTS")
+def _own_repository(env: Mapping[str, str], claiming: bool = False) -> Path | None:
+    return jvm.own_repository(env, "JAVA_OPTS", "GRADLE_OPTS", claiming=claiming)
 
 
 def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Path) -> Changes:

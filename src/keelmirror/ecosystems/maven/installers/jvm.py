@@ -115,14 +115,41 @@ def past_the_shim(installer: str, setting: str) -> Refused:
     return unsafe(f"this {installer}", why, "put `keel run --` in front of it")
 
 
-def own_repository(env: Mapping[str, str], *variables: str, stated: str = "") -> Path | None:
-    """The local repository that the user has `stated` or has in these, unless it is the usual."""
+def own_repository(
+    env: Mapping[str, str], *variables: str, stated: str = "", claiming: bool = False
+) -> Path | None:
+    """The local repository that the user has `stated`, or has in these or else in
+    ~/.m2/settings.xml, unless it is the usual.
+    """
+    home = user_home(env, _own_options(env, variables))
+    named = stated or repository_option(env, *variables)
+    text = named or _in_users_settings(env, home)
+    if not text or (path := Path(env.get("PWD", "/"), text)) == home / ".m2/repository":
+        return None
+    is_usual = not named and local_repositories.is_usual(Path(env[CACHE]), path, claiming)
+    return None if is_usual else path
+
+
+def repository_option(env: Mapping[str, str], *variables: str) -> str:
+    found = re.findall(rf"-D{local_repositories.PROPERTY}={_VALUE}", _own_options(env, variables))
+    return "".join(found[-1] if found else ())
+
+
+def _own_options(env: Mapping[str, str], variables: Sequence[str]) -> str:
     names = "JAVA_TOOL_OPTIONS", *variables, LAST_OPTIONS
-    options = " ".join(with_options(env.get(it, ""), []) for it in names)
-    found = re.findall(rf"-D{local_repositories.PROPERTY}={_VALUE}", options)
-    named = stated or "".join(found[-1] if found else ())
-    path = Path(env.get("PWD", "/"), named)
-    return path if named and path != user_home(env, options) / ".m2/repository" else None
+    return " ".join(with_options(env.get(it, ""), []) for it in names)
+
+
+def _in_users_settings(env: Mapping[str, str], home: Path) -> str:
+    """Empty if only a build can tell."""
+    with suppress(OSError, ValueError, Unreadable, KeyError):
+        if b"localRepository" in (content := read_bytes(home / ".m2/settings.xml")):
+            from keelmirror.ecosystems.documents import parse_xml
+
+            known = {f"env.{name}": value for name, value in env.items()} | {"user.home": str(home)}
+            text = parse_xml(content).findtext("localRepository", "").strip()
+            return re.sub(r"\$\{(.*?)\}", lambda it: known[it[1]], text)
+    return ""
 
 
 def properties(env: Mapping[str, str], access: AgentAccess, repository: Path) -> dict[str, str]:

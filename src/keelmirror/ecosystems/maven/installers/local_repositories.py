@@ -14,6 +14,7 @@ PROPERTY = "maven.repo.local"
 USUAL = "repository"
 _OWNER = ".keel-owner"  # a file with the path of the folder that was named
 _IN_USE = "kept-by-keel"  # a file in the named folder. With a dot, `rm -r *` would leave it
+_USUAL_FOR = ".keel-usual-for"  # a file in the usual one, with the folder that it stands for
 
 
 def all_in(cache: Path) -> list[Path]:
@@ -30,6 +31,21 @@ def in_place_of(cache: Path, named: Path | None) -> Path:
     if is_vetted(cache, named):  # as a plug-in passes it on
         return cache / named.name
     return cache / f"{USUAL}-{sha256(bytes(named.resolve())).hexdigest()[:16]}"
+
+
+def is_usual(cache: Path, folder: Path, claiming: bool) -> bool:
+    """The first folder that a machine's own settings name has the usual repository, which every
+    Maven and Gradle finds, also where a script has only just written those settings.
+    """
+    claim, name = cache / USUAL / _USUAL_FOR, bytes(folder.resolve())
+    if claiming:
+        with suppress(OSError):
+            claim.parent.mkdir(exist_ok=True)
+            with claim.open("xb") as file:
+                file.write(name)
+    with suppress(OSError):
+        return claim.read_bytes() in (name, b"")
+    return True
 
 
 def begin(cache: Path, named: Path | None) -> None:

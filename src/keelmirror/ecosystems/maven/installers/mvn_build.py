@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
@@ -79,10 +80,17 @@ class Build:
     @cached_property
     def settings(self) -> dict[tuple[str, str], Element]:
         """The user's and the installation's, by the option that names each."""
-        installed = self.given.get("maven.home") or self._call.program.resolve().parent.parent
-        usual, found = (self._home / ".m2/settings.xml", Path(installed, "conf/settings.xml")), {}
+        return self._settings_named_by(self._words)
+
+    @cached_property
+    def _installation(self) -> Path:
+        return Path(self.given.get("maven.home") or self._call.program.resolve().parent.parent)
+
+    def _settings_named_by(self, words: list[str]) -> dict[tuple[str, str], Element]:
+        usual = self._home / ".m2/settings.xml", self._installation / "conf/settings.xml"
+        found = {}
         for option, default in zip(_SETTINGS, usual, strict=True):
-            named = Model([_EMPTY], self.given).expand(jvm.take_option(self._words, *option)[0])
+            named = Model([_EMPTY], self.given).expand(jvm.take_option(words, *option)[0])
             if named and not (self._call.cwd / named).exists():
                 raise Unreadable(
                     Path(named), "Maven is to read it as its settings, and it is not there"
@@ -144,13 +152,35 @@ class Build:
         """The vetted one that stands for the user's. A paused call has one already."""
         call, name = self._call, local_repositories.PROPERTY
         stated = Model([_EMPTY], self.given).expand(self.defined.get(name, ""))
-        named = jvm.own_repository({**call.env, "PWD": str(call.cwd)}, "MAVEN_OPTS", stated=stated)
+        env = {**call.env, "PWD": str(call.cwd)}
+        stated = stated or jvm.repository_option(env, "MAVEN_OPTS")
+        text = stated or self._own_in_settings(cache)
+        named = jvm.own_repository(env, "MAVEN_OPTS", stated=text) if text else None
         repository = local_repositories.in_place_of(cache, named)
         if call.paused and (given := Path(self.given.get(name, ""))).name != repository.name:
+            if named and not stated:  # it would share what it installs with other jobs
+                raise jvm.past_the_shim("Maven", "localRepository in its settings")
             return cache / given.name if local_repositories.is_vetted(cache, given) else repository
         if not call.cleared:
             local_repositories.begin(cache, named)
         return repository
+
+    def _own_in_settings(self, cache: Path) -> str:
+        """Their `localRepository`, unless the usual repository stands for that."""
+        model = Model([_EMPTY], {"maven.home": str(self._installation)} | self.given)
+
+        def named_in(settings: Mapping[tuple[str, str], Element]) -> str:
+            found = (it.findtext("localRepository", "").strip() for it in settings.values())
+            return model.expand(next(filter(None, found), ""))
+
+        named, folder = named_in(self.settings), self._call.cwd
+        if not named or folder / named == self._home / ".m2/repository":
+            return ""
+        with suppress(Unreadable):  # a file that this build does not read
+            is_machines = named == named_in(self._settings_named_by([]))
+            if is_machines and local_repositories.is_usual(cache, folder / named, claiming=True):
+                return ""
+        return named
 
     def keeps_its_repository(self) -> bool:
         """The dependency plug-in can empty the local one, or copy through another."""
