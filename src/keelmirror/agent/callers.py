@@ -48,6 +48,16 @@ class Process:
         return False
 
     @property
+    def identity(self) -> str:
+        """Unlike its id, no later process has it."""
+        return f"{self.pid}-{int(self._started)}"
+
+    @property
+    def age(self) -> float:
+        started = int(self._started) / os.sysconf("SC_CLK_TCK")
+        return time.clock_gettime(time.CLOCK_BOOTTIME) - started
+
+    @property
     def user(self) -> int:
         """The real one, which a program such as sudo does not change by starting."""
         return int((self._folder / "status").read_bytes().partition(b"\nUid:")[2].split()[0])

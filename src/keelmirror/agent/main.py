@@ -87,6 +87,7 @@ async def serve(
                 give_back_memory(),
                 _serve_installs(folder, services),
                 guard.watch(lambda: services.current),
+                talks.shells.watch(),
                 checkpoint.serve(talks.paused),
                 bundle.serve(talks.paused_at_bundle),
                 wants.serve(talks.paused_at_list),

@@ -42,6 +42,7 @@ from keelmirror.run.commands import Command, tell
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, TOOLCHAINS, WATCHED, installer_named
 from keelmirror.run.leftovers import Leftovers, require_clear
+from keelmirror.run.shells import Shells
 from keelmirror.run.vetting import OFFLINE, CommandVetter
 
 _MAX_MESSAGE = 32 << 20
@@ -86,7 +87,9 @@ class Conversations:
         """
         self._agent, self._access, self._guard, self._service = agent, access, guard, service
         self.vetter = CommandVetter(access, guard)
+        self.shells = Shells(access.folder / "shells", self._watched())
         self._leftovers = Leftovers()
+        self._noticed: list[tuple[Process, asyncio.Task[None]]] = []
         self._last_config: Path | None = None
         self._vetted_at_start: list[Process] = []
         self._starting: dict[int, asyncio.Task[None]] = {}
@@ -113,7 +116,7 @@ class Conversations:
                 return await self._install(fields, say, lambda: _message(reader))
             if fields["how"] == "noticed":
                 with suppress(OSError):  # it has ended
-                    await self._vet_noticed(Process(fields["pid"]))
+                    await self._vet_once(Process(fields["pid"]))
                 return say({})
             request = Request(**fields)
             if not self._agent.serves(control.asked_port(request.env)):
@@ -213,17 +216,29 @@ class Conversations:
             return True
         return installer.is_hooked(process.call)
 
+    async def _vet_once(self, process: Process) -> None:
+        """Both its launcher and the watcher of shells may notice it."""
+        self._noticed = [it for it in self._noticed if it[0].alive]
+        task = next((task for it, task in self._noticed if it.pid == process.pid), None)
+        if not task:
+            self._noticed.append((process, task := self.vetter.start(self._vet_noticed(process))))
+        await task
+
     async def _vet_noticed(self, process: Process) -> None:
-        """A launcher has found it running without keel's variables, or without some of them."""
+        """A watcher has found it running without keel's variables, or without some of them."""
         commands, call, installer = self._guard.commands, process.call, process.installer
         above = [(it, it.call) for it in commands.above(process) if it.call]
-        if not (above and installer) or self._is_seen_to(process, installer):
+        env = dict(above[0][1].env) if above else self.shells.above(process)
+        if not (env and installer) or self._is_seen_to(process, installer):
             return
         if any(it.pid == os.getpid() for it in process.lineage):  # the agent is asking it something
             return
-        outer, env, cwd = above[0][0], dict(above[0][1].env), str(call.cwd)
+        cwd, age = str(call.cwd), process.age + _POLL_SECONDS  # the times of files lag
+        began, since = time.monotonic() - age, time.time() - age
+        if above:
+            began, since = above[0][0].began, above[0][0].since
         has_title = INTERPRETER.fullmatch(call.program.name) and not call.interpreter
-        command = Command(process, False, call=call, began=outer.began, since=outer.since)
+        command = Command(process, False, call=call, began=began, since=since)
         if PROXY in call.env and not installer.misses_guards(call):
             if not has_title and self._is_to_vet_at_start(process.pid, leased=False):
                 self._judge_when_ended(command, env, cwd)  # it may have been stopped too late
@@ -403,6 +418,7 @@ class Conversations:
                 pids = frozenset(it.pid for it in command.process.lineage)
                 service.withheld.refused(refusal, pids)
             raise
+        await self.shells.add(command.process, env)
         with suppress(KeelError, TimeoutError):
             async with asyncio.timeout(0 if self._guard.caches.is_open else _SETUP_PATIENCE):
                 await service.client.refresh()

@@ -1,7 +1,8 @@
 """Noticing the installers below a command that have lost keel's variables, as below `env -i`.
 
 No hook and no leased file reaches those. So an idle child of the launcher looks for them, and stops
-each until the agent has vetted it. Like the launcher, this file imports little.
+each until the agent has vetted it. A child of the agent does the same for `keel setup` shells.
+Like the launcher, this file imports little.
 """
 
 from __future__ import annotations
@@ -23,6 +24,7 @@ _LIBRARIES = ("libdl.so.2", "libuv.so.1", "libgcc_s.so.1")
 _IN_OPEN = 0x20
 _POLL_SECONDS = 0.05  # for Python's installers, which take several times as long to start
 _REST = 100  # times as long as a search took, for a command with very many processes or threads
+_SHARE, _BURST_SECONDS = 0.05, 0.5  # of a core, which watching shells may take in the long run
 _INTERPRETERS = ("node", "nodejs", "python", "pypy")
 # These take no notice when a child stops. Others, such as su and sudo, would then stop themselves.
 _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
@@ -42,7 +44,10 @@ class DescendantWatcher:
         """
         self._own_guards = own_guards
         self._names, self._guards, self._vet = names, list(map(os.fsencode, guards)), vet
-        self._root = os.getpid()
+
+    def start(self) -> None:
+        """Watch this process's descendants, from a child."""
+        root = os.getpid()
         loads, (ended, self._running) = _watch_libraries(), os.pipe()
         self._pid = os.fork()
         if not self._pid:
@@ -51,7 +56,7 @@ class DescendantWatcher:
                 os.setpgid(0, 0)  # to let its installers go on if the launcher's group is killed
                 for opened in set(map(int, os.listdir("/proc/self/fd"))) - {ended, *loads}:
                     os.closerange(opened, opened + 1)
-                self._watch(ended, loads)
+                self._watch(ended, loads, [root])
             finally:
                 os._exit(0)
         for opened in (ended, *loads):
@@ -63,15 +68,27 @@ class DescendantWatcher:
     def wait(self) -> None:
         os.waitpid(self._pid, 0)
 
-    def _watch(self, ended: int, loads: list[int]) -> None:
+    def watch_shells(self) -> None:
+        """Each line of the input has the ids of all, until it ends."""
+        loads = _watch_libraries()
+        os.dup2(2, 1)
+        self._watch(0, loads, [], _SHARE)
+
+    def _watch(self, orders: int, loads: list[int], roots: list[int], share: float = 1.0) -> None:
         seen: set[int] = set()
         vetting: list[_thread.LockType] = []
-        pause = _POLL_SECONDS
-        while ended not in (ready := select.select([ended, *loads], [], [], pause)[0]):
-            for events in ready:
-                os.read(events, 1 << 16)
+        pause, unread, spent_until = _POLL_SECONDS, b"", 0.0
+        while True:
+            # Every program on the machine loads those, and a shell may be open for weeks.
+            is_thrifty = spent_until - time.monotonic() > _BURST_SECONDS / share
+            ready = select.select([orders, *([] if is_thrifty else loads)], [], [], pause)[0]
+            read = {it: os.read(it, 1 << 16) for it in ready}
+            if read.get(orders) == b"":
+                break
+            *lines, unread = (unread + read.get(orders, b"")).split(b"\n")
+            roots = [*map(int, lines[-1].split())] if lines else roots
             began, running = time.thread_time(), set()
-            for pid in _below(self._root):
+            for pid in _below(roots):
                 running.add(pid)
                 try:
                     if pid not in seen and self._is_unguarded(pid):
@@ -80,7 +97,8 @@ class DescendantWatcher:
                 except OSError:  # it has ended, or is another user's
                     pass
             seen &= running
-            pause = max(_POLL_SECONDS, _REST * (time.thread_time() - began))
+            pause = max(_POLL_SECONDS, _REST * (took := time.thread_time() - began))
+            spent_until = max(spent_until, time.monotonic()) + took / share
         for lock in vetting:  # or one that outlives the command would stay stopped
             lock.acquire()
 
@@ -135,14 +153,16 @@ def _plain(word: str) -> str:
     return name.rstrip("0123456789")
 
 
-def _below(root: int) -> Iterator[int]:
-    pending = [root]
+def _below(roots: list[int]) -> Iterator[int]:
+    """With the roots, since a shell may become the installer by `exec`."""
+    yield from roots
+    pending = [*roots]
     for parent in pending:
         try:
             for thread in os.listdir(f"/proc/{parent}/task"):
                 children = [*map(int, _read(f"{parent}/task/{thread}/children").split())]
                 yield from children
-                pending += children
+                pending += (it for it in children if it not in roots)
         except OSError:  # it has ended
             pass
 

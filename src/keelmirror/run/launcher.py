@@ -282,13 +282,19 @@ def _warm_start(argv: list[str], env: dict[str, str]) -> WarmStarter | None:
 
 
 def _watch_descendants(watched: list[Any] | None, env: dict[str, str]) -> DescendantWatcher | None:
+    if watcher := _watcher(watched, env) if watched else None:
+        watcher.start()
+    return watcher
+
+
+def _watcher(watched: list[Any], env: dict[str, str]) -> DescendantWatcher:
     def vet(pid: int) -> None:
         if (agent := Line()).connect(env):
             agent.say({"how": "noticed", "format": FORMAT, "pid": pid})
         agent.close()
 
     path = os.path.join(os.path.dirname(__file__), "descendants.py")
-    return _load(path).DescendantWatcher(*watched, vet) if watched else None
+    return _load(path).DescendantWatcher(*watched, vet)  # type: ignore[no-any-return]
 
 
 def _load(path: str) -> Any:
@@ -418,6 +424,11 @@ def _pass_on(kind: str, question: list[str]) -> int:
 
 if __name__ == "__main__":  # a shim
     try:
+        if sys.argv[1] == "--watch":  # for the agent
+            import json
+
+            _watcher(json.loads(sys.argv[2]), dict(os.environ)).watch_shells()
+            sys.exit(0)
         if sys.argv[1].startswith("--"):  # a kind of question
             sys.exit(_pass_on(sys.argv[1][2:], sys.argv[2:]))
         sys.exit(run(sys.argv[1:], "shim", _start_from_here))
