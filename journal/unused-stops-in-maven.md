@@ -71,8 +71,12 @@ A lead proved true: a 401 for such an absent jar gave its POM a 503. It now coun
   repository, which is erased once the folder has gone. It starts empty if the folder lacks keel's file: at first only a missing folder counted,
   which overlooked `rm -r; mkdir`. A Maven that a script starts by its path, after naming a
   folder below `keel run`, still has the shared one: its options are past changing.
-- Open: `localRepository` in a job's settings selects no repository, so such jobs still share one. A Maven by its path and Gradle's `mavenLocal()` could not follow it,
-  and would miss what the shim's Maven installs. Gradle's argument `-Dmaven.repo.local` means the real folder, so it does not find what Maven has installed there.
+- **`localRepository` in settings** selects a vetted repository as the option does. Honouring it in the shim alone would have split that Maven from one by its path and
+  from Gradle's `mavenLocal()`, so the baseline reads `~/.m2/settings.xml` too. That would still refuse the common script that writes this file and then runs `./mvnw`.
+  So the first folder that a machine's own settings name keeps the usual repository, which a file there records. Any other, as with `-s` or `${env.JOB}`, has its own,
+  and a Maven by its path whose options name a different one is refused. What is left: that first folder shares with builds that name none, and emptying it
+  is not noticed. A Gradle by its path, or a Maven by its path that is due the usual one, follows the settings as they were when its `keel run` began.
+- Open: Gradle's argument `-Dmaven.repo.local` means the real folder, so it does not find what Maven has installed there.
 - **Gradle's home** is now one for each user's home even while that is empty, and is linked again when Gradle is paused. Linking into the common home would
   have shown one job's secrets to the next.
 - **Cargo's settings.** A link to a `config.toml` that is not there yet would make a Cargo by its path read its lists twice. So a file that a script has

@@ -45,9 +45,35 @@ The tests do not rest on that race: their installer waits in the loader, for a l
 - pnpm's plan rewrites the name of the store in `node_modules`, which broke the next install of one that keeps its own. A paused pnpm 10 with `--store-dir` had that fault already.
 - npm's title has lost its options. One that is noticed that late is judged only afterwards, or `npm ci --omit=dev` could be refused by chance.
 
+## The shells of `keel setup`
+
+Such a shell has no launcher above it, and nothing watched it.
+
+| Option | Verdict |
+|---|---|
+| A watcher below each shell | Not built. It would show in `wait` or hold a session's descriptors, and each takes one of a user's 128 inotify instances |
+| A thread of the agent | Not built, since the agent may be busy for longer than uv runs |
+| **One child of the agent, for all shells** | Chosen. It starts with the first and ends with the last. Idle, it took 11 MB and 1.3% of a core, on a machine at load 65 whose programs kept waking it |
+
+The shell is the ancestor that reads the output of `keel setup --env`. The parent would not do: that is the subshell of `$(...)`, or any program that only
+wants the text. A file for each shell tells the next agent. A shell is open for weeks, so past 5% of a core the watcher only polls.
+
+With a revoked wheel, below `env -i` in an interactive bash on a terminal, at that load:
+
+| What was typed | Result |
+|---|---|
+| A script that starts uv with the file | Ended before it installed, 10 of 10 |
+| pip with the file | Ended, 3 of 3 |
+| uv with the file | Ended in 5 of 10. Once it gave 0 and the package was taken out. **4 times it gave 0 and the package stayed** |
+| uv, which resolves it as a dependency | Taken out afterwards, **with exit 0**, 3 of 3 |
+
+So **run-setup-shell-misses-cleared-environment stays open**, for the last two rows. A shell with job control would go on without a job that is stopped, so that uv is
+vetted as it runs, and may be gone first. And only a launcher can change the exit code of what has ended. Two ways on were not built: stopping the shell together with
+its job, which `su` or `sudo` above it would act on, and ending every cleared installer in such a shell, which refuses valid work.
+
 ## What it does not cover
 
-- A `keel setup` shell has no launcher above it, so **run-setup-shell-misses-cleared-environment stays open**. Another user's process cannot be read, and a daemon has left the tree.
+- Another user's process cannot be read, and a daemon has left the tree.
 - What a cleared installer resolves by itself has been on the disk, and its scripts have run, before it is taken out.
 - **run-library-path-hides-script-default and run-pythonpath-hides-projects-default stay open.** A default applies only to an empty variable, so the hooks
   would have to go, and with them the only guards that make a process wait and the only ones in a `keel setup` shell. `LD_PRELOAD` would pause every program, and has defaults too.

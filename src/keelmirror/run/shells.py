@@ -68,7 +68,7 @@ class Shells:
 
     async def _update(self) -> None:
         async with self._changing:
-            for name in [name for name, it in self._open.items() if not it[0].alive]:
+            for name in [name for name, it in self._open.items() if _has_ended(it[0])]:
                 del self._open[name]
                 with suppress(OSError):
                     (self._folder / name).unlink()
@@ -78,7 +78,7 @@ class Shells:
             if pids != self._told:
                 try:
                     await self._tell(pids)
-                except OSError as error:  # it is tried again
+                except (OSError, RuntimeError) as error:  # out of descriptors or threads, for now
                     logging.warning("watching the shells failed: %s", error)
 
     async def _tell(self, pids: list[int]) -> None:
@@ -106,7 +106,15 @@ class Shells:
         watcher, self._watcher, self._told = self._watcher, None, []
         if watcher and watcher.stdin:
             watcher.stdin.close()
-            threading.Thread(target=watcher.wait, daemon=True).start()
+            with suppress(RuntimeError):  # out of threads
+                threading.Thread(target=watcher.wait, daemon=True).start()
+
+
+def _has_ended(shell: Process) -> bool:
+    try:
+        return Process(shell.pid).identity != shell.identity or not shell.alive
+    except OSError as error:  # an agent that is out of descriptors must not forget it
+        return isinstance(error, FileNotFoundError | ProcessLookupError)
 
 
 def _reader(setup: Process) -> Process | None:
