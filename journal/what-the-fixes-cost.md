@@ -16,7 +16,17 @@ machine with 32 cores of AMD EPYC, the two versions taking turns. Every run is g
 | pnpm alone | | 1.63, 1.76, 1.80 | | 0.63, 0.74, 0.85 |
 | uv alone | | 2.41, 2.19, 2.56 | | 0.34, 0.36, 0.43 |
 
-A warm install takes between four and five times as long as it did, and is no longer quicker than pnpm's or uv's. We did not measure which fix costs what. Two
+The same without `--wrapped`, against npm and Bun, at `88213e6`. Our time limit left only one run with scripts:
+
+| | Cold, 0.3.0 | Cold, new | Warm, 0.3.0 | Warm, new |
+|---|---|---|---|---|
+| `keel install`, beside npm | 1.67, 1.36, 1.25 | 1.91, 2.24, 1.86 | 0.17, 0.13, 0.13 | 1.17, 1.01, 1.03 |
+| The same lockfile, beside Bun | 2.02, 1.47, 1.22 | 2.55, 2.27, 1.88 | 0.17, 0.15, 0.15 | 1.24, 1.12, 0.99 |
+| The same with scripts | 5.68 | 6.70 | 4.20 | 5.32 |
+| npm alone | | 16.9, 16.8, 16.2 | | 15.1, 12.5, 11.9 |
+| Bun alone | | 1.11, 0.88, 0.81 | | 0.24, 0.20, 0.22 |
+
+A warm install takes four to eight times as long as it did, and is no longer quicker than pnpm's, uv's or Bun's. We did not measure which fix costs what. Two
 touch every file: each [gets the time of the install, and has its state noted](what-may-stay-in-a-tree.md#costs) so that the next run can tell what has changed.
 
 ## A mirror's CPU
