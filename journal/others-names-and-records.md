@@ -48,3 +48,16 @@ those of other ecosystems, are not covered.
 
 Cargo's normal form is in the catalog's keys, so `-` and `_` are joined only in the comparison. A prefix
 is checked where it is given. A saved one that is bad gives a warning, since a node must start after an upgrade.
+
+## A person's hold and a copy that names the held release
+
+An independent check of the promises flagged one refusal against P5. A person had held a release, and upstream listed the same tarball under a second
+name. The checker expects that copy to install, since only revocations and advisories follow bytes. We refuse it, because its `package.json` names the
+held release, and intake notes that as a bundle.
+
+- **Following only revocations and advisories** would need a new kind of bundle in the catalog, which 0.3.0 cannot read. It would not make the install work
+  either: the installed folder says that it is the held release, so `keel run` would take it out again, and `keel check` would report it.
+- **Dropping the note** brings back [the leak](bugs/stop-by-name-spares-same-bytes.md), in which a copy of named malware installs.
+
+We kept the refusal. The manual of 0.3.0 already said that an archive counts as the release that it names, and a hold can be ended. So this flag
+recurs in any run of that checker which holds such a release.
