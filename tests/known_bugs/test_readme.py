@@ -12,5 +12,11 @@ def known_issues():
     return re.findall(r"^- `([a-z0-9-]+)`: \S", section.partition("\n## ")[0], re.MULTILINE)
 
 
+def marked():
+    """From the source, since `make test` leaves those tests out."""
+    source = "".join(path.read_text() for path in HERE.glob("test_*.py"))
+    return set(re.findall(r'^@pytest\.mark\.known_bug\("(.+)"\)$', source, re.MULTILINE))
+
+
 def test_each_known_issue_has_an_expected_failure_and_each_of_those_a_line():
-    assert sorted(known_issues()) == sorted(path.stem for path in HERE.glob("scripts/*.py"))
+    assert sorted(known_issues()) == sorted(marked())

@@ -1,0 +1,111 @@
+"""Open bugs of Maven and Gradle."""
+
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.maven.conftest import name, site
+from tests.maven.test_pages import upstream_deploys
+from tests.support import maven
+from tests.support.cluster import eventually
+from tests.support.known_bugs import expect_fixed
+from tests.support.maven import GROUP, Repository, needing, taking_from, write
+from tests.support.paths import Trial
+from tests.support.pythons import sha256
+from tests.support.upstream import advisory
+
+__all__ = ["name", "site"]
+
+
+@pytest.fixture
+def central(tmp_path):
+    with Repository(tmp_path / "central").with_plugins().served() as repository:
+        yield repository
+
+
+@pytest.fixture
+def team(tmp_path):
+    with Repository(tmp_path / "team").served() as repository:
+        yield repository
+
+
+@pytest.fixture
+def trial(central, team, make_cluster, tmp_path):
+    """A machine whose cluster has both repositories as upstreams."""
+    upstreams = [f"maven={central.url}", f"maven:team={team.url}"]
+    cluster = make_cluster(mirrors=1, workers=1, upstream=upstreams)
+    trial = Trial(cluster, tmp_path / "machine", "maven")
+    with trial.stack:
+        maven.equip(trial, central.url)
+        yield trial
+
+
+@pytest.mark.known_bug("maven-advisory-on-snapshot-name-spares-bytes")
+def test_an_advisory_on_a_snapshots_name_reaches_its_build(site, name, tmp_path):
+    """`keel review` shows no hold on a build that is refused, and after `keel review --revoke`
+    of the snapshot a renamed copy of its jar passes `keel check`.
+    """
+    snapshot = f"pkg:maven/{GROUP}/{name}@1-SNAPSHOT"
+    build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
+    jar = upstream_deploys(site, name, "20240101.000000", 1)
+    (copy := tmp_path / "renamed.jar").write_bytes(site.becomes(jar, 200).body)
+    site.keel("fetch", build, "--to", tmp_path / "fetched")
+    record = advisory("MAL-1", "Maven", f"{GROUP}:{name}", ["1-SNAPSHOT"])
+    write(tmp_path / "feed", json.dumps([record])).replace(site.central.folder / "feed.json")
+    site.becomes(jar, 403)
+    review = site.keel("review", build, code=None)
+    site.keel("review", "--revoke", snapshot, "--yes")
+    check = site.keel("check", copy, code=None)
+    site.agent.revoke(snapshot)
+    site.keel("check", copy, code=3)
+    expect_fixed("MAL-1" in review.output and check.returncode == 3, review.output + check.output)
+
+
+@pytest.mark.known_bug("maven-artifact-in-two-repositories")
+def test_an_artifact_whose_versions_lie_in_two_upstreams_installs_from_both(trial, central, team):
+    """Once the team's repository has a patched build, every public version is "not found"."""
+    jars = [central.add("parser", "1.1"), team.add("parser", "1.0-team1")]
+    both = "\n".join(maven.gradle_repository(f"'{it.url}'") for it in (central, team))
+
+    def failures(start):
+        for jar in (it.with_suffix(".jar") for it in reversed(jars)):
+            maven.gradle_project(trial.project, [f"'{GROUP}:parser:{jar.parent.name}'"], both)
+            shutil.rmtree(out := trial.project / "out", ignore_errors=True)
+            result = start("gradle", "gather", code=None)
+            if [it.read_bytes() for it in out.glob("*.jar")] != [jar.read_bytes()]:
+                yield result.output
+
+    assert list(failures(trial.plain)) == []
+    maven.stop_daemons(trial)
+    failed = list(failures(trial.run))
+    assert len(failed) < len(jars), failed
+    expect_fixed(not failed, "".join(failed))
+
+
+@pytest.mark.known_bug("maven-block-refuses-other-build")
+def test_a_revoked_jar_in_one_builds_folder_does_not_stop_its_namesake(trial, central):
+    """While a Maven runs whose file: repository has a revoked jar, another build is refused the
+    valid jar of that name.
+    """
+    central.add("lib", "1")
+    planted = Repository(trial.dist).add("lib", "1", files={"planted": ""}).with_suffix(".jar")
+    trial.cluster.revoke(f"sha256:{sha256(planted)}")
+    maven.maven_project(trial.project, needing("lib:1"), ["lib"])
+    maven.maven_project(other := trial.folder / "other", taking_from(trial.dist.as_uri()))
+    begun, free = other / "begun", other / "free"
+    waiting = f"#!/bin/sh\ntouch {begun}\nuntil [ -e {free} ]; do sleep 0.1; done\n"
+    javac = write(other / "javac", waiting)
+    mvn = "mvn", "-q", "-B", "compiler:compile"
+    forked = "-Dmaven.compiler.fork", f"-Dmaven.compiler.executable={javac}"
+    with ThreadPoolExecutor() as threads:
+        slow = threads.submit(trial.run, *mvn, *forked, cwd=other, code=None, timeout=500)
+        try:
+            eventually(lambda: begun.exists() or slow.done(), 300)
+            assert not slow.done(), slow.result().output
+            beside = trial.run(*mvn, code=None)
+        finally:
+            free.touch()
+    trial.run(*mvn)
+    expect_fixed(beside.returncode == 0, beside.output)

@@ -1,0 +1,213 @@
+"""Open bugs of `keel run`, `keel setup` and the agent's proxy."""
+
+import shutil
+import sys
+
+import pytest
+
+from keelmirror.trust.certificates import issue, new_ca, public_part
+from tests.installers.conftest import trial
+from tests.installers.test_lost_variables import SETUP, held
+from tests.support.known_bugs import expect_fixed
+from tests.support.maven import write
+from tests.support.nodes import Js
+from tests.support.packages import npm_tarball, wheel
+from tests.support.paths import REASON
+from tests.support.pythons import BIN, Python
+from tests.support.tools import NODE, POETRY
+
+__all__ = ["trial"]
+
+CALLS_WITH_ITS_OWN_CA = """\
+import http.server, ssl, threading, requests
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+context.load_cert_chain("server.pem")
+server.socket = context.wrap_socket(server.socket, server_side=True)
+threading.Thread(target=server.serve_forever, daemon=True).start()
+session = requests.Session()
+session.verify = "ca.pem"
+print(session.get(f"https://127.0.0.1:{server.server_port}/").status_code)
+"""
+
+# Its server begins to listen at the first refusal, so nothing depends on timing.
+WAITS_FOR_A_SERVER = """\
+import asyncio, socket, aiohttp.web
+async def wait():
+    (port := socket.socket()).bind(("127.0.0.1", 0))
+    url = "http://{}:{}/".format(*port.getsockname())
+    await (server := aiohttp.web.AppRunner(aiohttp.web.Application())).setup()
+    async with aiohttp.ClientSession(trust_env=True) as session:
+        try:
+            await session.get(url)
+        except aiohttp.ClientConnectorError:
+            await aiohttp.web.SockSite(server, port).start()
+            print((await session.get(url)).status)
+asyncio.run(wait())
+"""
+
+# A seccomp filter that denies system call 438, as Docker's does.
+WITHOUT_PIDFD_GETFD = """\
+import ctypes, errno, os, struct, sys
+LOAD_NUMBER, IF_EQUAL, RETURN, DENY, ALLOW = 0x20, 0x15, 6, 0x50000 | errno.EPERM, 0x7FFF0000
+NO_NEW_PRIVS, SECCOMP, FILTER = 38, 22, 2
+steps = (LOAD_NUMBER, 0, 0, 0), (IF_EQUAL, 0, 1, 438), (RETURN, 0, 0, DENY), (RETURN, 0, 0, ALLOW)
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
+program, prctl = struct.pack("HP", len(steps), ctypes.addressof(code)), ctypes.CDLL(None).prctl
+assert prctl(NO_NEW_PRIVS, 1, 0, 0, 0) == prctl(SECCOMP, FILTER, program, 0, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+def expect_as_without_keel(trial, *command):
+    usual = trial.plain(*command)
+    trial.start_agent()
+    result = trial.run(*command, code=None)
+    expect_fixed((result.returncode, result.stdout) == (0, usual.stdout), result.output)
+
+
+@pytest.mark.known_bug("run-setup-shell-keeps-cleared-exit-code")
+def test_an_installer_below_env_i_fails_in_a_shell_that_was_set_up(trial):
+    """The script goes on, and exits 0, after uv has installed a revoked dependency."""
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    py.publish(wheel(trial.dist, parent := f"{py.name}app", dependencies=[py.name]))
+    uv = f"{BIN}/uv pip install --python {py.python} --index-url {py.index()} {parent}"
+    script = f'{SETUP}; env -i HOME="$HOME" {uv}; echo done'
+    trial.plain("bash", "-ec", script)
+    assert py.has()
+    py.reset()
+    trial.revoke()
+    assert REASON in held(trial, "cleared", *uv.split(), code=3).stderr
+    py.reset()
+    result = trial.plain("bash", "-ec", script, code=None)
+    expect_fixed(result.returncode != 0, result.output)
+
+
+@pytest.mark.known_bug("run-refusal-is-overwritten-in-container-log")
+def test_a_refusal_stays_in_the_log_of_a_job_in_a_container(trial):
+    """In the log of `./ci.sh > log 2>&1`, bash's "Killed" stands where the refusal was."""
+    py = Python(trial, "uv")
+    install = f"{BIN}/uv pip install {py.bad_wheel()}"
+    write(trial.project / "ci.sh", f"#!/bin/bash -e\n{SETUP}\n{install}\necho done\n")
+    trial.revoke()
+
+    def log(redirection):
+        job = "sh", "-c", f"./ci.sh {redirection} || true"
+        trial.plain(sys.executable, "-c", WITHOUT_PIDFD_GETFD, *job)
+        return (trial.project / "log").read_text()
+
+    assert f"refused {trial.victim}" in log("2>&1 | cat > log")
+    said = log("> log 2>&1")
+    expect_fixed(f"refused {trial.victim}" in said, said)
+
+
+@pytest.mark.known_bug("run-documented-refusals")
+def test_a_wheel_at_a_plain_address_installs(trial):
+    """One on a project's own release page is refused as unsafe."""
+    py = Python(trial, "uv")
+    url = f"{trial.serve(trial.dist)}/{wheel(trial.dist, py.name).name}"
+    trial.plain(*py.install, url)
+    assert py.has()
+    py.reset()
+    result = trial.run(*py.install, url, code=None)
+    expect_fixed(py.has(), result.output)
+
+
+@pytest.mark.known_bug("run-documented-refusals")
+def test_a_tarball_at_a_plain_address_installs(trial):
+    """One on a project's own release page is refused as unsafe."""
+    js = Js(trial, "npm")
+    tarball = npm_tarball(trial.folder / "downloads", js.name)
+    url = f"{trial.serve(tarball.parent)}/{tarball.name}"
+    trial.plain(*js.add, "--no-save", "--cache", trial.folder / "plain-cache", url)
+    assert js.versions()
+    js.clean()
+    result = trial.run(*js.add, url, code=None)
+    expect_fixed(js.versions(), result.output)
+
+
+@pytest.mark.known_bug("run-uv-sync-refused-for-unused-link")
+def test_uv_sync_passes_over_a_stopped_file_in_a_folder_of_links(trial):
+    """It is refused for a revoked wheel that the project does not need."""
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    trial.publish(wheel(trial.dist, "good"))
+    py.project("good", more=f'[tool.uv]\nno-index = true\nfind-links = ["{trial.dist}"]\n')
+    trial.run("uv", "sync")
+    (trial.project / "uv.lock").unlink()
+    py.reset()
+    trial.revoke()
+    trial.run(*py.install, "--no-config", "--no-index", "-f", trial.dist, "good")
+    shutil.rmtree(py.venv)
+    result = trial.run("uv", "sync", code=None)
+    expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("run-pythonpath-fails-valid-installs")
+def test_poetry_by_its_path_installs_below_a_script_that_sets_pythonpath(trial):
+    """It fails with "invalid literal for int()" once its folder is first on PATH."""
+    py = Python(trial, "poetry")
+    py.bad_wheel()
+    py.project(py.name, more=f'[[tool.poetry.source]]\nname = "corp"\nurl = "{py.index()}"\n')
+    script = f"export PYTHONPATH=$PWD/src PATH={POETRY.parent}:$PATH; poetry install --no-root"
+    trial.plain("sh", "-c", script)
+    assert py.has()
+    (trial.project / "poetry.lock").unlink()
+    py.reset()
+    result = trial.run("sh", "-c", script, code=None)
+    expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("run-pythonpath-hides-projects-default")
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param("make -s", id="make"),
+        pytest.param("uv run --env-file .env python -c 'import mine'", id="env-file"),
+        pytest.param(f"NODE_OPTIONS=${{NODE_OPTIONS:---expose-gc}} {NODE} -e 'gc()'", id="node"),
+    ],
+)
+def test_a_projects_default_for_pythonpath_or_node_options_applies(trial, script):
+    """The program lacks its module or option, since keel leaves neither variable empty."""
+    py = Python(trial, "uv")
+    trial.env.pop("NODE_OPTIONS", None)
+    py.write("src/mine.py", "print('mine')\n")
+    py.write("Makefile", "export PYTHONPATH ?= src\nall:\n\t@python3 -c 'import mine'\n")
+    py.write(".env", "PYTHONPATH=src\n")
+    expect_as_without_keel(trial, "bash", "-ec", script)
+
+
+@pytest.mark.known_bug("run-library-path-hides-script-default")
+def test_a_start_scripts_default_for_the_library_path_applies(trial):
+    """Its program does not find its own library, since keel sets LD_LIBRARY_PATH."""
+    trial.env.pop("LD_LIBRARY_PATH", None)
+    main = f'int main(int count, char **words) {{ own(); execv("{NODE}", words); }}'
+    write(trial.project / "node.c", f"#include <unistd.h>\nint own(void);\n{main}\n")
+    write(trial.project / "lib/own.c", "int own(void) { return 0; }\n")
+    build = "cc -shared -fPIC lib/own.c -o lib/libown.so; cc node.c -Llib -lown -o bin/node"
+    trial.plain("sh", "-ec", f"mkdir bin; {build}")
+    script = "export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:-$PWD/lib}; bin/node -v"
+    expect_as_without_keel(trial, "sh", "-c", script)
+
+
+@pytest.mark.known_bug("run-bundle-overrides-ca-without-hook")
+def test_a_sessions_own_ca_counts_in_a_python_that_ignores_pythonpath(trial):
+    """TLS fails, since requests lets the bundle in keel's variables outrank `session.verify`."""
+    for name in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
+        trial.env.pop(name, None)
+    write(trial.project / "ca.pem", public_part(ca := new_ca()))
+    write(trial.project / "server.pem", issue(ca, "server", "127.0.0.1").decode())
+    program = write(trial.project / "call.py", CALLS_WITH_ITS_OWN_CA)
+    expect_as_without_keel(trial, sys.executable, "-I", program)
+
+
+@pytest.mark.known_bug("run-closed-port-looks-reset")
+def test_a_program_that_retries_a_refused_connection_can_wait_for_a_server(trial):
+    """It fails at once, since the agent's proxy turns the refusal into a reset."""
+    program = write(trial.project / "wait.py", WAITS_FOR_A_SERVER)
+    expect_as_without_keel(trial, sys.executable, program)
