@@ -156,6 +156,23 @@ def test_a_pip_with_neither_hook_nor_leased_list_is_refused_before_it_installs(t
     assert "ended -9" in result.stdout and REASON in result.stderr and not target.exists()
 
 
+@pytest.mark.parametrize("start", ["-Impip", "-X utf8 -IW ignore -m pip", "-r fs"])
+def test_an_interpreters_own_options_do_not_hide_the_installer(trial, start):
+    target = trial.folder / "layer"
+    if "pip" in start:
+        py = Python(trial, "pip")
+        python, rest = py.python, ["install", "--no-index", "--target", target, py.bad_wheel()]
+        command = [python, *start.split(), *rest]
+    else:
+        node, npm = by_path(js := javascript(trial, "npm"))
+        command = [node, *start.split(), npm, "install", "--prefix", target, js.publish()]
+    assert "ended 0" in held(trial, "cleared", *command).stdout
+    shutil.rmtree(target)
+    trial.revoke()
+    result = held(trial, "cleared", *command, code=None)
+    assert "ended -9" in result.stdout and REASON in result.stderr and not target.exists()
+
+
 def test_a_pnpm_with_a_cleared_environment_keeps_its_own_store(trial):
     js = javascript(trial, "pnpm10")
     js.publish()

@@ -240,8 +240,9 @@ def test_an_https_request_without_a_tunnel_leaves_with_tls(trial, trusted):
     assert seen == [("GET", "/deploy", "secret", b"")] * trusted
 
 
-def test_curls_own_answer_for_a_name_is_followed(trial):
+@pytest.mark.parametrize("addresses", ["127.0.0.1", "127.0.0.3,127.0.0.1"])
+def test_curls_own_answer_for_a_name_is_followed(trial, addresses):
     port = echo(trial, "the canary")[0].rpartition(":")[2]
     # Nothing listens at the address that is asked for.
-    command = CURL, "-s", "--resolve", f"127.0.0.2:{port}:127.0.0.1", f"http://127.0.0.2:{port}"
+    command = CURL, "-s", "--resolve", f"127.0.0.2:{port}:{addresses}", f"http://127.0.0.2:{port}"
     assert trial.run(*command).stdout == "the canary"

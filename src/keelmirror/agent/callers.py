@@ -17,6 +17,7 @@ from typing import Protocol
 from keelmirror.agent.access import Address, peer_socket
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import Installer, Invocation, own_value
+from keelmirror.run.descendants import after_options
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, installer_named
 from keelmirror.run.sources import configured_sources, machine_defaults, named_sources
 
@@ -92,8 +93,7 @@ class Process:
             words = "".join(words[:1]).split()
         name, *arguments = words or [""]
         if interpreter := name if INTERPRETER.fullmatch(os.path.basename(name)) else "":
-            at = next((at for at, it in enumerate(arguments) if not it.startswith("-")), 0)
-            name, *arguments = arguments[at:] or [name]
+            name, *arguments = after_options(arguments) or arguments or [name]
         program, cwd = ((self._folder / link).readlink() for link in ("exe", "cwd"))
         call = Invocation(os.path.basename(name), program, arguments, cwd, self.env, paused=True)
         return call._replace(parent=self.parent, interpreter=interpreter)
@@ -200,7 +200,7 @@ class ProxyCaller:
                 return list(find(call._replace(env=self.env | dict(call.env))))
         return []
 
-    def address_for(self, host: str, port: int) -> str:
+    def addresses_for(self, host: str, port: int) -> list[str]:
         """curl leaves the lookup of a name to its proxy, also if `--resolve` has the answer."""
         with suppress(OSError):
             if self.process and (call := self.process.call).name == "curl":
@@ -208,8 +208,8 @@ class ProxyCaller:
                 entries = (it.lower().removeprefix("+").split(":", 2) for it in given)
                 stated = {(it[0], it[1]): it[2] for it in entries if len(it) == 3}
                 found = stated.get((host, str(port))) or stated.get(("*", str(port))) or host
-                return found.partition(",")[0].strip("[]")
-        return host
+                return [it.strip("[]") for it in found.split(",")]
+        return [host]
 
     def retry_pauses(self) -> Iterator[float]:
         """Those that curl is told to make while a port is closed. It cannot see that by a proxy."""

@@ -6,7 +6,7 @@ import select
 import socket
 import ssl
 from base64 import b64encode
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from urllib.parse import SplitResult, unquote, urlsplit
@@ -69,14 +69,17 @@ async def is_forwarded(
 
 async def forward(
     connection: socket.socket,
-    host: str,
+    hosts: Sequence[str],
     port: int,
     proxy: str,
     withheld: Withheld,
     tls: ssl.SSLContext | None,
     pauses: Iterator[float],
 ) -> None:
-    """`proxy` is the user's own, if any. What fails at the far end fails at the near one too."""
+    """To the first of `hosts` that is reached. `proxy` is the user's own, if any. What fails at
+    the far end fails at the near one too.
+    """
+    host = hosts[0]
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
     with closing(writer):
         try:
@@ -84,7 +87,7 @@ async def forward(
             tunnel, through = head.startswith(b"CONNECT "), urlsplit(proxy) if proxy else None
             try:
                 (hangup := select.poll()).register(connection, select.POLLRDHUP)
-                connect = partial(_connect, host, port, through)
+                connect = partial(_connect_any, hosts, port, through)
                 far = await retried(connect, OSError, pauses, lambda: hangup.poll(0))
             except (OSError, ValueError) as error:
                 place = str(through.hostname) if through else host
@@ -146,6 +149,13 @@ async def _relay(near: Stream, far: Stream, request: bytes | None) -> None:
         await _copy(far[0], near[1])
     finally:
         sending.cancel()
+
+
+async def _connect_any(hosts: Sequence[str], port: int, proxy: SplitResult | None) -> Stream:
+    for host in hosts[:-1]:
+        with suppress(OSError):
+            return await _connect(host, port, proxy)
+    return await _connect(hosts[-1], port, proxy)
 
 
 async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:

@@ -85,9 +85,9 @@ class ProxyListener:
                 proxy = caller.proxy_for(scheme, f"{host}:{port}")
                 # Some clients open no tunnel for an https address, and leave its TLS to the proxy.
                 tls = await trusted_by(caller) if asked["secure"] else None
-                host = host if proxy else caller.address_for(host, port)
+                hosts = [host] if proxy else caller.addresses_for(host, port)
                 withheld, pauses = self._service().withheld, caller.retry_pauses()
-                await forward(connection, host, port, proxy, withheld, tls, pauses)
+                await forward(connection, hosts, port, proxy, withheld, tls, pauses)
                 return
             context = None
             if asked["tunnel"]:

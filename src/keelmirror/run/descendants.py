@@ -28,6 +28,9 @@ _SHARE, _BURST_SECONDS = 0.05, 0.5  # of a core, which watching shells may take 
 _INTERPRETERS = ("node", "nodejs", "python", "pypy")
 # These take no notice when a child stops. Others, such as su and sudo, would then stop themselves.
 _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
+# Options of those interpreters whose value is the next word, and Python's that have none.
+_VALUED = ("-r", "--require", "--import", "--loader", "--conditions", "--check-hash-based-pycs")
+_PYTHONS_FLAGS = "bBdEiIOPqRsSuvx"
 
 
 class DescendantWatcher:
@@ -105,7 +108,7 @@ class DescendantWatcher:
     def _is_unguarded(self, pid: int) -> bool:
         name, *words = os.fsdecode(_read(f"{pid}/cmdline")).split("\0")
         if _plain(name) in _INTERPRETERS:
-            name = next((it for it in words if not it.startswith("-")), "")
+            name = "".join(after_options(words)[:1])
         if _plain(name) not in self._names:
             return False
         env = _read(f"{pid}/environ")
@@ -145,6 +148,20 @@ class DescendantWatcher:
         except RuntimeError:  # out of threads
             vet()
         return lock
+
+
+def after_options(words: list[str]) -> list[str]:
+    """Of an interpreter's arguments, its script or module and those that follow."""
+    rest = iter(words)
+    for word in rest:
+        if not word.startswith("-"):
+            return [word, *rest]
+        last = word[1:].lstrip(_PYTHONS_FLAGS)  # they can be joined, as in `-Impip`
+        if last.startswith("m") and last[1:].isidentifier():
+            return [last[1:], *rest]
+        if last in ("W", "X") or word in _VALUED:
+            next(rest, None)
+    return []
 
 
 def _plain(word: str) -> str:
