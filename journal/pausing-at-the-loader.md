@@ -30,6 +30,8 @@ against 0.12 s, as medians of 15. Now it first looks through the running process
 At a load of 74, with about 850 processes, that gave 111 and 129 ms against 104 and 102. The two loads differ, so only the order means anything.
 
 A paused agent now holds up such a program for the 45 s after which the kernel ends a lease.
+So **run-paused-agent-holds-up-programs stays open**, also for `make` and C++ programs. Only a lease's holder can end it sooner, and the timeout is a setting of the whole
+machine. A second process could hold it, but would have to let installers go unvetted or know them itself. That was not built.
 
 ## Those who wait together
 

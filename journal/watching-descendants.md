@@ -67,9 +67,14 @@ With a revoked wheel, below `env -i` in an interactive bash on a terminal, at th
 | uv with the file | Ended in 5 of 10. Once it gave 0 and the package was taken out. **4 times it gave 0 and the package stayed** |
 | uv, which resolves it as a dependency | Taken out afterwards, **with exit 0**, 3 of 3 |
 
-So **run-setup-shell-misses-cleared-environment stays open**, for the last two rows. A shell with job control would go on without a job that is stopped, so that uv is
+So **run-setup-shell-keeps-cleared-exit-code stays open**, for the last two rows. A shell with job control would go on without a job that is stopped, so that uv is
 vetted as it runs, and may be gone first. And only a launcher can change the exit code of what has ended. Two ways on were not built: stopping the shell together with
 its job, which `su` or `sudo` above it would act on, and ending every cleared installer in such a shell, which refuses valid work.
+A later tester looked for a small fix and found none: what uv will resolve is known only once it has, and by then the shell may have its exit code.
+
+**run-setup-shell-unwatched-without-agent stays open.** The watcher ends with its agent. After a kill or `keel agent --stop`, a cleared pip installed a revoked
+wheel with exit 0, until a shim started the next agent. No fix was built. A watcher that outlived its agent would have to start one with no shell's settings, also after
+the user had stopped it for an upgrade, and to learn when the next agent's watcher had taken over.
 
 ## What it does not cover
 

@@ -33,6 +33,7 @@ the lists. One note without a carrier makes the list unknown for good, and then 
   connection, as often as curl's arguments say, and not once curl has hung up. For urllib a 502 would be a `URLError` too, but some loops take any status for a server that is up. So after
   a reset the hook connects by itself, and raises what that gives.
 - **A session's CA.** Without the variables, requests would not trust the agent, since it reads no `SSL_CERT_FILE`. Taking them out inside Python would take them from its children too.
+  So the hook mends it, and **run-bundle-overrides-ca-without-hook stays open**: without the hook, only those variables reach requests.
 - **`no_proxy`** is empty if the user had it. A placeholder would have hidden scripts' defaults.
 - **`TMPDIR`.** An older bunx keeps its tools there. They are now judged before each `bunx`, and one with a stopped package is erased.
 

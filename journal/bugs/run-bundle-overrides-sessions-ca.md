@@ -7,3 +7,4 @@
   variable ([design](../what-is-handed-on.md)).
 - **Test:** tests/installers/test_own_connections.py::test_a_sessions_own_verify_counts
 - **Cost:** The hook wraps one method of requests. A Python without the hook, as under `-I`, is as before: that is run-bundle-overrides-ca-without-hook.
+- **Attempt to break it:** an independent tester read the entry and ran its test, and tried nothing more.

@@ -7,3 +7,4 @@
 - **Fix:** The comparison reads the page as listings do, and starts again when the project changes.
 - **Test:** tests/maven/test_other_repositories.py::test_a_comparison_outlasts_a_change_of_upstreams_page
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester only read the entry and its test.

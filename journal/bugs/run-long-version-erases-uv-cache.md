@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_handed_on.py::test_a_wheel_with_a_long_version_leaves_uvs_cache_as_it_is, which was not run
   without the fix. The tester's command was.
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester only read the entry.

@@ -10,3 +10,4 @@
   which was not run without the fix. The real pip 22.0 was, before and after.
 - **Cost:** A pip with `--isolated` or its own list is stopped until the agent has looked at it, which was not timed. The
   watcher's limits apply: nothing makes pip wait to be noticed, and a `keel setup` shell is not watched.
+- **Attempt to break it:** an independent tester ran today's pip without `PIP_PYTHON` under `-I`, also with `--isolated`. Started as `-mpip` it was missed, which is run-interpreter-option-hides-installer. With a list in a pipe it is refused, which is run-old-pip-refuses-piped-list.

@@ -7,3 +7,4 @@
   `UV_ENV_FILE`, which an older uv ignores. A uv below then inherits only keel's file and those that the variable named already.
 - **Test:** tests/installers/test_as_without_keel.py::test_an_older_uv_is_given_no_option_that_it_does_not_know
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester ran today's `uv run` with `UV_ENV_FILE`, `--env-file` and `--no-env-file`, and found nothing. No older uv was run.

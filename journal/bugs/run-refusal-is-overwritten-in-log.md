@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_as_without_keel.py::test_a_refusal_stays_in_a_log_that_is_not_opened_for_appending.
   Whether it was seen to fail without the fix was not recorded.
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester, as root, had a uv refused in a script whose log was not opened for appending. The log was whole.

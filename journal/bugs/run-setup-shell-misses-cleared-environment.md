@@ -8,3 +8,4 @@
   run-setup-shell-keeps-cleared-exit-code.
 - **Test:** tests/installers/test_lost_variables.py::test_a_shell_that_was_set_up_is_watched
 - **Cost:** One more process while such a shell is open: 11 MB, and 1.3% of a core on a busy machine.
+- **Attempt to break it:** an independent tester ran cleared installers in an interactive bash on a terminal: in pipelines, substitutions and background jobs, below make, timeout, strace, gdb, script and unshare, with Ctrl-Z and Ctrl-C, and with the agent or the watcher paused, killed and restarted. That found run-interpreter-option-hides-installer and run-setup-shell-unwatched-without-agent. Valid work went on, except that a gdb which follows children stopped at the watcher's signal, and a Python parent that asked for stops saw one.

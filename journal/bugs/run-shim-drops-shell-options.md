@@ -6,3 +6,4 @@
 - **Fix:** The shims read both from `/proc/self/environ`, and put them back with `env`.
 - **Test:** tests/installers/test_as_without_keel.py::test_a_shim_passes_on_the_exported_options_of_bash
 - **Cost:** Not measured. While those are exported, a compiler or Python whose path has `=` does not start.
+- **Attempt to break it:** an independent tester ran shims with `errexit`, `nounset`, `pipefail`, `xtrace` and `nullglob` exported, with `TMOUT` and `POSIXLY_CORRECT`, and with piped input, and found nothing.

@@ -10,3 +10,4 @@
   tests/installers/test_handed_on.py::test_what_an_older_bunx_keeps_in_the_temporary_folder_is_erased_once_it_is_stopped.
   No older Bun was run.
 - **Cost:** Each `bunx` lists the temporary folder.
+- **Attempt to break it:** an independent tester ran `set -u` with an empty `no_proxy`, and found nothing. Go's cache and bunx were not tried.

@@ -8,3 +8,4 @@
 - **Test:** tests/installers/test_handed_on.py::test_a_uv_behind_a_wrapper_is_judged_by_the_input_that_its_shim_has_read, which
   was not run without the fix. The tester's command was.
 - **Cost:** If a wrapper gives uv other input, what that names is judged only once it is installed.
+- **Attempt to break it:** an independent tester piped a valid and a revoked wheel to a wrapped uv. The first installed, and the second was refused.

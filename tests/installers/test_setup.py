@@ -59,6 +59,7 @@ def test_it_shows_its_change_and_undoes_it_to_the_byte(trial, before):
         'case "$-" in *i*) ;; *) return ;; esac',
         '[ -z "$PS1" ] && return',
         "if [[ $- != *i* ]] ; then\n\t# Nothing more for a script.\n\treturn\nfi",
+        'greet() {\nif [ -z "$PS1" ]; then\nreturn\nfi\n}\n[ -z "$PS1" ] && return',
     ],
 )
 def test_a_shell_that_leaves_its_bashrc_early_is_protected(trial, returning):

@@ -117,8 +117,7 @@ def edit(path: Path, command: str | None) -> Edit:
         rest = before + ("\n" if before and after and not before.endswith("\n") else "") + after
     if command is None:
         return Edit(path, old, None if created and not rest else rest)
-    if found_return := _RETURNS.search(rest):
-        line = f"case $- in *i*) ;; *) {command.replace(chr(10), '; ')} ;; esac{_EARLY}"
-        rest = rest[: found_return.start()] + line + rest[found_return.start() :]
+    line = f"case $- in *i*) ;; *) {command.replace(chr(10), '; ')} ;; esac{_EARLY}"
+    rest = _RETURNS.sub(lambda found: line + found[0], rest)  # the first may be a function's
     # At the end, so that the shims come before whatever the file puts on PATH.
     return Edit(path, old, f"{rest}\n{_BEGIN}{_CREATED if created else ''}\n{command}\n{_END}\n")
