@@ -12,6 +12,7 @@ from tests.incident.test_who import fetch
 from tests.maven.test_pages import upstream_deploys
 from tests.support import maven
 from tests.support.authority import write
+from tests.support.cluster import eventually
 from tests.support.holds import Holds
 from tests.support.maven import GROUP, Repository
 from tests.support.upstream import advisory
@@ -106,8 +107,7 @@ def test_an_ended_hold_on_the_name_does_not_get_the_name_revoked(site, name, dep
 def test_a_review_that_overrules_one_builds_advisory_succeeds(site, name, snapshot, tmp_path):
     jar = upstream_deploys(site, name, "20240101.000000", 1)
     assert site.get(jar).status == 200
-    record = advisory(f"MAL-{name}", "Maven", f"{GROUP}:{name}", ["1-20240101.000000-1"])
-    maven.write(tmp_path / "feed", json.dumps([record])).replace(site.central.folder / "feed.json")
+    advise(site, name, tmp_path, versions=["1-20240101.000000-1"])
     site.becomes(jar, 403)
     site.keel("review", "--release", snapshot, "--yes")
     site.becomes(jar, 200)
@@ -132,3 +132,70 @@ def test_a_build_is_known_to_be_stopped_with_its_snapshot(site, page, name, snap
     expect(page.locator("#package h2")).to_have_text(f"{build} {state}")
     later = snapshot.replace("SNAPSHOT", "20990101.000000-3")
     assert "sends out tokens" not in site.keel("review", later).stdout
+
+
+def advise(site, name, tmp_path, **scope):
+    """By default the record lists the snapshot's own name."""
+    scope = scope or {"versions": ["1-SNAPSHOT"]}
+    record = advisory(f"MAL-{name}", "Maven", f"{GROUP}:{name}", **scope)
+    maven.write(tmp_path / "feed", json.dumps([record])).replace(site.central.folder / "feed.json")
+
+
+def advised_build(site, name, tmp_path, **scope):
+    """An admitted build's jar, and a copy of it that states no name."""
+    jar = upstream_deploys(site, name, "20240101.000000", 1)
+    (copy := tmp_path / "renamed.jar").write_bytes(site.get(jar).body)
+    site.keel("check", copy)
+    advise(site, name, tmp_path, **scope)
+    site.becomes(jar, 403)
+    eventually(lambda: site.keel("check", copy, code=None).returncode == 3, 120)
+    return jar, copy
+
+
+@pytest.mark.parametrize("named", ["the snapshot", "the build", "the project"])
+def test_an_advisory_on_a_snapshots_name_stops_the_bytes_of_its_builds(
+    site, name, snapshot, tmp_path, named
+):
+    _, copy = advised_build(site, name, tmp_path)
+    build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
+    said = site.keel("review", build).stdout
+    assert f"{build}: held" in said and f"advisory MAL-{name}; 2 admitted files" in said
+    target = {"the snapshot": snapshot, "the build": build}.get(named, snapshot.partition("@")[0])
+    site.keel("review", "--revoke", target, "--yes")
+    eventually(lambda: "revoked" in site.keel("check", copy, code=3).output, 120)
+
+
+@pytest.mark.parametrize("scope", [{}, {"events": [{"introduced": "0"}]}])
+def test_a_review_frees_a_build_only_with_its_snapshot(site, name, snapshot, tmp_path, scope):
+    """An ended hold has left a build that stands for the earlier ones."""
+    upstream_deploys(site, name, "20230101.000000", 1)
+    site.keel("hold", snapshot, "--yes", "--reason", "in doubt")
+    site.keel("release", snapshot)
+    jar, copy = advised_build(site, name, tmp_path, **scope)
+    build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
+    said = site.keel("review", "--release", build, "--yes").stdout
+    assert f"Still stopped:\n  {snapshot}  held" in said
+    assert f"{build}: held" in site.keel("review", build).stdout
+    assert f"Left out: {snapshot}" in site.keel("review", "--release", build, "--yes").output
+    assert "Still stopped" not in site.keel("review", "--release", snapshot, "--yes").stdout
+    site.becomes(jar, 200)
+    eventually(lambda: site.keel("check", copy, code=None).returncode == 0, 120)
+    assert f"{build}: allowed" in site.keel("review", build).stdout
+
+
+def test_a_review_never_revokes_a_snapshot_that_is_published_here(
+    site, name, deploy, snapshot, tmp_path
+):
+    build, project = deploy(1), snapshot.partition("@")[0]
+    jar = f"{name}/1-SNAPSHOT/{name}-{build.rpartition('@')[2]}.jar"
+    advise(site, name, tmp_path, events=[{"introduced": "0"}])
+    eventually(lambda: f"MAL-{name}" in site.keel("review", project).stdout, 120)
+    assert f"MAL-{name}" not in site.keel("review", snapshot, build).stdout
+    assert "Nothing to revoke" in site.keel("review", "--revoke", snapshot, "--yes").stdout
+    advise(site, name, tmp_path)
+    site.becomes(jar, 403)
+    for target in snapshot, project:
+        result = site.keel("review", "--revoke", target, "--yes", code=None)
+        assert result.returncode and "is published here" in result.output
+    site.keel("review", "--release", snapshot, "--yes")
+    site.becomes(jar, 200)

@@ -38,12 +38,12 @@ def add(plan: Overlay, key: bytes, entry: Entry) -> None:
 
 def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     """Store a file in the state that its stops give it, and pass those on to its bytes."""
-    leaves = [entry, *plan.owners(key)]
+    leaves = [entry, *plan.judging(file := Target.of(entry), key)]
     if entry.state is State.SEEN and _is_internal(plan.project(entry, key)[1]):
         plan.amend(key, dropped(entry))  # its name has been taken over
         return
     old = plan.stop_of(entry.digest) if entry.digest else None
-    by_name = Target.of(entry).ruling(leaves)
+    by_name = file.ruling(leaves)
     if entry.state is State.REVOKED:
         by_name = Verdict(State.REVOKED, entry.reason)
     if not (entry.digest and (old or by_name.stopped)):
@@ -122,8 +122,8 @@ def _restated(plan: Overlay, key: bytes, entry: Entry) -> Entry:
     stop = plan.stop_of(entry.digest)
     if type(stop) is Tombstone:
         return _in_state(entry, Verdict(State.REVOKED, stop.reason))
-    leaves = [entry, *plan.owners(key), *filter(None, [stop])]
-    return _in_state(entry, Target.of(entry).with_digest(entry.digest).ruling(leaves))
+    leaves = [entry, *plan.judging(file := Target.of(entry), key), *filter(None, [stop])]
+    return _in_state(entry, file.with_digest(entry.digest).ruling(leaves))
 
 
 def _in_state(entry: Entry, ruling: Verdict) -> Entry:

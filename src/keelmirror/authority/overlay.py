@@ -193,6 +193,10 @@ class Overlay:
                 self.files += cost_of(leaf.holds)
         return [leaf for leaf in leaves if type(leaf) is not Entry]
 
+    def judging(self, target: Target, prefix: bytes) -> list[Leaf]:
+        """As `owners`, with the advisories that reach a build through its series."""
+        return target.advised_as_series(self.owners(prefix), self.at)
+
     def stop_of(self, digest: bytes) -> Tombstone | HeldBytes | None:
         key = tombstone_key(digest)
         return self.find(key, HeldBytes(digest)) if self.at(key) else None

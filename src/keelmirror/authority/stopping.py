@@ -1,6 +1,6 @@
 """The rules for people's revocations, holds and releases."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal, TypeVar
 
 from msgspec.structs import replace
@@ -47,7 +47,7 @@ def presence(plan: Overlay, step: StopStep, files: Files) -> Presence:
         return "listed" if known else "unlisted"
     if target.filename or (op.action == "revoke" and target.version is None):
         return "unlisted"
-    owners, project = plan.owners(prefix), plan.project(target, prefix)[1]
+    owners, project = plan.judging(target, prefix), plan.project(target, prefix)[1]
     exact = target.version is None or ecosystem(target.ecosystem).is_exact(target.version)
     advised = any(
         hold.source is HoldSource.ADVISORY and (exact or target.version in hold.versions)
@@ -79,7 +79,8 @@ def stop(plan: Overlay, step: StopStep) -> None:
         plan.put(found[0], Project(target.ecosystem, target.project, upstream=True))
     if op.action == "revoke" and target.project:
         within = files = [(key, _undisputed(plan, key, entry)) for key, entry in files]
-    if op.advised and any(is_published_here(plan, *row) for row in files):
+    builds = files_of_builds(plan, target.whole, {target} if op.advised or op.overrule else ())
+    if op.advised and any(is_published_here(plan, *row) for row in files + builds):
         raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
     if op.advised and op.seen and not _is_advised(plan, target, files):
         raise Objection("rejected", f"no advisory holds {target} any more: review it again")
@@ -94,6 +95,15 @@ def stop(plan: Overlay, step: StopStep) -> None:
         (_revoke if op.action == "revoke" else _hold)(plan, step, files)
     plan.decides |= op.action != "revoke" and plan.tally.leaves > leaves
     sweep(plan, target, within)
+    if op.overrule and builds:
+        sweep(plan, target.whole, builds)
+
+
+def files_of_builds(plan: Overlay, project: Target, versions: Iterable[Target]) -> Files:
+    """Of those among a project's versions that are series."""
+    series = {it for it in versions if it.is_series}
+    rows = plan.files_of(project) if series else ()
+    return [row for row in rows if Target.of(row[1]).series in series]
 
 
 def _undisputed(plan: Overlay, key: bytes, entry: Entry) -> Entry:
@@ -132,11 +142,15 @@ def _is_advised(plan: Overlay, target: Target, files: Files) -> bool:
     """Whether an advisory holds it now. So it is, for a repeated op, if it is revoked."""
     stop = target.digest and plan.stop_of(target.digest)
     asked: list[tuple[Target, list[Leaf]]] = [
-        (target, [*plan.owners(target.prefix)] if target.project else [stop] if stop else [])
+        (target, plan.judging(target, target.prefix) if target.project else [stop] if stop else [])
     ]
     for key, entry in files:
         stop = entry.digest and plan.stop_of(entry.digest)
-        leaves: list[Leaf] = [entry, *plan.owners(key), *([stop] if stop else [])]
+        leaves: list[Leaf] = [
+            entry,
+            *plan.judging(Target.of(entry), key),
+            *([stop] if stop else []),
+        ]
         asked.append((Target.of(entry).with_digest(entry.digest), leaves))
     return any(
         each.ruling(leaves).state is State.REVOKED
@@ -235,7 +249,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
     if target.version and not held_itself and (own := own_leaf(plan, target, files)):
         key, leaf = own
         digests = [entry.digest for _, entry in files if op.overrule and entry.digest]
-        wider = [it for it in plan.owners(prefix) if not target.includes(it)]
+        wider = [it for it in plan.judging(target, prefix) if not target.includes(it)]
         wider += filter(None, map(plan.stop_of, digests))
         for each in (target, *map(target.with_digest, digests)):
             covering = each.holds([leaf, *wider])
@@ -281,6 +295,8 @@ def still_stopped(plan: Overlay, target: Target, files: Files) -> Iterator[tuple
     for _, entry in files:
         if is_stopped(entry):
             yield Target.of(entry), Target.of(entry).verdict([entry])
+    if (series := target.series) and (said := series.verdict(plan.owners(series.prefix))).stopped:
+        yield series, said  # for which clients refuse each of its builds
     leaves = plan.owners(target.prefix) if target.project else plan.at(target.prefix)
     if not files and (ruling := target.ruling(leaves)).stopped:
         yield target, ruling

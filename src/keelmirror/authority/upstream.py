@@ -31,7 +31,7 @@ from keelmirror.authority.steps import (
     Objection,
     RemovalStep,
 )
-from keelmirror.authority.stopping import holders, is_published_here
+from keelmirror.authority.stopping import files_of_builds, holders, is_published_here
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
@@ -143,7 +143,7 @@ def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None
 
     So those are held, which erases nothing and which a person can end.
     """
-    file, owners = Target.of(entry), plan.owners(key)
+    owners = plan.judging(file := Target.of(entry), key)
     revoked = old if old and old.state is State.REVOKED else file.ruling(owners)
     if revoked.state is not State.REVOKED or entry.role is not FileRole.CODE:
         return entry
@@ -205,7 +205,7 @@ def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> Non
     named = Hold(*owner, versions=op.versions, ranges=op.ranges)
     for key, leaf in holders(plan, step.target):
         if isinstance(leaf, Entry | Release) and any(it.owner == owner for it in leaf.holds):
-            covered = Target.of(leaf).is_covered_by
+            covered = Target.of(leaf).is_reached_by
             stays = (op.versions or op.ranges) and covered(named)
             if not stays and any(map(covered, earlier)):
                 holds = tuple(it for it in leaf.holds if it.owner != owner)
@@ -221,10 +221,11 @@ def _covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
         return plan.files_of(target)
     if all(hold.versions and not hold.ranges for hold in holds):
         named = {replace(target, version=it) for hold in holds for it in hold.versions}
-        return sorted({row for it in named for row in plan.files_of(it)}, key=itemgetter(0))
+        rows = {row for it in named for row in plan.files_of(it)}
+        return sorted(rows.union(files_of_builds(plan, target, named)), key=itemgetter(0))
     files = plan.files_of(target)
     compared, rest = files[:COMPARED_FILES], files[COMPARED_FILES:]
-    return [row for row in compared if any(map(Target.of(row[1]).is_covered_by, holds))] + rest
+    return [row for row in compared if any(map(Target.of(row[1]).is_reached_by, holds))] + rest
 
 
 def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:

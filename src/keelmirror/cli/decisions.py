@@ -72,6 +72,7 @@ def _is_readable(target: str) -> bool:
 def release(stops: Stops) -> ReviewDecision:
     """Without targets, it overrules advisories and leaves removals."""
     owners: defaultdict[str, set[tuple[HoldSource, str]]] = defaultdict(set)
+    held_series = set()
     if None in stops.findings:
         # A hold on bytes ends with the advisory's hold on the name.
         held = [it for it in filter(_is_advisory, stops.findings[None]) if not it.hold.via]
@@ -84,6 +85,9 @@ def release(stops: Stops) -> ReviewDecision:
             for finding in filter(_is_intakes, findings):
                 if asked and _is_only_on_builds(finding, asked):
                     continue  # each build is among the targets itself
+                if asked and (series := asked.series) and finding.target == str(series):
+                    held_series.update({series} - stops.findings.keys())
+                    continue
                 # Overruling a project does not reach a hold that came to a file through its bytes.
                 through_bytes = finding.hold.via and asked and asked.project and not asked.version
                 for target in finding.files if through_bytes else [str(asked)]:
@@ -104,8 +108,12 @@ def release(stops: Stops) -> ReviewDecision:
         )
         for target, theirs in owners.items()
     ]
+    caveats = [
+        f"Left out: {it}, whose hold refuses all its builds. Name that to overrule it"
+        for it in sorted(held_series, key=str)
+    ]
     return ReviewDecision(
-        ops, [f"This would overrule {count(len(held), 'hold')}{which}:", *brief(held)], []
+        ops, [f"This would overrule {count(len(held), 'hold')}{which}:", *brief(held)], caveats
     )
 
 

@@ -1,8 +1,10 @@
 """What users name on the command line: package URLs and digests."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from urllib.parse import quote, unquote
+
+from msgspec.structs import replace
 
 from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.manifest import Manifest
@@ -12,6 +14,7 @@ from keelmirror.verify.leaves import (
     RELEASE_BYTES,
     Entry,
     Hold,
+    HoldSource,
     Leaf,
     Project,
     Release,
@@ -94,6 +97,38 @@ class Target(Question, frozen=True):
         version = None if self.filename else self.version
         return bool(version and ecosystem(self.ecosystem).is_series(version))
 
+    @property
+    def series(self) -> "Target | None":
+        """The version that this one is a build of."""
+        version = self.version and ecosystem(self.ecosystem).series(self.version)
+        return Target(self.ecosystem, self.project, version) if version else None
+
+    def advised_as_series(
+        self, leaves: Sequence[Leaf], at: Callable[[bytes], Sequence[Leaf]]
+    ) -> list[Leaf]:
+        """A build's leaves, as if the advisories that hold its upstream's series listed it.
+
+        `at` gives the leaves at a key, since a person may have overruled them for the series.
+        """
+
+        def widened(project: Project) -> Project:
+            if not (project.holds and project.upstream and (series := self.series)):
+                return project
+            own = (it for it in at(own_key(series.prefix)) if type(it) is Release)
+            owners = {it.owner for it in series.holds([*own, project])}
+            holds = (
+                replace(it, versions=(self.version or "",))
+                if it.source is HoldSource.ADVISORY
+                and it.owner in owners
+                and series.is_covered_by(it)
+                and not self.is_covered_by(it)
+                else it
+                for it in project.holds
+            )
+            return replace(project, holds=tuple(holds))
+
+        return [widened(it) if type(it) is Project else it for it in leaves]
+
     def with_builds(self, leaves: Sequence[Leaf], *, stopping: bool) -> "list[Target]":
         """What a series stands for, by its project's leaves.
 
@@ -128,6 +163,10 @@ class Target(Question, frozen=True):
 
     def is_covered_by(self, hold: Hold) -> bool:
         return covers(hold, self.version, ECOSYSTEMS.get(self.ecosystem))
+
+    def is_reached_by(self, hold: Hold) -> bool:
+        """Whether an advisory names it, or the series that it is a build of."""
+        return any(it.is_covered_by(hold) for it in (self, self.series) if it)
 
     def __str__(self) -> str:
         if self.digest and not self.project:

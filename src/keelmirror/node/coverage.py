@@ -71,9 +71,9 @@ class Coverage:
                 if pace.due():
                     await pace.rest()
             for release, leaves in versions.items():
-                await self._add(leaves[0].version, leaves, bool(named.pop(release, "")))
+                await self._add(view, leaves[0].version, leaves, bool(named.pop(release, "")))
         for version in named.values():
-            await self._add(version, [], True)
+            await self._add(view, version, [], True)
 
     def _leaves(self, view: View) -> Iterator[tuple[bytes, Leaf]]:
         prefix = self._scope.prefix
@@ -82,7 +82,9 @@ class Coverage:
             yield from ((key, leaf) for leaf in view.at(key) if type(leaf) is Release)
         yield from view.leaves(prefix)
 
-    async def _add(self, version: str, leaves: list[Entry | Release], named: bool) -> None:
+    async def _add(
+        self, view: View, version: str, leaves: list[Entry | Release], named: bool
+    ) -> None:
         if self._pace.due():
             await self._pace.rest()
         target = Target(self._scope.ecosystem, self._scope.project, version)
@@ -93,17 +95,17 @@ class Coverage:
         if type(self._holder) is Project:
             naming = self._naming.get(self._release_id(version), {})
             holds = (*naming.values(), *(it for it in self._others if it.owner not in naming))
-            own = [
-                *map(_exemptions, releases),
-                replace(self._holder, holds=holds),
-            ]
+            if series := target.series:
+                holds += tuple(self._naming.get(series.version or "", {}).values())
+            own = [*map(_exemptions, releases), replace(self._holder, holds=holds)]
+            own = target.advised_as_series(own, view.at)
         listed = [leaf for leaf in leaves if type(leaf) is Entry]
         files = [file for file in listed if file.state is not State.REVOKED]
         under: defaultdict[tuple[HoldSource, str], list[Entry]] = defaultdict(list)
         for file in files:
             stops = [file] if type(self._holder) is Entry else [_exemptions(file), *own]
-            for hold in Target.of(file).holds(stops):
-                under[hold.owner].append(file)
+            for owner in {hold.owner for hold in Target.of(file).holds(stops)}:
+                under[owner].append(file)
             if self._pace.due():
                 await self._pace.rest()
         whole = target.holds(own) if (listed or named) and not self._scope.filename else []

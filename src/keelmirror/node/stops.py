@@ -27,7 +27,7 @@ from keelmirror.verify.leaves import (
     own_key,
     tombstone_key,
 )
-from keelmirror.verify.verdict import is_stopped
+from keelmirror.verify.verdict import for_series, is_stopped
 from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 
 PAGE_SECONDS = 1
@@ -45,6 +45,9 @@ async def read_stops(
         page.summary = await summarize_together(view, parts)
     if target and target.project and not start:
         page.findings += await reader.around(parts)
+        shown = {it.hold.owner for it in page.findings if it.standing == "held"}
+        holds = (it for it in _advisories_on_series(view, target) if it.owner not in shown)
+        page.findings += [Finding(str(target.series), "held", it) for it in holds]
         for version in await _stops_of_series(view, target):
             page.findings += await reader.findings(version, Target.of(version))
     within = ((it, *row) for it in parts for row in _within(view, it, start))
@@ -70,6 +73,9 @@ async def summarize_together(view: View, parts: Sequence[Target]) -> Summary:
     """Of a target and its builds."""
     each = [await summarize(view, it) for it in parts]
     if len(parts) == 1:
+        holds = _advisories_on_series(view, parts[0])
+        if holds and each[0].state not in (State.REVOKED, State.HELD):
+            each = [Summary(State.HELD, holds[0].reason, False)]
         for leaf in await _stops_of_series(view, parts[0]):
             ruling = Target.of(leaf).ruling([leaf])
             if ruling.stopped and (each[0].partly or each[0].state is not State.REVOKED):
@@ -115,6 +121,18 @@ async def _stops_of_series(view: View, target: Target) -> list[Release]:
         for leaf in view.at(own_key(version.prefix))
         if type(leaf) is Release and version.includes(leaf)
     ]
+
+
+def _advisories_on_series(view: View, build: Target) -> list[Hold]:
+    """Clients refuse a build for these, even where they are overruled for that build."""
+    if not (series := build.series):
+        return []
+    leaves = [for_series(series.version or "", it) for it in _wider(view, series)]
+    return [it for it in series.holds(leaves) if it.source is HoldSource.ADVISORY]
+
+
+def _judging(view: View, target: Target) -> list[Leaf]:
+    return target.advised_as_series(_wider(view, target), view.at)
 
 
 def _wider(view: View, target: Target) -> list[Leaf]:
@@ -174,6 +192,8 @@ class _Reader:
     async def findings(self, leaf: Leaf, asked: Target | None = None) -> list[Finding]:
         """The stops that one leaf has, as far as they bear on a target."""
         name = subject(leaf)
+        if asked and asked.version and asked.is_series:
+            leaf = for_series(asked.version, leaf)
         found = []
         if asked and (reason := self._revocation(leaf)) is not None:
             found.append(Finding(name, "revoked", Hold(HoldSource.PERSON, "", reason)))
@@ -216,7 +236,7 @@ class _Reader:
             name = str(Target.of(file))
             is_other = any(finding.hold.via != name for finding in held)
             if is_other and file.state is not State.REVOKED and (not asked or asked.names(file)):
-                named = [file, *_wider(self._view, Target.of(file))]
+                named = [file, *_judging(self._view, Target.of(file))]
                 holds = target.holds([*named, leaf])
                 by_name = {hold.owner for hold in target.holds(named) if hold.id}
                 for finding in held:
@@ -235,8 +255,9 @@ class _Reader:
         scope = Target.of(leaf)
         if asked and not asked.includes(leaf):
             scope, own = asked, self._view.at(own_key(asked.prefix))
-            covering = asked.holds([*own, *_wider(self._view, asked)])
-            held = [finding for finding in held if finding.hold in covering]
+            covering = asked.holds([*own, *_judging(self._view, asked)])
+            advisories = {it.owner for it in covering if it.source is HoldSource.ADVISORY}
+            held = [it for it in held if it.hold in covering or it.hold.owner in advisories]
         await Coverage(leaf, held, scope, self.pace).measure(self._view)
         for it in held:
             it.source = leaf.source if type(leaf) is Project else ""

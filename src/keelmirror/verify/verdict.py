@@ -87,9 +87,7 @@ def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | Non
         files = [it for it in files if it.digest == question.digest] or like
     if not files:
         if versions and question.version and versions.is_series(question.version):
-            about = (
-                about if question.digest else [_for_series(question.version, it) for it in about]
-            )
+            about = about if question.digest else [for_series(question.version, it) for it in about]
         return ruling(question, about, versions)
     # A version needs all its files. Any of a project's will do, and so will any name of some bytes.
     if question.version is None and (allowed := allowed_files(files)):
@@ -198,7 +196,7 @@ def is_revoked(file: Entry, release: Release | None) -> bool:
     return State.REVOKED in (file.state, release and release.state)
 
 
-def _for_series(series: str, leaf: Leaf) -> Leaf:
+def for_series(series: str, leaf: Leaf) -> Leaf:
     """In a project that is published here, a snapshot's name stands for its own builds. So an
     advisory on the public namesake holds it only by naming it.
     """
