@@ -108,3 +108,30 @@ def test_an_overruled_version_is_held_once_its_advisory_names_it_anew(offline, c
     for change in changes:
         offline.write(change)
     assert ("1" in held(offline)) == is_held
+
+
+@pytest.mark.parametrize("twin", ["pkg:pypi/b@1", "pkg:pypi/b@1?file_name=b-1.tar.gz"])
+@pytest.mark.parametrize(
+    "between, is_held",
+    [(advise(), True), (advise(versions=("3",)), True), (advise(versions=("2",)), False)],
+)
+def test_an_overruled_copy_is_held_once_the_advisory_names_its_bytes_anew(
+    offline, twin, between, is_held
+):
+    """Versions 1 and 2 have its bytes."""
+    files = [add(*it, seed="the same") for it in ("a1", "a2", "b1")]
+    offline.write(*(Take(it.entry) for it in files), first := advise(versions=("1", "2")))
+    assert offline.verdict(twin).stopped
+    for op in overrule(twin), between:
+        offline.write(op)
+        assert not offline.verdict(twin).stopped
+    offline.write(first)
+    assert offline.verdict(twin).stopped == is_held
+
+
+def test_a_copy_stays_overruled_while_the_advisory_names_its_own_project(offline):
+    offline.write(*(Take(add(it, "1", seed="the same").entry) for it in "ab"))
+    offline.write(first := advise(versions=("1",)), replace(first, project="b"))
+    for op in overrule("pkg:pypi/b@1"), advise(), first:
+        offline.write(op)
+        assert not offline.verdict("pkg:pypi/b@1").stopped

@@ -144,6 +144,7 @@ def advise(site, name, tmp_path, **scope):
 def advised_build(site, name, tmp_path, **scope):
     """An admitted build's jar, and a copy of it that states no name."""
     jar = upstream_deploys(site, name, "20240101.000000", 1)
+    assert site.get(jar.replace(".jar", ".pom")).status == 200
     (copy := tmp_path / "renamed.jar").write_bytes(site.get(jar).body)
     site.keel("check", copy)
     advise(site, name, tmp_path, **scope)

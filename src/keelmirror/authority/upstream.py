@@ -210,6 +210,35 @@ def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> Non
             if not stays and any(map(covered, earlier)):
                 holds = tuple(it for it in leaf.holds if it.owner != owner)
                 plan.put(key, replace(leaf, holds=holds))
+    unnamed = [
+        entry
+        for _, entry in _covered(plan, step.target, earlier)
+        if not ((op.versions or op.ranges) and Target.of(entry).is_reached_by(named))
+    ]
+    _end_exemptions_of_copies(plan, unnamed, owner)
+
+
+def _end_exemptions_of_copies(
+    plan: Overlay, unnamed: list[Entry], owner: tuple[HoldSource, str]
+) -> None:
+    """Those that an advisory reached only by the bytes of files which it names no more."""
+    gone = {str(Target.of(it)) for it in unnamed}
+
+    def is_reached(target: Target) -> bool:
+        project = plan.project(target, target.prefix)[1]
+        stops = (plan.stop_of(it.digest) for _, it in plan.files_of(target) if it.digest)
+        passed = (hold for it in stops if type(it) is HeldBytes for hold in it.holds)
+        return any(it.owner == owner and it.via not in gone for it in passed) or any(
+            map(target.is_reached_by, holds_of(project, owner[1]) if project else ())
+        )
+
+    for digest in {it.digest for it in unnamed if it.digest and plan.stop_of(it.digest)}:
+        for at, copy in plan.files_of(Target(digest=digest)):
+            rows: list[tuple[bytes, Entry | Release]] = [(at, copy), plan.release(copy, at)]
+            for key, leaf in rows:
+                holds = tuple(it for it in leaf.holds if it.owner != owner)
+                if holds != leaf.holds and not is_reached(Target.of(leaf)):
+                    plan.put(key, replace(leaf, holds=holds))
 
 
 def _covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
