@@ -3,13 +3,18 @@
 import asyncio
 from types import SimpleNamespace
 
-from keelmirror.intake.advisories import Adviser
+import pytest
+
+from keelmirror.intake.advisories import MAX_REJECTED, Adviser
 from keelmirror.intake.memory import Memory
 from keelmirror.intake.saving import Saver
 from keelmirror.wire.writes import OpProblem, Outcome
 
 
-def test_an_advisory_that_the_authority_rejects_costs_no_other(tmp_path):
+@pytest.mark.parametrize("rejected", [1, MAX_REJECTED + 1])
+def test_an_advisory_that_the_authority_rejects_costs_no_other(tmp_path, rejected):
+    """Every advisory of a project is rejected once its leaf is full."""
+    ids = [f"MAL-{number + 1}" for number in range(rejected)]
     saved, memory = [], Memory(tmp_path / "memory")
     names = [f"lib-{number}" for number in range(50)]
 
@@ -30,9 +35,12 @@ def test_an_advisory_that_the_authority_rejects_costs_no_other(tmp_path):
         saver = Saver(SimpleNamespace(store=store))
         lanes = asyncio.create_task(saver.run())
         spans = {f"pkg:npm/{name}": {"MAL-1": [("0", "2.0.0", False)]} for name in names}
+        spans["pkg:npm/lib-7"] = {it: [("0", "2.0.0", False)] for it in ids}
         await Adviser(reconciler, None, None, saver, None).adopt(spans)
         lanes.cancel()
 
     asyncio.run(adopt())
     assert saved == [name for name in names if name != "lib-7"]
-    assert memory.alerts == ["the advisory MAL-1 holds nothing of lib-7: no"]
+    assert sorted(memory.alerts) == sorted(
+        f"the advisory {it} holds nothing of lib-7: no" for it in ids
+    )

@@ -30,7 +30,7 @@ from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, DatedAdvise
 
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
-MAX_REJECTED = 100  # more than these are no fault of single advisories
+MAX_REJECTED = 100  # projects. More are no fault of single advisories, or of a project that is full
 PROBE_SECONDS = 5  # for a named upstream to show whether it is private
 WATCH_SECONDS = 30
 RETRY_SECONDS = 2
@@ -79,7 +79,8 @@ class Adviser:
         self._private: set[tuple[str, str]] = set()  # by its answer just now
         self._public: set[tuple[str, str]] = set()  # at any time since this node started
         self._acting = asyncio.Lock()
-        self._rejected = self._saved = 0  # ops, and the index of a beat
+        self._rejected: set[tuple[str, str]] = set()  # projects
+        self._saved = 0  # the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
 
     async def apply(
@@ -323,7 +324,7 @@ class Adviser:
         return replace(op, ranges=closed)
 
     async def _save(self, ops: Sequence[Advise]) -> None:
-        self._rejected = 0
+        self._rejected = set()
         await each(_batches(ops), self._send, 2 * LANES)
         await self.reach(self._saved)
 
@@ -344,9 +345,10 @@ class Adviser:
                 await self._send(ops[: len(ops) // 2])
                 await self._send(ops[len(ops) // 2 :])
                 return
-            if (rejected := self._rejected + 1) > MAX_REJECTED:
+            (op,) = ops
+            self._rejected.add((op.ecosystem, op.project))
+            if len(self._rejected) > MAX_REJECTED:
                 raise
-            self._rejected, (op,) = rejected, ops
             self._deferred.add(op.id)
             text = f"the advisory {op.id} holds nothing of {op.project}: {error}"
             self._memory.alert(f"rejected {op.id} {op.project}", text)
