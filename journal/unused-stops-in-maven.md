@@ -42,6 +42,8 @@ the copy fail. That works under any update policy, for plug-ins, and for reposit
 - Still refused as a whole: a `-SNAPSHOT` file, since `mvn install` of the fix needs that name, and a build that may go past its local repository.
   A stopped POM in a folder still fails a build in which it loses.
 - Open: while a build needs a block, the machine's other builds are refused a valid file of that name. It takes a copy with other bytes, stopped by digest.
+  Three more ways were weighed, and none built. A local repository for that build alone would lack what `mvn install` has put into the shared one. The valid jar in
+  the block's place would give that build other bytes than it names. Refusing that build as a whole brings back the refusal for an unused file.
 
 ## An upstream's snapshot
 
@@ -76,6 +78,10 @@ A lead proved true: a 401 for such an absent jar gave its POM a 503. It now coun
   So the first folder that a machine's own settings name keeps the usual repository, which a file there records. Any other, as with `-s` or `${env.JOB}`, has its own,
   and a Maven by its path whose options name a different one is refused. What is left: that first folder shares with builds that name none, and emptying it
   is not noticed. A Gradle by its path, or a Maven by its path that is due the usual one, follows the settings as they were when its `keel run` began.
+- Open: maven-cleaned-repository-keeps-installs. Removing one group from a named folder changes nothing that keel can see, since the installs are not
+  in that folder; only keeping them there would mend it. For the first folder in settings, two ways were weighed and neither built. Erasing the usual repository
+  once that folder is emptied would take installs from other builds, even running ones. Giving the folder its own from then on would refuse the script that writes
+  its settings and then runs `./mvnw`.
 - Open: Gradle's argument `-Dmaven.repo.local` means the real folder, so it does not find what Maven has installed there.
 - **Gradle's home** is now one for each user's home even while that is empty, and is linked again when Gradle is paused. Linking into the common home would
   have shown one job's secrets to the next.

@@ -9,3 +9,4 @@
   tests/intake/test_other_indexes.py::test_an_exact_version_installs_behind_a_proxy_that_has_kept_a_deleted_one. Whether
   it was seen to fail without the fix was not recorded.
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester only read the change and its test, and found nothing.

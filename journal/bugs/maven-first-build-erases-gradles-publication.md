@@ -6,3 +6,4 @@
 - **Fix:** Whichever starts first makes it. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/installers/test_jvm_jobs.py::test_a_jobs_repository_has_what_gradle_published_until_it_is_emptied. A script showed the bug; the test itself was not run without the fix.
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

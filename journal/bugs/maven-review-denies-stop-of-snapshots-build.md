@@ -8,3 +8,5 @@
   build that stands for earlier ones ([design](../what-the-page-may-claim.md#what-a-second-look-found)).
 - **Test:** tests/maven/test_snapshot_incident.py::test_a_build_is_known_to_be_stopped_with_its_snapshot
 - **Cost:** A node reads the project's leaves to answer about one build; not measured.
+- **Attempt to break it:** an independent tester overruled and revoked snapshots and their builds, under advisories on the name and on
+  the whole project, also after an ended hold. That found maven-review-release-leaves-snapshot-refused.

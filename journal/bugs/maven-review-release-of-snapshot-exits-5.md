@@ -9,3 +9,5 @@
   ([design](../what-the-page-may-claim.md#what-a-second-look-found)).
 - **Test:** tests/maven/test_snapshot_incident.py::test_a_review_that_overrules_one_builds_advisory_succeeds
 - **Cost:** None known.
+- **Attempt to break it:** an independent tester overruled and revoked snapshots and their builds, under advisories on the name and on
+  the whole project, also after an ended hold. That found maven-review-release-leaves-snapshot-refused.

@@ -6,3 +6,4 @@
 - **Fix:** Files on disk, lockfiles and `keel fetch` ask too. See [the design](../unused-stops-in-maven.md).
 - **Test:** tests/maven/test_pages.py::test_a_stopped_snapshots_unseen_build_is_refused_on_disk. A script showed the bug; the test itself was not run without the fix.
 - **Cost:** Two more lookups where a timestamped build is judged; not measured.
+- **Attempt to break it:** an independent tester read the change and ran the bug's script again, and found nothing.

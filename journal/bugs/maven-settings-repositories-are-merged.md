@@ -8,3 +8,5 @@
   and ::test_maven_and_gradle_follow_the_repository_in_the_users_settings
 - **Cost:** A Maven that a script starts by its path, with `-s` and a `localRepository` of its own, is refused until `keel run --` is in front of it.
   Each command's start reads `~/.m2/settings.xml`; not measured.
+- **Attempt to break it:** an independent tester tried settings with a namespace, a comment, a space and `${env.JOB}`, also with a Maven
+  started by its path. The jobs stayed apart. Removing the first job's folder goes unnoticed: maven-cleaned-repository-keeps-installs.

@@ -172,6 +172,7 @@ def test_a_review_frees_a_build_only_with_its_snapshot(site, name, snapshot, tmp
     upstream_deploys(site, name, "20230101.000000", 1)
     site.keel("hold", snapshot, "--yes", "--reason", "in doubt")
     site.keel("release", snapshot)
+    site.agent.catch_up()
     jar, copy = advised_build(site, name, tmp_path, **scope)
     build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
     said = site.keel("review", "--release", build, "--yes").stdout
