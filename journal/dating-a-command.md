@@ -76,6 +76,20 @@ projects' publishes, and it spared a version from before its start. For a hold, 
 More saved records would be rewritten with every publish. So the leader also keeps its own latest dates exactly, in memory: 4,096 at most, of the last five minutes. The saved
 records still serve the next leader, and longer waits. There the error remains, and the command lists what it has left out.
 
+## Late commits
+
+A date is saved with its decision, so it is that of the plan. An independent tester paused both followers as a hold arrived, and a release that started
+4 s later ended it. The leader now corrects its own dates in memory as each entry commits. Entries are made one at a time, so a new leader can inherit at most one
+that was not saved. It dates the last one that it applied as the leader by the start of its term.
+
+**authority-next-leader-dates-late-hold-early stays open.** The correction dies with that leader. It takes a slow commit, a command that starts during it, and the
+loss of the leader before that command gets through. We worked through two more designs, and built neither:
+
+| Option | Against |
+|---|---|
+| Save the corrected date in the next entry | The leader can be lost before that one too. Each slow write would make a second version |
+| Let each follower date an entry when it applies it | One that lags dates everything too late. `--all-versions` would then spare versions from before its start, which is the leak of the section above |
+
 ## Older leaders
 
 A leader from before 0.3.0 drops fields that it does not know, and reads a release as an overruling. It is known by

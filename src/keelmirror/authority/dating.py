@@ -17,9 +17,10 @@ RECENT_SECONDS = 300
 class DecisionDates:
     """For one term. Wall clocks date only what earlier leaders have saved."""
 
-    def __init__(self) -> None:
+    def __init__(self, inherited: int = 0) -> None:
+        """`inherited` is a version that an earlier term has planned, and this one has saved."""
         self._term_began = time.monotonic()
-        self._own: dict[int, float] = {}  # by version
+        self._own = {inherited: self._term_began}  # by version
         self._recent: deque[tuple[int, float]] = deque(maxlen=RECENT)
 
     def note(self, plan: Overlay) -> None:
@@ -37,6 +38,12 @@ class DecisionDates:
             if second in self._own:
                 self._own[first] = self._own.pop(second)
         plan.put_setting(*SETTING, encode(dates))
+
+    def committed(self) -> None:
+        """The version that was noted last counts from now: a majority may have taken long."""
+        version, _ = self._recent.pop()
+        self._own[version] = now = time.monotonic()
+        self._recent.append((version, now))
 
     def ages(self, plan: Overlay) -> list[tuple[int, float]]:
         """Versions, and how many seconds ago each was made."""

@@ -180,7 +180,11 @@ class Member:
                 self.log.resign()
                 continue
             self.sequencer = Sequencer(
-                self.catalog_writer, self.log, after.term, self._links.are_all_upgraded
+                self.catalog_writer,
+                self.log,
+                after.term,
+                self._links.are_all_upgraded,
+                self._machine.inherited(after.term),
             )
             try:
                 with catalog_trouble():

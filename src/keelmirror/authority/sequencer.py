@@ -80,6 +80,7 @@ class Sequencer:
         log: ReplicatedLog,
         term: int,
         all_upgraded: Callable[[], bool] = lambda: False,
+        inherited: int = 0,
     ) -> None:
         self._all_upgraded = all_upgraded
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
@@ -88,7 +89,7 @@ class Sequencer:
         self._arrived = asyncio.Event()
         self._over = self._urgent_alone = self._migrated = False
         self._upkeep = WriteJob()
-        self.dates = DecisionDates()
+        self.dates = DecisionDates(inherited)
         self._store_after = 0.0
         self._attempts: OrderedDict[bytes, int] = OrderedDict()  # the latest of each recent write
         self._later: dict[tuple[str, str], bytes] = {}  # settings, by group and name
@@ -251,6 +252,8 @@ class Sequencer:
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
         await self.log.propose(encode(Payload(FORMAT, lifetime, delta)), after)
+        if plan.decides:
+            self.dates.committed()
         if storing or any(job.deferral for job, _, _ in included):
             self.put_off_storing()
         for job, queue, done in included:

@@ -1,0 +1,54 @@
+"""A decision counts from when a majority had it, and not from when its leader planned it."""
+
+import asyncio
+
+import pytest
+
+from keelmirror.client.dating import PROMPT_SECONDS, now
+from keelmirror.client.writer import Writer
+from keelmirror.wire.writes import Stop
+from tests.support.authority import leader, others, publish, status, upload, write
+from tests.support.cluster import eventually
+from tests.support.plans import hold, release
+
+PROJECT, REASON = "pkg:pypi/lib", "it is malware"
+
+
+def release_beside_a_late_hold(cluster, *, election, then=lambda: None):
+    """The outcome of a release that starts while only the leader has a hold."""
+
+    def has_resigned():
+        return status(cluster, first).get("state") != "leader"
+
+    def has_planned():
+        logs = cluster.data(first).glob("log.sqlite*")
+        return any(REASON.encode() in it.read_bytes() for it in logs)
+
+    async def overlap():
+        async with Writer(cluster.admin_config, 120) as writer:
+            ops = await writer.dated([Stop("hold", PROJECT, REASON)], now())
+            cluster.pause(*followers)
+            try:
+                holding = asyncio.create_task(writer.write(ops))
+                await asyncio.to_thread(
+                    eventually, lambda: has_resigned() or (has_planned() and not election)
+                )
+                started = now()
+                await asyncio.sleep(1.2 * PROMPT_SECONDS)  # a command's date is no more exact
+            finally:
+                cluster.resume(*followers)
+            await holding
+            await asyncio.to_thread(then)
+            return await writer.write(await writer.dated([release(PROJECT)], started))
+
+    publish(cluster, [upload("lib")])
+    write(cluster, hold(PROJECT))
+    followers = others(cluster, first := leader(cluster))
+    return asyncio.run(overlap())
+
+
+@pytest.mark.parametrize("election", [False, True])
+def test_a_release_ends_no_hold_that_only_the_leader_had_at_its_start(make_cluster, election):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    assert release_beside_a_late_hold(cluster, election=election).blocked == [0]
+    assert not write(cluster, release(PROJECT)).blocked
