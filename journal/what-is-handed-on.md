@@ -13,8 +13,10 @@ A tester got revoked packages past `keel run` with a restored cache, a wrapper s
 
 Only commands that run from the cache read it, since what the others leave is judged. uv's is read by the names of its notes of downloads: its unpacked wheels include
 local builds, and a fork with a revoked release's name would have erased the cache at each run. Bun needed a pause at its start, because with a full cache it opens no certificates.
-Our first version missed a file that was never listed and is revoked by its digest: all 3 jobs ran it. So a download that the catalog does not allow erases the folder. Yarn's file names are
-too ambiguous for that. A restored copy is known only by its name and version. So one whose bytes differ from a release that the agent has served is not told from that.
+Our first version missed a file that was never listed and is revoked by its digest: all 3 jobs ran it. Our second erased the folder for a download that the catalog does not allow, and missed a revoked namesake of a valid file:
+all 4 installers ran it. So any download that the agent has not served now erases the folder, and only the rest is added to the record. A file of Yarn's counts as served if any reading of its name is.
+A restored copy is known only by its name and version. So one that replaces a release which the agent has served is not told from that, and all 4 run it: run-restored-cache-replaces-served-file is open.
+Comparing bytes would need a reader for each cache, and Bun's and uv's hold unpacked files. Not built.
 
 ## A plan's program
 

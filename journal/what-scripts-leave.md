@@ -58,3 +58,11 @@ Its commands are read from the folder, because a build may have put a binary in 
 
 One thing is not fixed. A script that cannot meet its own output fails over a tree that pnpm alone has built. A second try with the folder set aside would mend that, but would run every failing script twice,
   and a kill meanwhile would leave the user's work displaced. Not built.
+
+## What a third look found
+
+- **A namesake that only adds files did stay**, and its code ran. Handing over would not help, since pnpm calls that tree up to date. Laying it again would undo valid builds with exit 0, and
+  refusing each build that keel has not seen made would stop every job that restores `node_modules`. But pnpm copied the namesake from its store, whose index names both archives. So a build is refused
+  if that index has another one. A tree that is restored without the store has no such sign, and still stays, named as not verified: install-restored-build-is-larger-archive is open.
+- **`keel run` does not look in `vendor/node_modules`**, so handing over did not judge what a script had installed there. The layout now gives those packages to the pipeline, and hands over only once it has seen every build.
+- **Not judged:** a script's copy of a package outside any `node_modules`, which `keel check` takes for a source folder too, and packages in a hidden folder beside a package that is laid again, which `keel check` does find.

@@ -6,3 +6,4 @@
 - **Fix:** pip's settings are searched too ([design](../sequences-of-installs.md#wheels-from-a-folder-of-links)).
 - **Test:** `tests/installers/test_python_leftovers.py::test_a_linked_wheel_that_uv_has_installed_is_judged_by_its_digest`
 - **Cost:** pip's settings are read once more, not measured.
+- **Attempt to break it:** An independent tester tried `PIP_CONFIG_FILE`, a list on several lines, a `file:` address, a relative path and CRLF. Each was refused.

@@ -6,3 +6,4 @@
 - **Fix:** If the slot has a package that its archive does not, the install goes to pnpm under `keel run`, which judges the tree ([design](../what-scripts-leave.md#what-a-second-look-found)).
 - **Test:** `tests/install/test_pnpm_builds.py::test_a_package_that_a_script_has_added_is_judged`
 - **Cost:** A kept build's folder is listed once more, not measured. Such an install keeps edits to other packages, as pnpm does.
+- **Attempt to break it:** An independent tester tried scoped packages, subfolders, links and hidden folders, with both pnpms. That found [a package in a subfolder](install-kept-build-hides-revoked-in-subfolder.md). The last two [are not judged](../what-scripts-leave.md#what-a-third-look-found).

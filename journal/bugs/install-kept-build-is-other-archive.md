@@ -9,3 +9,4 @@
 - **Test:** tests/install/test_pnpm_builds.py::test_what_may_be_another_archives_file_neither_stays_nor_is_lost. It was not run
   without the fix.
 - **Cost:** After a build that rewrites its package's files, `--ignore-scripts` exits 1 and says how to go on.
+- **Attempt to break it:** An independent tester tried a copied tree, whose build stayed, and [a namesake that only adds a file](install-kept-build-is-larger-archive.md), which stayed too.

@@ -7,3 +7,4 @@
 - **Fix:** The type counts only as a `payloadType`. Documents may follow each other in any layout.
 - **Test:** tests/ecosystems/test_sbom.py::test_sound_files_about_attestations_are_not_unread
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester tried indented bundles in a row, arrays and logs. That found [another use of `payloadType`](report-check-fails-on-other-payload-type.md).

@@ -7,3 +7,4 @@
 - **Fix:** These count too ([design](../check-all-clears.md#digests-that-the-catalog-lacks)).
 - **Test:** tests/intake/test_check_files.py::test_a_name_that_the_project_takes_from_another_registry_is_not_sent_upstream
 - **Cost:** A scope whose registry is only a variable that is not set for the check still counts as public.
+- **Attempt to break it:** An independent tester tried garbled settings further up, and a user's file that is empty or a folder, but did not watch what went upstream. That found [an `.npmrc` that no installer reads](report-check-reads-npmrc-above-project.md).

@@ -7,3 +7,4 @@
 - **Fix:** Arrays are searched too, and a predicate's text is read as a document.
 - **Test:** tests/ecosystems/test_sbom.py::test_a_list_is_read_in_an_array_and_as_a_predicates_text
 - **Cost:** A garbled array that looks like a list is now unread.
+- **Attempt to break it:** An independent tester tried nested bundles, UTF-16, CRLF, XML as text and a cut file. None passed.

@@ -7,3 +7,4 @@
 - **Fix:** All count.
 - **Test:** tests/ecosystems/test_layers.py::test_zstandard_is_told_by_what_is_in_it
 - **Cost:** Other data that starts with such a frame, as LZ4's may, is unread.
+- **Attempt to break it:** An independent tester tried two such frames in a row, with three of the magic numbers. Each gave exit 3.

@@ -7,3 +7,4 @@
 - **Fix:** Any archive in it counts, as it does for a jar elsewhere.
 - **Test:** tests/ecosystems/test_layers.py::test_any_archive_inside_a_repositorys_jar_counts
 - **Cost:** More jars are unpacked. Not measured.
+- **Attempt to break it:** An independent tester tried `.ZIP`, `.tar.xz` and an npm tarball, which gave exit 3, and empty, garbled and harmless archives, which gave 0.

@@ -8,3 +8,4 @@
   ([design](../check-all-clears.md#digests-that-the-catalog-lacks)).
 - **Test:** tests/intake/test_check_files.py::test_the_agent_or_the_public_registry_is_no_other_registry
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester tried the agent as `localhost` and as a scope's registry. Each gave exit 3.

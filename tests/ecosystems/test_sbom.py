@@ -161,6 +161,8 @@ def test_sound_files_about_attestations_are_not_unread(tmp_path):
             (f"{json.dumps(BUNDLE)}\n" * 2, ([], False)),
             (f"{other}\n{other}\n", ([], False)),
             ('{"pushed": "application/vnd.in-toto+json"}\ndone\n', ([], False)),
+            ('{"payloadType": "text"}\ndone\n', ([], False)),
+            ('{ // of RTP\n"payloadType": 96}', ([], False)),
             ('[tool]\nkey = "purl"\n', ([], False)),
             (f"{other}\n{listing}\n", ([JS], False)),
             (f"{other}\n{listing[:-9]}", ([], True)),

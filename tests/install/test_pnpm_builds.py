@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -105,6 +107,19 @@ def test_what_may_be_another_archives_file_neither_stays_nor_is_lost(site, app, 
     assert path.read_text() != text
 
 
+def test_a_build_is_refused_if_pnpm_has_had_a_namesake(site, app):
+    package = with_script(site, app, BUILD)
+    app.plain("pnpm", "install", "--frozen-lockfile")
+    assert app.keel("install", NO_SCRIPTS, "--json").json["unverified"]
+    (index,) = app.folder.rglob("index.db")
+    with closing(sqlite3.connect(index)) as store, store:
+        key = f"sha512-{'A' * 86}==\t{app.name}@1.0.0"
+        store.execute("INSERT INTO package_index (key, data) VALUES (?, x'80')", [key])
+    assert "has another archive" in app.keel("install", NO_SCRIPTS, code=1).stderr
+    assert (package / "built.js").exists()
+    app.keel("install")
+
+
 def test_a_build_that_picks_one_of_its_own_files_stays(site, app):
     package = with_script(site, app, "rm index.js && cp tool index.js")
     app.keel("install")
@@ -149,7 +164,7 @@ def test_a_build_beside_a_patch_is_left_to_pnpm(site, app, patched):
 
 
 @both_pnpms
-@pytest.mark.parametrize("where", ["node_modules", ".."])
+@pytest.mark.parametrize("where", ["node_modules", "..", "vendor/node_modules"])
 def test_a_package_that_a_script_has_added_is_judged(site, app, where):
     site.upstream.add_npm(name := f"{app.name}-added")
     manifest = json.dumps({"name": name, "version": "1.0.0"})

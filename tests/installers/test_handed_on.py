@@ -91,6 +91,26 @@ def test_nor_does_one_that_was_never_listed(trial, installer, where, command):
     assert not ran_from_a_restored_cache(trial, where, f"{command} {js.name}", f"{js.name} 1.0.0")
 
 
+@pytest.mark.parametrize(
+    ("installer", "where", "command"),
+    [
+        ("npm", "npm config get cache", "npx --yes --prefer-offline"),
+        ("bun", "bun pm cache", "bunx"),
+        ("yarn4", "yarn config get cacheFolder", "yarn dlx"),
+    ],
+)
+def test_nor_does_the_namesake_of_a_valid_one(trial, installer, where, command):
+    js = javascript(trial, installer)
+    files = {"cli.js": "#!/usr/bin/env node\nconsole.log('the namesake')\n"}
+    fields = {"bin": {js.name: "cli.js"}}
+    trial.victim = f"sha256:{sha256(npm_tarball(trial.dist, js.name, files=files, fields=fields))}"
+    trial.plain("sh", "-ec", f'{command} {js.name} | grep namesake; cp -a "$({where})" ~/saved')
+    trial.revoke()
+    js.publish(bin=js.name)
+    script = f'at=$({where}); mkdir -p "$at"; cp -a ~/saved/. "$at"; {command} {js.name}'
+    assert f"{js.name} 1.0.0" in sh(trial, script).stdout
+
+
 @pytest.mark.parametrize("installer", ["npm", "bun", "yarn4"])
 def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, installer):
     js = javascript(trial, installer)
@@ -100,9 +120,10 @@ def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, insta
     assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
 
 
-def test_a_wheel_with_a_long_version_leaves_uvs_cache_as_it_is(trial):
+@pytest.mark.parametrize("version", [f"1.0.dev20270106+git{'a1' * 20}", "2027.01.06RC1"])
+def test_a_wheel_with_a_long_version_leaves_uvs_cache_as_it_is(trial, version):
     py = Python(trial, "uv")
-    py.publish(wheel(trial.dist, py.name, f"1.0.dev20270106+git{'a1' * 20}"))
+    py.publish(wheel(trial.dist, py.name, version))
     for _ in range(2):
         trial.run("uv", "run", "--no-project", "--with", py.name, "true")
     assert not (trial.home / "run/caches/vetted/pypi/evicted").exists()

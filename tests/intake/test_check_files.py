@@ -152,6 +152,12 @@ def test_the_agent_or_the_public_registry_is_no_other_registry(site, tmp_path, f
     site.keel("check", write(tmp_path / "app", files | {"yarn.lock": berry(name)}), code=3)
 
 
+def test_an_npmrc_above_the_project_does_not_make_a_scope_private(site, tmp_path):
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path / 'other', '@open/bad')}")
+    files = {"../.npmrc": "@open:registry=https://npm.team.test\n", "yarn.lock": berry("@open/bad")}
+    site.keel("check", write(tmp_path / "app", files), code=3)
+
+
 @pytest.mark.parametrize(
     "files",
     [

@@ -132,17 +132,22 @@ class InstallerCache:
     def has_served(self, file: Target) -> bool:
         return file.filename is not None and file in self._served and file not in self._evicted
 
-    async def note_unknown(self, client: Client, found: CacheContents) -> None:
-        """The releases in the folder that the agent has not put there, as when CI restores it."""
+    async def note_unknown(self, found: CacheContents) -> None:
+        """The releases in the folder that the agent has not put there, as when CI restores it.
+
+        Such a download erases it, since nothing shows that it has the catalog's bytes.
+        """
         known = {it.release for it in self._served.keys() - self._evicted}
         downloads, others = (
             {pin.release.release for it in each for pin in it.pins if pin.release} - known
-            for each in found
+            for each in (found.downloads, found.others)
         )
-        if downloads and await client.verdicts(list(downloads)):
+        unknown = [[it] for it in downloads] + [*filter(known.isdisjoint, found.ambiguous)]
+        keys = {it.prefix for it in known} if unknown else set()  # a version has several spellings
+        if any(keys.isdisjoint(it.prefix for it in each) for each in unknown):
             await self.erase()
         else:
-            await self.note([], downloads | others)
+            await self.note([], others)
 
     async def note(
         self,

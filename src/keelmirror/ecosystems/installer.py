@@ -99,8 +99,9 @@ class CachedFile(NamedTuple):
 
 
 class CacheContents(NamedTuple):
-    downloads: Sequence[Holding] = ()  # from registries, so the catalog must allow each
+    downloads: Sequence[Holding] = ()  # from registries, so the agent must have served each
     others: Sequence[Holding] = ()  # these may be local or bundled, and must only not be stopped
+    ambiguous: Sequence[list[Target]] = ()  # more downloads, each as the releases that it may be
 
 
 def carrying(path: Path, releases: Iterable[Target]) -> list[CachedFile]:

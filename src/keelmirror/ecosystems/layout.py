@@ -228,6 +228,10 @@ class Layout(ABC):
         """The files of this machine that the commands install or keep, to be judged first."""
         return ()
 
+    def inside_builds(self) -> Sequence["Holding"]:
+        """Once all is laid: the packages that scripts have added to builds that stay."""
+        return ()
+
     def check(self, entry: "Entry") -> None:  # noqa: B027 (most take any)
         """It gets the catalog's entry of each archive, also of those that stay."""
 

@@ -27,8 +27,9 @@ from keelmirror.errors import KeelError
 _START = re.compile(
     rb'\A\s*+(\[\s*+)?\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
     rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+'
-    # An envelope, by the key of its type or by how JSON, XML or SPDX's tags start in base64.
-    rb'|payloadType|payload"\s*+:\s*+"(e[wy]|P[D-H]|U1BE)[\w+/=-]{2000}[^"]*+|eyJfdHlwZSI[^"]*+'
+    # An envelope, by its type or by how JSON, XML or SPDX's tags start in base64.
+    rb'|payloadType"\s*+:\s*+"[^"]{0,200}?(?i:in-toto|cyclonedx|spdx)[^"]*+'
+    rb'|payload"\s*+:\s*+"(e[wy]|P[D-H]|U1BE)[\w+/=-]{2000}[^"]*+|eyJfdHlwZSI[^"]*+'
     rb'|application/vnd\.dev\.sigstore\.bundle[^"]*+)("|\Z)'
     rb"|\A\s*+<.*(cyclonedx\.org/schema/bom|spdx\.org/rdf|<SPDXID>|<spdxVersion>)"
     rb"|^(SPDXVersion|spdxVersion|SPDXID): ",

@@ -164,6 +164,8 @@ async def _attempt(
                 return Installed(
                     [], [], None, stager.downloaded_files, stager.downloaded_bytes, absent
                 )
+            if holdings := [it for tree in trees for it in tree.layout.inside_builds()]:
+                await require_clear(holdings)
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)

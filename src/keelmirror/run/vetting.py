@@ -202,7 +202,7 @@ class CommandVetter:
         await toolchain.before_install(service)
         evictions = cache.evictions
         if plan.cached:
-            await cache.note_unknown(client, await asyncio.to_thread(plan.cached))
+            await cache.note_unknown(await asyncio.to_thread(plan.cached))
         await self._guard.check(service)
         if cache.evictions != evictions:  # which a plan may depend on
             await asyncio.to_thread(command.ending.close)

@@ -76,10 +76,11 @@ def _registries(project: Path) -> dict[str, str]:
     for name, path in os.environ.items():
         if name.lower() == "npm_config_userconfig":
             found |= _npmrc_registries(Path(os.path.expanduser(path)))
-    project = Path(os.path.abspath(project))
-    for folder in (Path(os.path.expanduser("~")), *reversed(project.parents), project):
+    home, project = Path(os.path.expanduser("~")), Path(os.path.abspath(project))
+    for folder in (home, *reversed(project.parents), project):
         found.pop("", None)
-        found |= _npmrc_registries(folder / ".npmrc")
+        if folder in (home, project) or os.path.isfile(folder / "pnpm-workspace.yaml"):
+            found |= _npmrc_registries(folder / ".npmrc")  # npm and pnpm read no other
         yarn, pnpm = settings(folder / ".yarnrc.yml"), settings(folder / "pnpm-workspace.yaml")
         scopes = yarn.get("npmScopes")
         tables = {f"@{k}": v for k, v in scopes.items()} if isinstance(scopes, dict) else {}

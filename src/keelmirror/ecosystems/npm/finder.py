@@ -171,16 +171,19 @@ def pnpm_store(folder: Path) -> Reading:
     yield _holding(folder, releases, "run `pnpm store prune` once no project uses {name}")
 
 
-def _pnpm_database(path: Path) -> Iterator[Target | None]:
+def pnpm_store_keys(path: Path) -> list[str]:
     """A key is an integrity, a tab, and NAME@VERSION or an address."""
     # Unless a writer is at work, the plain read-only mode would leave files of its own behind.
     mode = "mode=ro" if os.path.exists(f"{path}-wal") else "immutable=1"
     try:
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)) as database:
-            keys = database.execute("SELECT key FROM package_index").fetchall()
+            return [key for (key,) in database.execute("SELECT key FROM package_index")]
     except sqlite3.Error as error:
         raise KeelError(f"its {path.name} cannot be read: {error}") from None
-    for (key,) in keys:
+
+
+def _pnpm_database(path: Path) -> Iterator[Target | None]:
+    for key in pnpm_store_keys(path):
         yield _release_in(package := key.rpartition("\t")[2]) or release_in_url(package)
 
 

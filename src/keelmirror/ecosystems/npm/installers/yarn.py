@@ -37,7 +37,8 @@ from keelmirror.ecosystems.npm.installers.common import (
     variables,
 )
 from keelmirror.ecosystems.npm.project import settings
-from keelmirror.ecosystems.pins import Holding, Pin, read_text
+from keelmirror.ecosystems.pins import read_text
+from keelmirror.ecosystems.targets import Target
 
 _CACHE_OPTIONS = ("--cache-folder", "--preferred-cache-folder")
 _VALUED = (
@@ -222,9 +223,12 @@ class Yarn(JsInstaller):
 
 
 def _contents(cache: Path) -> CacheContents:
-    """A file's name can mean several releases, so none is sure to be a download."""
-    readings = read_project_cache(cache) if cache.is_dir() else {}
-    return CacheContents(others=[Holding(cache, tuple(map(Pin, readings)))])
+    """A file's name can mean several releases, of which the agent must have served one."""
+    readings: dict[str, list[Target]] = {}
+    for release, files in read_project_cache(cache).items() if cache.is_dir() else ():
+        for file in files:
+            readings.setdefault(file, []).append(release)
+    return CacheContents(ambiguous=list(readings.values()))
 
 
 def _is_production(call: Invocation, words: Words) -> bool:

@@ -3,11 +3,15 @@
 import os
 import re
 from collections.abc import Collection
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
-from keelmirror.ecosystems.layout import StoredPackage
+from keelmirror.ecosystems.layout import LockedArchive, StoredPackage
+from keelmirror.ecosystems.npm.finder import pnpm_store_keys
 from keelmirror.ecosystems.npm.layout.commands import with_unix_shebang
+from keelmirror.ecosystems.npm.layout.plans import strongest_hashes
+from keelmirror.errors import KeelError
 
 _MANIFEST = re.compile(r"(?:^|/)node_modules/(?:@[^/]+/)?[^./][^/]*/package\.json$")
 
@@ -60,15 +64,27 @@ def rewritten(folder: Path, package: StoredPackage, commands: Collection[str]) -
     return None
 
 
-def has_other_packages(slot: Path, folder: Path, package: StoredPackage) -> bool:
-    """Whether the slot around its folder may hold a release that its archive does not.
+def has_namesake(store: Path, archive: LockedArchive) -> bool:
+    """Whether pnpm's store has another archive of this name and version.
 
-    A script can install more packages, or put another in its own one's place.
+    pnpm 12 may then have kept that one's folder, whose further files would pass for a build's.
     """
+    ending = f"\t{archive.target.project}@{archive.target.version}"
+    kinds = {kind for kind, _ in archive.hashes}
+    with suppress(KeelError):  # there is none, or it is an older pnpm's
+        keys = (it for it in pnpm_store_keys(store / "index.db") if it.endswith(ending))
+        stored = {it for key in keys for it in strongest_hashes(key.removesuffix(ending))}
+        return any(kind in kinds for kind, _ in stored.difference(archive.hashes))
+    return False
+
+
+def other_packages(slot: Path, folder: Path, package: StoredPackage) -> list[Path]:
+    """The folders of those in its slot that its archive lacks. A script can install more."""
+    found = []
     for parent, _, files in os.walk(slot):
         path = Path(parent, "package.json")
         if "package.json" in files and _MANIFEST.search(str(path.relative_to(slot))):
             name = os.path.relpath(path, folder)
             if name not in package or not path.is_file() or path.read_bytes() != package.read(name):
-                return True
-    return False
+                found.append(path.parent)
+    return found

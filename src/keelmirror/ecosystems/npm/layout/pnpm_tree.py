@@ -21,7 +21,8 @@ from keelmirror.ecosystems.layout import (
     TreeChanges,
     Unsupported,
 )
-from keelmirror.ecosystems.npm.layout.built import has_other_packages, is_built, rewritten
+from keelmirror.ecosystems.npm.installed import read_package
+from keelmirror.ecosystems.npm.layout.built import has_namesake, is_built, other_packages, rewritten
 from keelmirror.ecosystems.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
@@ -99,6 +100,8 @@ class PnpmLayout(Layout):
         self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []
         self._built: list[str] = []  # the releases that stay as a script has left them
+        self._inside_builds: list[Holding] = []
+        self._build_for_pnpm = ""  # the name of one that sends the whole install there
         for key in () if self._runs_scripts else sorted(plan.bound):
             self._check_unbuilt(key)
 
@@ -111,6 +114,9 @@ class PnpmLayout(Layout):
 
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)
+
+    def inside_builds(self) -> list[Holding]:
+        return self._inside_builds
 
     def check(self, entry: Entry) -> None:
         """pnpm knows the exceptions to its minimum age, so it is asked about a young release."""
@@ -138,16 +144,7 @@ class PnpmLayout(Layout):
             others = {name: it for name, it in slot.needs.items() if name != slot.name}
             links = self._links(f"{slot.folder}/node_modules", others)
             if has_scripts and self._has_build(key, archive, package, files):
-                if changed := rewritten(folder := self.base / slot.place, package, files):
-                    raise KeelError(
-                        f"{folder / changed} is not as in its archive, and a build cannot be told"
-                        " from another package's files\nnext: install without --ignore-scripts,"
-                        f" or delete {folder}"
-                    )
-                if self._plan.foreign:  # pnpm would fill its folder again in adding those
-                    raise self._hand_over_for_build(slot.name)
-                if has_other_packages(self.base / slot.folder, folder, package):
-                    raise self._hand_over_for_build(slot.name)  # `keel run` judges all that stays
+                self._examine_build(key, archive, package, files)
                 del self._commands[key]  # a build may have put a binary in a script's place
                 self._built.append(str(archive.target.release))
                 self._existing.keep_build(slot.folder)
@@ -180,6 +177,27 @@ class PnpmLayout(Layout):
             and is_built(folder, package, commands, only_by_adding=by_hand)
             and self._last_hashes(key) == archive.hashes
         )
+
+    def _examine_build(
+        self, key: str, archive: LockedArchive, package: StoredPackage, commands: list[str]
+    ) -> None:
+        """Refuses one that may be another archive's, and notes the packages that it has added."""
+        slot, store = self._slots[key], Path(self._pnpm.store())
+        folder, doubt = self.base / slot.place, ""
+        if changed := rewritten(folder, package, commands):
+            doubt = f"{folder / changed} is not as in its archive"
+        elif has_namesake(store, archive):
+            doubt = f"pnpm's store {store} has another archive of {archive.target.release}"
+        if doubt:
+            raise KeelError(
+                f"{doubt}, and a build cannot be told from another package's files"
+                f"\nnext: install without --ignore-scripts, or delete {folder}"
+            )
+        way_out = f"delete {self.base / slot.folder}, and install again"
+        others = other_packages(self.base / slot.folder, folder, package)
+        self._inside_builds += (Holding(it, read_package(it), way_out) for it in others)
+        if others or self._plan.foreign:  # pnpm would fill its folder again in adding foreign ones
+            self._build_for_pnpm = slot.name
 
     def _last_hashes(self, key: str) -> tuple[tuple[str, bytes], ...]:
         """Of the archive that the last install has filled this slot from."""
@@ -283,6 +301,8 @@ class PnpmLayout(Layout):
         return found
 
     def finish(self, tree: StagedTree) -> TreeChanges:
+        if self._build_for_pnpm:  # only now, so that every build has been examined
+            raise self._hand_over_for_build(self._build_for_pnpm)
         plan, files = self._plan, dict[str, bytes]()
         for key, slot in self._slots.items():
             if slot.folder not in self._existing.kept and key not in self._left_to_pnpm:
