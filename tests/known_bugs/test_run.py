@@ -131,6 +131,19 @@ def test_a_tarball_at_a_plain_address_installs(trial):
     expect_fixed(js.versions(), result.output)
 
 
+@pytest.mark.known_bug("run-documented-refusals")
+def test_a_uv_behind_a_wrapper_that_makes_it_quiet_installs(trial):
+    """It is refused, since it does not say which environment it has chosen."""
+    py = Python(trial, "uv")
+    (uv := trial.folder / "bin/uv").write_text(f'#!/bin/sh\nexec {BIN}/uv --quiet "$@"\n')
+    uv.chmod(0o755)
+    trial.plain("uv", "venv", "other")
+    command = *py.install, "--python", "other", py.bad_wheel()
+    trial.plain(*command, "--dry-run")
+    result = trial.run(*command, code=None)
+    expect_fixed(result.returncode == 0, result.output)
+
+
 @pytest.mark.known_bug("run-uv-sync-refused-for-unused-link")
 def test_uv_sync_passes_over_a_stopped_file_in_a_folder_of_links(trial):
     """It is refused for a revoked wheel that the project does not need."""
