@@ -29,3 +29,7 @@ No reader can tell that a spreadsheet has turned version 1.10 into 1.1. The prev
 An independent tester found two faults in the first version. It cut comments from each cell, so `"5.6.1 #1, 5.6.3"` lost a version in
 silence: a cell that lists more after a `#` is now rejected. And pins with several versions were refused below the comment
 `# name,version`, which had become a header.
+
+A later tester found that `[1.0,1.5]`, which is a list for npm's vendors, is a range in Maven, and that only its ends were revoked. An
+ecosystem now says whether a list of exact words may be a range. Demanding a digit of each Maven version would have refused real ones, such
+as `Hoxton.RELEASE`. `1.0-1.5` stays one version, since it is a valid one.

@@ -223,7 +223,9 @@ def read_toml(path: Path, shape: type[T]) -> T:
         return msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), shape)
     except OSError as error:
         raise KeelError(f"cannot read {path}: {error.strerror}") from None
-    except (ValueError, msgspec.ValidationError) as error:
+    except UnicodeDecodeError:
+        raise KeelError(f"{path}: it is not UTF-8 text") from None
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise KeelError(f"{path}: {error}") from None
 
 

@@ -192,3 +192,14 @@ def test_keel_up_says_when_another_configuration_comes_first(bare, company):
     shutil.copy(company.client_file, bare.own)
     shown = bare.keel("up").stdout
     assert str(bare.own) in shown and advice in shown
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [("format = 1".encode("utf-16"), "it is not UTF-8 text"), (b"a = " + b"[" * 5000, "depth")],
+    ids=["utf-16", "deep"],
+)
+def test_a_file_that_is_no_toml_is_named_with_the_cause(machine, content, cause):
+    machine.own.write_bytes(content)
+    said = machine.keel("fetch", VICTIM, "--to", "site", code=1).stderr
+    assert f"{machine.own}: " in said and cause in said and "Traceback" not in said

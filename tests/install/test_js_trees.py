@@ -70,11 +70,19 @@ def test_kinds_of_dependencies_can_be_left_out(app, kind):
         ("include=dev\nlegacy-peer-deps", {"NODE_ENV": "production"}),
         ("omit=dev", {"NPM_CONFIG_OMIT": "optional"}),
         ("libc=${WANTED}", {"WANTED": "musl"}),
+        ('"omit" = "dev"', {}),
+        ("[todo] look again\n  [indented]\nomit=dev\n[section]\ninclude=dev", {}),
     ],
 )
 def test_npms_settings_count(app, npmrc, env):
     (app.project / ".npmrc").write_text(npmrc)
     assert faults(app, NO_SCRIPTS, env=env) == []
+
+
+def test_a_description_may_end_in_half_an_emoji(app):
+    with edited(app.project / "package.json") as manifest:
+        manifest["description"] = "cut \ud83d"
+    assert faults(app, NO_SCRIPTS) == []
 
 
 def test_a_dependency_that_was_dropped_or_moved_needs_no_new_lockfile(app):

@@ -17,6 +17,7 @@ from tests.support.authority import revoke
 from tests.support.packages import npm_tarball, wheel
 
 PAD = ["pkg:npm/pad@1.0.1", "pkg:npm/pad@1.0.2"]
+JARS = ["pkg:maven/a/b@1.0", "pkg:maven/a/b@1.5"]
 
 
 def read(tmp_path, text, given=None):
@@ -60,6 +61,13 @@ def read(tmp_path, text, given=None):
         ("purl,version\npkg:npm/pad@1.0.1,1.0.1\npkg:npm/pad@1.0.2,", None, PAD),
         ("# name,version\npad@1.0.1, 1.0.2", None, PAD),
         ("purl,note\npkg:npm/pad,all of it", None, ["pkg:npm/pad"]),
+        ("a:b:1.0, 1.5", None, JARS),
+        ("a:b:[1.0], [1.5]", None, JARS),
+        ("name;versions\na:b;['1.0', '1.5']", None, JARS),
+        ("a:b:Hoxton.RELEASE", None, ["pkg:maven/a/b@Hoxton.RELEASE"]),
+        ("a:b:main-SNAPSHOT", None, ["pkg:maven/a/b@main-SNAPSHOT"]),
+        ("a:b:1.x-SNAPSHOT", None, ["pkg:maven/a/b@1.x-SNAPSHOT"]),
+        ("pkg:maven/a/b@final", None, ["pkg:maven/a/b@final"]),
     ],
 )
 def test_each_form_gives_its_versions(tmp_path, text, given, expected):
@@ -79,6 +87,12 @@ def test_each_form_gives_its_versions(tmp_path, text, given, expected):
         ("pad@4", "no list of exact versions"),
         ("pkg:npm/pad@>= 1.0.1", "no list of exact versions"),
         ("pad@1.0.1 - 1.0.5", "no list of exact versions"),
+        *(
+            (f"a:b:{it}", "no list of exact versions")
+            for it in ("[1.0,1.5]", "]1.0, 1.5[", "[1.0,]", "1.0 - 1.5", "1.0 to 1.5", "1.x", "all")
+        ),
+        ("pkg:maven/a/b@[1.0,1.5]", "no list of exact versions"),
+        ('Name,Version\na:b,"[1.0,1.5]"', "no list of exact versions"),
         ("pad", "expected pkg:"),
         ("ticket,package,version\nINC-1,@a/b,1.0.0\n#102,@a/b,1.0.1", "a comment or a row"),
         ("purl,version\npkg:npm/pad@1.0.1,1.0.2", "disagree"),

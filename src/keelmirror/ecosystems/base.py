@@ -135,6 +135,10 @@ class Ecosystem(ABC):
         """Whether it names one version, and is no tag or range."""
         return self.version_order(version) is not None
 
+    def may_be_range(self, text: str) -> bool:
+        """Whether a list whose words are all exact may still mean more versions than those."""
+        return False
+
     def role(self, entry: Entry) -> FileRole:
         """Whether a file holds its version's code. The authority asks, and not the publisher.
 

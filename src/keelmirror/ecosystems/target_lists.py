@@ -258,7 +258,7 @@ def _releases(kind: Ecosystem, name: str, text: str) -> list[Target]:
     """No version is an error, since a cell that was left empty must not mean the whole project."""
     project = kind.normalize(name)
     versions = list(filter(None, (it.lstrip("=") for it in _BETWEEN_VERSIONS.split(text))))
-    if not versions or not all(map(kind.is_exact, versions)):
+    if not versions or not all(map(kind.is_exact, versions)) or kind.may_be_range(text):
         whole = Target(kind.name, project)
         raise KeelError(f"{text.strip()[:300]!r} is no list of exact versions; {whole} means all")
     for version in versions:

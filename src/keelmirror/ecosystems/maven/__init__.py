@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 # Patterns are compiled on first use, since every command loads this file.
 _NAME = r"(?a)(?=.{3,400}\Z)[\w-]+(\.[\w-]+)*[/:][\w-][\w.+-]*"
 _VERSION = r"(?a)[\w+~-]([\w.+~!@=-]|(?<=\w) (?=\w)){0,127}"
+# Nearly any word can be a version, but none is meant by `[1,2]`, `1 - 2`, `1 to 2`, `all` or `1.x`.
+_RANGE = r"""[][]\s*\d[^]["']*,|(?<![^\s,;|"'[])([A-Za-z]+|-+|[\d.]+\.[xX])(?![^]\s,;|"'])"""
 _BUILD = r"(.*-|)\d{8}\.\d{6}-\d+"
 SO_FAR = r"(.*-|)\d{8}\.\d{6}-0"  # stands for the builds until then: see snapshots.py
 MAX_PLACEHOLDER = 32 << 10  # a jar with only a manifest, a licence and its POM
@@ -76,6 +78,9 @@ class Maven(Ecosystem):
     def is_exact(self, version: str) -> bool:
         dynamic = version in ("LATEST", "RELEASE") or version.startswith("latest.")
         return bool(re.fullmatch(_VERSION, version)) and not (dynamic or version.endswith("+"))
+
+    def may_be_range(self, text: str) -> bool:
+        return bool(re.search(_RANGE, text))
 
     def check_version(self, version: str) -> None:
         if not re.fullmatch(_VERSION, version):

@@ -7,9 +7,8 @@ from itertools import product
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from keelmirror.ecosystems.layout import InstallerCommand, InstallRequest, Unsupported
+from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.npm.layout.machine import NodePlatform
 from keelmirror.ecosystems.npm.project import NpmProject, members_of, settings
 from keelmirror.ecosystems.npm.specs import local_tarball
@@ -32,6 +31,7 @@ _SWITCHES = (
 )
 _VARIABLE = re.compile(r"\$\{([^${}?]+)\??\}")
 _COMMENT = re.compile(r"(?<!\\)[;#].*")
+_SECTION = re.compile(r"\[[^]]*\]\s*")  # the whole line, which npm does not trim first
 
 
 class NotUnderstood(Exception):
@@ -52,9 +52,8 @@ class JsProject:
         if folder not in self.manifests:
             path = self.root / folder / "package.json"
             try:
-                text = read_text(path) if path.exists() else "{}"
-                self.manifests[folder] = msgspec.json.decode(text, type=dict)
-            except msgspec.DecodeError as error:
+                self.manifests[folder] = parse_json(read_bytes(path)) if path.exists() else {}
+            except ValueError as error:
                 raise KeelError(f"cannot read {path}: {error}") from None
         return self.manifests[folder]
 
@@ -144,18 +143,23 @@ def read_text(path: Path) -> str:
 
 def read_npmrc(path: Path, env: Mapping[str, str]) -> dict[str, Any]:
     found: dict[str, Any] = {}
-    for line in map(str.strip, read_text(path).splitlines() if path.is_file() else ()):
-        if line.startswith("["):  # a section's keys are no settings
+    for line in read_text(path).splitlines() if path.is_file() else ():
+        if _SECTION.fullmatch(line):  # a section's keys are no settings
             break
-        key, equals, value = map(str.strip, line.partition("="))
-        if key and key[0] not in ";#":
-            is_quoted = len(value) > 1 and value[0] == value[-1] and value[0] in "'\""
-            value = value[1:-1] if is_quoted else _COMMENT.sub("", value).strip()
+        key, equals, value = map(_unquoted, line.partition("="))
+        if key:
             typed = _typed(_VARIABLE.sub(lambda it: env.get(it[1], ""), value)) if equals else True
             if key.endswith("[]"):
                 typed = [*listed(found.get(key := key[:-2])), typed]
             found[key] = typed
     return found
+
+
+def _unquoted(text: str) -> str:
+    """A key or a value, without its quotes or else its comment."""
+    text = text.strip()
+    is_quoted = len(text) > 1 and text[0] == text[-1] and text[0] in "'\""
+    return text[1:-1] if is_quoted else _COMMENT.sub("", text).strip()
 
 
 def _typed(value: str) -> Any:

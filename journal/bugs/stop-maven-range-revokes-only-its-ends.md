@@ -1,0 +1,8 @@
+# stop-maven-range-revokes-only-its-ends
+- **Found by:** an independent tester of the files and arguments that users write.
+- **How it showed:** `keel revoke 'org.acme:lib:[1.0,1.5]'` revoked 1.0 and 1.5 and exited 0, while 1.2 could still be fetched.
+- **Cause:** brackets only separated the versions of a list, and nearly any word is an exact version in Maven. So `1.0 - 1.5` was three
+  versions, and `1.x` or `all` was one.
+- **Fix:** these are refused as other ecosystems' ranges are. See [the design](../reading-vendors-tables.md).
+- **Test:** `tests/stops/test_lists.py`: the cases with `a:b` of `test_what_is_ambiguous_is_named`.
+- **Cost:** a Maven version that is a mere word or ends in `.x` needs a package URL, and a list of several must not be written `[1.0,1.5]`.
