@@ -39,7 +39,19 @@ files that were published after the backup are among them, and a mirror may have
 The rebuild of an index made the same jump, and has no catalog. It also entered the overlong record, so that the collector's erase of that
 orphan would have wiped its neighbours. When no record follows, it now tries each length that is one bit shorter, and takes one that leads to two records in a row,
 or to the last. Trying longer lengths too was dropped on paper: before a damaged header, a sound small record would often have hit a later one by chance.
-**Left open:** with the index lost, a flipped length that ends exactly at a later record still passes. Other replicas and the stores have those blobs.
+
+A flipped length that ended exactly at a later record still passed. We then flipped each bit of each header in random packs of 24 records, and counted the flips that cost another blob.
+That showed a second cause: the search after damage trusted content that read as a header, if its length led into zeros.
+
+| Contents | Before, of 28,800 flips | After, of 5,760 |
+|---|---|---|
+| Equal, 1,024 bytes with the header | 2,396 | 0 |
+| Random, up to 3 kB | 2 | 0 |
+| Random, up to 1 MiB | 185 | 0 |
+| Made of zeros and false headers | 8,883 | 2 |
+
+Now a length that looks sound is still shortened by one bit if records fill the difference exactly. Zeros vouch for a length only if they last to the pack's end, and the search
+prefers any record that another follows. Without checksums or the catalog this stays a guess: content that is made to look like records can mislead it. Other replicas and the stores have those blobs.
 
 A test of restores with stores failed once on a busy machine. The restore had kept a file because its far copy was damaged. The replica then looked at it
 before the election, as a follower does: it read the near copy, saw the far one's size, and gave the file up. A file that a scan of the disk finds is now read in every store first.

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from hashlib import sha256
 
 import pytest
 
@@ -315,5 +316,21 @@ def test_a_flipped_length_costs_a_rebuild_no_other_blob(tmp_path, bit, erased):
     store.erase(
         list(set(store.digests()) - set(digests_of(items)))
     )  # as a replica's collector does
+    assert scrub(store) == []
+    assert store.missing(digests_of(items)) == [items[3][0]]
+
+
+@pytest.mark.parametrize("bit", range(32))
+@pytest.mark.parametrize("kind", ["even", "headers"])
+def test_a_flipped_length_that_looks_right_costs_a_rebuild_no_other_blob(tmp_path, bit, kind):
+    """It may end at a later record, or bare content that reads as a header and ends in zeros."""
+    items = blobs(20, 1019)  # with its header, a power of two
+    if kind == "headers":
+        content = items[3][1][:500] + b"B" + (20_000).to_bytes(4) + items[3][1][500:]
+        items[3] = sha256(content).digest(), content
+    store = filled(tmp_path, items)
+    flip(tmp_path / "1.pack", 3 * 1024 + 4 - bit // 8, bit % 8)
+    (tmp_path / "state").unlink()
+    store.erase(list(set(store.digests()) - set(digests_of(items))))
     assert scrub(store) == []
     assert store.missing(digests_of(items)) == [items[3][0]]

@@ -63,34 +63,56 @@ def _gaps(view: memoryview, start: int, rows: Iterable[Row]) -> Iterator[tuple[i
 
 def _records(view: memoryview, start: int) -> Iterator[tuple[int, memoryview]]:
     """The start and the content of each record that is not erased."""
-    is_guess = False  # whether only a search has led to `start`
-    while 0 <= start < len(view):
-        end = _record_end(view, start)
-        is_followed = end and _record_end(view, end)
-        if not is_followed and (following := _jumped_over(view, start)):
-            start, is_guess = following, False
+    filled = _filled(view, start)
+    while start < filled:
+        if following := _jumped_over(view, start, filled):
+            start = following
             continue
-        # A wrong length can look right, so it is trusted only if a record or zeros follow.
-        trusted_end = end if end and (is_followed or _is_blank(view, end)) else None
-        if end and view[start] == BLOB and (trusted_end or not is_guess):
+        end = _record_end(view, start)
+        if end and view[start] == BLOB:
             yield start, view[start + HEADER : end]
-        start, is_guess = trusted_end or _next_header(view, start), not trusted_end
+        # A wrong length can look right, so it is trusted only if a record follows, or nothing.
+        is_trusted = end and (end >= filled or _record_end(view, end))
+        start = end if end and is_trusted else _next_record(view, start, filled)
 
 
-def _jumped_over(view: memoryview, start: int) -> int | None:
+def _filled(view: memoryview, start: int) -> int:
+    """Where the zeros at the end of a pack begin."""
+    for at in reversed(range(start, len(view), INLINE_LIMIT)):
+        if (part := bytes(view[at : at + INLINE_LIMIT])) != bytes(len(part)):
+            return at + len(part.rstrip(b"\0"))
+    return start
+
+
+def _jumped_over(view: memoryview, start: int, filled: int) -> int | None:
     """The next record, if a flipped bit has made the one at `start` reach over it."""
-    size = int.from_bytes(view[start + 1 : start + HEADER])
+    size, end = int.from_bytes(view[start + 1 : start + HEADER]), _record_end(view, start)
     for bit in reversed(range(size.bit_length())):
         following = start + HEADER + (size & ~(1 << bit))
-        if size >> bit & 1 and (end := _record_end(view, following)):
-            is_last = end <= start + HEADER + size and _is_blank(view, end)
-            if is_last or _record_end(view, end):
+        if not (size >> bit & 1 and (reached := _record_end(view, following))):
+            continue
+        if end and _record_end(view, end):  # it looks sound, unless records fill the difference
+            while reached and reached < end:
+                reached = _record_end(view, reached)
+            if reached == end:
                 return following
+        elif filled <= reached <= start + HEADER + size or _record_end(view, reached):
+            return following
     return None
 
 
-def _is_blank(view: memoryview, start: int) -> bool:
-    return not any(view[start : start + 2 * HEADER])
+def _next_record(view: memoryview, start: int, filled: int) -> int:
+    """The next blob's record that another follows, or else the pack's last, or else `filled`.
+
+    Content can look like a header whose length leads into the zeros, so that alone proves little.
+    """
+    last = []
+    while (start := _next_header(view, start)) >= 0:
+        if (end := _record_end(view, start)) and _record_end(view, end):
+            return start
+        if end and end >= filled:
+            last.append((end, start))
+    return min(last)[1] if last else filled
 
 
 def _next_header(view: memoryview, start: int) -> int:
