@@ -74,7 +74,13 @@ range of all versions, which changes no verdict. `via` was the first choice, but
 Once publishes were dated, they filled the 64 records within seconds. An independent tester let `--all-versions` wait 20 s among other
 projects' publishes, and it spared a version from before its start. For a hold, giving way is the safe error. For a revocation neither is.
 More saved records would be rewritten with every publish. So the leader also keeps its own latest dates exactly, in memory: 4,096 at most, of the last five minutes. The saved
-records still serve the next leader, and longer waits. There the error remains, and the command lists what it has left out.
+records still serve longer waits. There the error remains, and the command lists what it has left out.
+
+## Exact dates after an election
+
+The next leader had only the joined records, and a command that waited 20 s across an election spared a version from before its start. Having followers note the dates as they apply them
+would fail after a restart. But each version's delta holds the setting as it was then, with that version's own date not yet joined. So a new leader reads them from its deltas,
+once, when it is first asked, within the same limits and 32 MiB. They are the old leader's wall clock, so they are late by as much as that was ahead.
 
 ## Late commits
 

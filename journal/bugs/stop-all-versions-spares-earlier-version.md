@@ -5,3 +5,4 @@
 - **Fix:** the leader also keeps its latest dates exactly ([dating a command](../dating-a-command.md#exact-dates-for-a-busy-term)).
 - **Test:** tests/stops/test_dating.py::test_many_decisions_date_a_waiting_command_only_a_little_early. The script was seen to fail without the fix, and this test was not run without it.
 - **Cost:** the answer to an empty write has up to 4,096 more dates, about 60 kB. The time was not measured.
+- **Attempt to break it:** An independent tester repeated the case, which held, and then killed the leader during the wait. That [spared an earlier version](stop-all-versions-spares-version-across-election.md), which is fixed too.

@@ -174,3 +174,22 @@ def test_revoking_all_versions_again_spares_the_fix_that_was_published_since(mak
     assert [it.version for it in again.hits] == ["1.0"]
     assert again.spared == [f"{PROJECT}@1.1"]
     assert write(cluster, Stop("revoke", PROJECT, "worm", all_versions=True)).changed == 1
+
+
+def test_a_new_leader_dates_each_of_many_publishes_apart(make_cluster):
+    async def publish_many():
+        async with Writer(cluster.admin_config, 120) as writer:
+            return [(await writer.publish([upload("lib", f"1.{n}")])).version for n in range(80)]
+
+    async def dated_versions():
+        async with Writer(cluster.admin_config, 120) as writer:
+            return [version for version, _ in (await writer.write([], preview=True)).decided]
+
+    cluster = make_cluster(authorities=3, mirrors=1)
+    versions = asyncio.run(publish_many())
+    cluster.kill(old := leader(cluster))
+    leader(cluster, others(cluster, old))
+    versions.append(publish(cluster, [upload("lib", "2.0")]).version)
+    for _ in range(2):
+        assert (dated := asyncio.run(dated_versions())) == sorted(set(dated))
+        assert len(versions) > dating.KEPT and set(versions) <= set(dated)

@@ -166,7 +166,9 @@ class Writing:
                 tally = await self._try_under(rule, steps)
         if write.preview and not write.ops:
             outcome = await self._unchanged(tally)
-            return replace(outcome, decided=self._sequencer.dates.ages(self._sequencer.plan()))
+            dates = self._sequencer.dates
+            await dates.recall(self._sequencer.signed_catalog.view(), self._pace)
+            return replace(outcome, decided=dates.ages(self._sequencer.plan()))
         if write.preview:
             return await self._unchanged(tally, await self._lacking(adds))
         if len(steps) == len(self._places) > writes.ENTRY_FILES:

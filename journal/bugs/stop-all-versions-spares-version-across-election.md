@@ -1,0 +1,8 @@
+# stop-all-versions-spares-version-across-election
+
+- **Found by:** an independent tester of the fixes to the core, from a lead
+- **How it showed:** `keel revoke --all-versions --yes` waited 20 s among other publishes, and the leader was killed. It exited 0 and left out two versions, where only one was published after its start.
+- **Cause:** Only the old leader had the exact dates. The next one had the 64 joined records.
+- **Fix:** The next leader reads them from the deltas ([dating a command](../dating-a-command.md#exact-dates-after-an-election)).
+- **Test:** tests/stops/test_dating.py::test_a_new_leader_dates_each_of_many_publishes_apart
+- **Cost:** The first dated command in a term's first five minutes waits while the leader reads up to 32 MiB of deltas. Not measured.
