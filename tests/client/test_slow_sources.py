@@ -13,7 +13,7 @@ from keelmirror.client import race
 from keelmirror.client.endpoints import Endpoint
 from keelmirror.client.patience import Patience
 from keelmirror.client.race import Job, Race
-from keelmirror.client.survey import LoadSurvey
+from keelmirror.client.survey import LoadSurvey, Survey
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
 from keelmirror.wire.pool import WAITED
@@ -192,3 +192,51 @@ def test_a_client_that_is_always_behind_with_its_work_still_gives_up(simulate, s
 
     results, seconds = simulate(install())
     assert results == [False] and seconds < 3 * TIMEOUT
+
+
+class Waking(Job):
+    """A search for a beat. Its only mirror is paused, and gets one a while after it wakes."""
+
+    def __init__(self, paused, behind, hints):
+        self.paused, self.behind, self.hints, self.found = paused, behind, hints, False
+
+    def done(self):
+        return self.found
+
+    def is_fresh(self):
+        return asyncio.get_running_loop().time() >= self.wakes + self.behind
+
+    async def attempt(self, attempt):
+        async with asyncio.timeout(attempt.patience):
+            await asyncio.sleep(max(0, self.wakes - asyncio.get_running_loop().time()))
+        self.found = self.is_fresh()
+
+    def ask(self, places):
+        def answer(place):
+            place.hint = SimpleNamespace(busy=False, fresh=self.is_fresh())
+            place.hinted, place.answers_udp = loop.time(), True
+
+        loop = asyncio.get_running_loop()
+        for place in places * self.hints:
+            loop.call_at(self.wakes, answer, place)
+
+    def ask_over_tcp(self, place):
+        pass
+
+    async def run(self):
+        self.wakes, places = asyncio.get_running_loop().time() + self.paused, [Endpoint("mirror")]
+        survey = Survey(self, places, lambda hint: hint.fresh)
+        return await Race(self, places, TIMEOUT, None, survey).run(hopeless_after=3)
+
+
+@pytest.mark.parametrize("hints", [True, False])
+@pytest.mark.parametrize("paused", [5, 12, 25])
+def test_a_mirror_that_has_just_woken_gets_time_for_a_new_beat(simulate, paused, hints):
+    assert simulate(Waking(paused, 0.8, hints).run())[0] == [True]
+
+
+@pytest.mark.parametrize("hints", [True, False])
+@pytest.mark.parametrize(("paused", "most"), [(0, 3.5), (12, 15)])
+def test_a_mirror_that_stays_stale_is_soon_given_up(simulate, paused, most, hints):
+    results, seconds = simulate(Waking(paused, 600, hints).run())
+    assert results == [False] and seconds < most

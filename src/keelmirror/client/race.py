@@ -25,6 +25,7 @@ PATIENCE = 5.0  # an attempt gets this long without progress, or half the timeou
 FIRST_PLACES = 4  # may be asked at once, and after them one more each second
 # An answer this soon shows that its mirror is not overloaded. One that is behind waits a second.
 PROMPT = 1.5
+WAKING = 2.0  # after its first answer, for a mirror that was paused to get a new beat
 BUSY_SECONDS = 10  # before one more overloaded mirror is tried
 SILENT_BUSY_SHARE = 1 / 7  # of the timeout, for the same, once it is late and none has answered
 USUAL_TIMEOUT = 30  # by which mirrors judge how long a caller has waited
@@ -110,6 +111,7 @@ class Race:
         self._results: dict[Endpoint, BaseException | None] = {}
         self._prompt: set[Endpoint] = set()  # whose last answer came at once, and was not "busy"
         self._repeats = 0
+        self._most_answers, self._newly_answered = 0, float("-inf")
         self._stalled = 0.0  # seconds in long silences that some progress has ended
         self._unproved = 0  # bytes that have arrived since the last progress
         self._flowed = 0.0  # when they last grew
@@ -408,7 +410,11 @@ class Race:
     def _hopeless(self, now: float, after: float | None) -> bool:
         if self._token_rejected() and self._all_heard(now, PATIENCE):
             return True
+        if (answers := self._answers() + self._survey.answers) > self._most_answers:
+            self._most_answers, self._newly_answered = answers, now
         if after is None or now - self._started < after or self._survey.busy:
+            return False
+        if now - self._newly_answered < min(after, WAKING):
             return False
         answered = not all(isinstance(error, TimeoutError) for error in self._results.values())
         answered |= bool(self._survey.answers)

@@ -46,18 +46,18 @@ class Survey:
         self._widened = min(self._widened, now)
 
     def ask(self, now: float) -> None:
-        """Those whose turn it is. The longer a search lasts, the more rarely."""
+        """Those whose turn it is. The longer no new mirror has answered, the more rarely."""
         self.began = min(self.began, now)
-        age, due = now - self.began, []
+        age, quiet, due = now - self.began, now - max(self.began, self._answered), []
         for rank, place in enumerate(self._places[: None if now >= self._widened else FIRST_WAVE]):
             again = NEAR_AGAIN if rank < NEAR else AGAIN if self._heard(place) else AGAIN / 2
-            if now - self._asked.get(place, -math.inf) >= max(again, age / 3):
+            if now - self._asked.get(place, -math.inf) >= max(again, quiet / 3):
                 self._asked[place] = now
                 due.append(place)
         self._socket.ask(due)
-        self._ask_over_tcp(now, age)
+        self._ask_over_tcp(now, age, quiet)
 
-    def _ask_over_tcp(self, now: float, age: float) -> None:
+    def _ask_over_tcp(self, now: float, age: float, quiet: float) -> None:
         """Once for each mirror, and beyond the first wave only if hints are known to get through.
         The near ones that answer so are asked again.
         """
@@ -66,7 +66,7 @@ class Survey:
             if place.answers_udp:
                 continue
             if place in self._streamed:
-                rested = now - self._streamed[place] >= max(2 * NEAR_AGAIN, age / 2)
+                rested = now - self._streamed[place] >= max(2 * NEAR_AGAIN, quiet / 2)
                 due = rank < NEAR and self._heard(place) and rested
             else:
                 due = (
