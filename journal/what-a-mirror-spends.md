@@ -35,4 +35,8 @@ Files up to 16 MiB now wait for their hash, and the test is strict again. Larger
 Two leads were real, and `tests/mirror/test_disk_space.py` fails without their fixes. An idle worker kept evicted packs mapped, so their space never came back. It now lets go within 2 s.
 Repair went by `cache-bytes` alone, so on a smaller disk it pushed out the files that clients use. It now goes by the lesser of the two.
 
-Not changed: a peer that trickles can hold the copy of a whole catalog for 30 minutes. It cannot be told from a slow link without starting the copy again.
+## A copy that trickles
+
+A peer that trickled could hold the copy of a whole catalog for 30 minutes. It cannot be told from a slow link without starting the copy again, so the mirror now does that, twice at most.
+A copy gives way once it has been waited for 20 s and has averaged under 128 kB/s. The third is left to finish, and so is one from the only source. The average is over the whole
+copy, so that a dip does not throw a long one away. Two copies at once were not built: they would halve a slow link, and need twice the disk. Three sources that trickle can still hold it.

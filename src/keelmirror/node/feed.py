@@ -18,7 +18,7 @@ from keelmirror.node.signed_catalog import CatalogWriter, SignedCatalog
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat, decode_beat
 from keelmirror.wire import frames, messages
-from keelmirror.wire.frames import frame, read_frames
+from keelmirror.wire.frames import ByteStream, frame, read_frames
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Dump, Head, Known, decode, encode
 from keelmirror.wire.replies import AllArrived
@@ -28,6 +28,7 @@ URGENT_GAP = 0.02  # after one that stops something, since more may follow
 STEP_BYTES = 256 << 10  # an update ends at the first kept beat past this
 MAX_COPIED_VERSIONS = 16  # each stays open for as long as its slowest reader takes
 MAX_UPDATE_BYTES = 300 << 20
+TRICKLE = 128 << 10  # bytes a second, in the copy of a catalog
 
 
 async def serve_feed(signed_catalog: SignedCatalog, request: web.Request) -> web.StreamResponse:
@@ -188,6 +189,27 @@ async def offered_version(
     return 0
 
 
+class Trickles(BadAnswer):
+    """A copy is so slow that another source is worth a try."""
+
+
+class _Paced:
+    """Gives up a stream that trickles. Only the time spent waiting for it counts."""
+
+    def __init__(self, source: ByteStream, patience: float) -> None:
+        self._source, self._patience = source, patience
+        self._size, self._waited = 0, 0.0
+
+    async def readany(self) -> bytes:
+        if self._waited > self._patience and self._size < TRICKLE * self._waited:
+            raise Trickles("its catalog comes too slowly")
+        began = (loop := asyncio.get_running_loop()).time()
+        chunk = await self._source.readany()
+        self._size += len(chunk)
+        self._waited += loop.time() - began
+        return chunk
+
+
 async def load_catalog(
     catalog_writer: CatalogWriter,
     caller: Caller,
@@ -195,6 +217,7 @@ async def load_catalog(
     patience: float,
     *,
     signed: bool = True,
+    may_trickle: bool = True,
     compare: Callable[[View, View], None] | None = None,
 ) -> Dump:
     """Replace this catalog with another node's, unless that is older. Hold `writing` meanwhile.
@@ -211,7 +234,8 @@ async def load_catalog(
     loader = None
     try:
         async with caller.open(url, messages.CATALOG, b"", patience=patience) as response:
-            async for arrived in read_frames(response.content, patience):
+            source = response.content if may_trickle else _Paced(response.content, patience)
+            async for arrived in read_frames(source, patience):
                 for _, content in arrived:
                     if loader:
                         await catalog_writer.in_thread(partial(loader.add, bytes(content)))

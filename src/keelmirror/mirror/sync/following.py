@@ -17,7 +17,14 @@ from keelmirror.errors import BadAnswer
 from keelmirror.mirror.owners import OWNERS, Owners
 from keelmirror.mirror.sync.replacing import RevokesLess, require_revocations
 from keelmirror.node.chores import outlast_exhaustion
-from keelmirror.node.feed import Unfinished, follow, load_catalog, offered_version, show_beat
+from keelmirror.node.feed import (
+    Trickles,
+    Unfinished,
+    follow,
+    load_catalog,
+    offered_version,
+    show_beat,
+)
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat
@@ -33,6 +40,7 @@ RETRY_SECONDS = 0.2  # after every source of a lane has failed
 FAR_BEHIND_VERSIONS = 100
 LOAD_PATIENCE = 20
 LOAD_SECONDS = 1800
+SLOW_COPIES = 2  # are given up, and then the mirror's own link is taken to be slow
 PEER_HEAD_START = 1  # a whole catalog is better taken from a peer than from a replica
 REFUSAL_REST = 10  # times as long as it took to copy a catalog that was then refused
 FRUITLESS_SECONDS = 30
@@ -105,6 +113,7 @@ class Follower:
         self._relay_received = float("-inf")  # when a relay last said that an update is arriving
         self._awaited: Unfinished | None = None  # the feed that gets time for a large update
         self._refusal, self._refused_until = "", 0.0
+        self._slow_copies = 0  # that were given up since the last whole one
 
     async def run(self) -> None:
         ranks = self._ranks
@@ -342,6 +351,7 @@ class Follower:
             if (began := loop.time()) < self._refused_until:
                 raise RevokesLess(self._refusal)
             log.info("copying the catalog from %s", url)
+            is_only_source = {*self._ranks.replicas, *self._ranks.peers} <= {url}
             try:
                 async with asyncio.timeout(LOAD_SECONDS):
                     dump = await load_catalog(
@@ -349,11 +359,16 @@ class Follower:
                         self._caller,
                         url,
                         LOAD_PATIENCE,
+                        may_trickle=is_only_source or self._slow_copies >= SLOW_COPIES,
                         compare=require_revocations,
                     )
+            except Trickles:
+                self._slow_copies += 1
+                raise
             except RevokesLess as error:
                 rest = max(self._period, REFUSAL_REST * (loop.time() - began))
                 self._refusal, self._refused_until = str(error), loop.time() + rest
                 raise
+            self._slow_copies = 0
             if dump.head:
                 self._got(url, dump.head.beat)
