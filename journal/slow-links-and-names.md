@@ -46,3 +46,8 @@ tried again after each later lookup and at the close, which warns if it still fa
 ## A short surge
 
 That has [its own entry](serving-the-overdue.md).
+
+## Many busy mirrors
+
+Behind eleven busy mirrors that stall, a fetch was refused after 30 s although a twelfth worked. Without "busy" in the hints it arrived. This stays open: a client cannot tell that fleet from one
+that is only overloaded, and the wider ration that would find the twelfth is the one that failed above.

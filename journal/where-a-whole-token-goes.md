@@ -75,3 +75,9 @@ they are needed in outages, and say so. A decision first learns the leader's ver
 advisory still holds each target. That check was first made for every revocation on an advisory's word, which stalled a
 test that uses the flag on bare digests. It now applies to those that say which version they were decided at, as
 `keel review` does. The stores are "up to date" only with a leader, and replicas that name the same ones.
+
+## A replica that was away, once more
+
+It was reproduced: of five replicas one was paused while another was replaced, and on waking it showed the old address its token. Two small fixes were tried on paper.
+Calling a peer only once it has called with a valid token leaves both waiting. Asking the mirrors before each new connection, as at a start, fails whenever the old address
+comes back in reach before they do. Only signed calls close it, which is a change of protocol, so it stays open. Off loopback the listener needs the old machine's certificate.

@@ -8,3 +8,4 @@
   exits 1, and says that it cannot tell.
 - **Test:** tests/signin/test_ending.py::test_the_token_of_another_cluster_makes_no_logout_need_a_mirror
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester repeated the case on real processes, and read the change for unread, expired and overlapping sign-ins. Nothing was found.

@@ -8,3 +8,4 @@
 - **Fix:** It lists them again for each try ([design](../whole-publishes.md)).
 - **Test:** tests/authority/test_whole_publishes.py::test_a_revocation_while_the_next_leader_copies_the_bytes_ends_the_wait
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester repeated the case on real processes, where the publish ended 3 s after the revocation, and read the loop for other ways to wait for ever. Nothing was found.
