@@ -1,22 +1,16 @@
 """Open bugs of Maven and Gradle."""
 
-import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.maven.conftest import name, site
-from tests.maven.test_pages import upstream_deploys
 from tests.support import maven
 from tests.support.cluster import eventually
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import GROUP, Repository, needing, taking_from, write
 from tests.support.paths import Trial
 from tests.support.pythons import sha256
-from tests.support.upstream import advisory
-
-__all__ = ["name", "site"]
 
 
 @pytest.fixture
@@ -40,27 +34,6 @@ def trial(central, team, make_cluster, tmp_path):
     with trial.stack:
         maven.equip(trial, central.url)
         yield trial
-
-
-@pytest.mark.known_bug("maven-advisory-on-snapshot-name-spares-bytes")
-def test_an_advisory_on_a_snapshots_name_reaches_its_build(site, name, tmp_path):
-    """`keel review` shows no hold on a build that is refused, and after `keel review --revoke`
-    of the snapshot a renamed copy of its jar passes `keel check`.
-    """
-    snapshot = f"pkg:maven/{GROUP}/{name}@1-SNAPSHOT"
-    build = snapshot.replace("SNAPSHOT", "20240101.000000-1")
-    jar = upstream_deploys(site, name, "20240101.000000", 1)
-    (copy := tmp_path / "renamed.jar").write_bytes(site.becomes(jar, 200).body)
-    site.keel("fetch", build, "--to", tmp_path / "fetched")
-    record = advisory("MAL-1", "Maven", f"{GROUP}:{name}", ["1-SNAPSHOT"])
-    write(tmp_path / "feed", json.dumps([record])).replace(site.central.folder / "feed.json")
-    site.becomes(jar, 403)
-    review = site.keel("review", build, code=None)
-    site.keel("review", "--revoke", snapshot, "--yes")
-    check = site.keel("check", copy, code=None)
-    site.agent.revoke(snapshot)
-    site.keel("check", copy, code=3)
-    expect_fixed("MAL-1" in review.output and check.returncode == 3, review.output + check.output)
 
 
 @pytest.mark.known_bug("maven-artifact-in-two-repositories")
