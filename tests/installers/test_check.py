@@ -164,6 +164,13 @@ def test_ones_own_folders_are_not_their_held_namesakes(trial, installer):
     assert trial.keel("check", "--json", ".", code=3).json["package"] == f"pkg:npm/{copied}@9.0.0"
 
 
+def test_a_home_in_which_keel_has_run_is_clean(trial):
+    trial.publish(wheel(trial.dist, trial.name, "1.0.0"))
+    trial.run("true")
+    assert [it for it in trial.home.rglob("*") if it.name == ".crates.toml" and not it.exists()]
+    trial.keel("check", trial.folder)
+
+
 def test_every_affected_project_comes_first_and_keels_own_caches_are_summed_up(trial):
     names = [f"{trial.name}-{number}" for number in range(25)]
     trial.publish(*(npm_tarball(trial.dist, name) for name in names))

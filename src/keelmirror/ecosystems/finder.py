@@ -62,6 +62,7 @@ class Finder(ABC):
 
     containers: Collection[str]  # the names of folders that hold only installed packages
     manifests: Mapping[str, Reader]
+    optional: Collection[str] = ()  # the manifests that may be linked to before they are made
     unsupported: Collection[str]  # lockfiles that keel cannot read
     passed_over: tuple[str, ...]  # how the names end of other files that it does not read
     archive: Callable[[Path], ArchiveReader]

@@ -107,6 +107,9 @@ class _Search:
             with open_regular(path) as file:
                 start = file.read(START).removeprefix(b"\xef\xbb\xbf")
         except READ_ERRORS as error:
+            is_optional = not named and any(name in it.optional for it in self._finders)
+            if is_optional and isinstance(error, FileNotFoundError):
+                return
             has_packages = (name in it.manifests or it.lists_packages(name) for it in self._finders)
             if named or any(has_packages) or name.endswith(PACKAGE_ZIPS):
                 self._note([Unread(path, cause_of(error))])

@@ -48,6 +48,7 @@ def _read_installed(path: Path) -> Reading:
 class CargoFinder(Finder):
     containers = ()
     manifests = {MANIFEST.lower(): _read_manifest, ".crates.toml": _read_installed}
+    optional = (".crates.toml",)  # as in the CARGO_HOME of `keel run`
     unsupported = ()
     passed_over = ()
     archive = holdings.CrateReader
