@@ -72,9 +72,21 @@ vetted as it runs, and may be gone first. And only a launcher can change the exi
 its job, which `su` or `sudo` above it would act on, and ending every cleared installer in such a shell, which refuses valid work.
 A later tester looked for a small fix and found none: what uv will resolve is known only once it has, and by then the shell may have its exit code.
 
-**run-setup-shell-unwatched-without-agent stays open.** The watcher ends with its agent. After a kill or `keel agent --stop`, a cleared pip installed a revoked
-wheel with exit 0, until a shim started the next agent. No fix was built. A watcher that outlived its agent would have to start one with no shell's settings, also after
-the user had stopped it for an upgrade, and to learn when the next agent's watcher had taken over.
+## A shell that outlives its agent
+
+At first the watcher ended with its agent. After a kill or `keel agent --stop`, a cleared pip installed a revoked wheel with exit 0, until a shim started the next agent.
+
+| Option | Verdict |
+|---|---|
+| Start another agent as soon as one is gone | Not built. It would undo `keel agent --stop`, and an agent that dies as it starts would be started without end |
+| End every cleared installer while there is no agent | Not built. It refuses valid work |
+| **Keep watching, and start an agent for an installer that is noticed** | Chosen. A shim does the same |
+
+The settings come from the file that the last agent wrote for that shell. Each watcher puts its id in the link `run/shell-watcher`. One whose agent is gone
+ends once the link has another id or is erased, or its last shell has ended. Two may notice one installer meanwhile, which the agent vets once.
+
+If no agent can be started, the installer goes on unjudged. One that is typed at the prompt cannot be stopped, and now has the agent's start as a further lead,
+so it belongs to the open bug above. What an installer leaves is not judged if the agent dies while it runs.
 
 ## What it does not cover
 

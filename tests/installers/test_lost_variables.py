@@ -220,3 +220,35 @@ def test_no_installer_stays_stopped_when_the_launchers_group_is_killed(trial):
         finally:
             os.kill(agent, signal.SIGCONT)
         assert running.communicate(timeout=120)[0] == "went on\n"
+
+
+@pytest.mark.parametrize("how", ["killed", "stopped", "dormant"])
+def test_a_shell_is_still_watched_once_its_agent_is_gone(trial, how):
+    py = Python(trial, "uv")
+    uv = [BIN / "uv", "pip", "install", "--python", py.python, "--no-index", py.bad_wheel()]
+    trial.revoke()
+    (script := trial.folder / "held.py").write_text(HELD)
+    stop = "keel agent --stop >&2" if how == "dormant" else ":"
+    line = f'{SETUP}; {stop}; echo ready; read _; "$@"; read _'
+    command = ["sh", "-c", line, "sh", sys.executable, script, "cleared", *uv]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    env = trial.env | {"OWN_PATH": trial.env["PATH"]}
+    with subprocess.Popen(command, env=env, cwd=trial.user, **pipes) as shell:
+        assert shell.stdout.readline() == "ready\n"
+        first = Process(int(os.readlink(trial.home / "run/shell-watcher")))
+        if how == "killed":
+            trial.kill_agent()
+        elif how == "stopped":
+            trial.keel("agent", "--stop")
+        assert first.alive
+        print(file=shell.stdin, flush=True)
+        assert shell.stdout.readline() == "ended -9\n" and not py.has()
+        eventually(lambda: not first.alive)
+        second = Process(int(eventually(lambda: _link(trial.home / "run/shell-watcher"))))
+        trial.keel("agent", "--stop")
+    eventually(lambda: not second.alive)
+
+
+def _link(path):
+    with suppress(FileNotFoundError):
+        return os.readlink(path)

@@ -59,7 +59,7 @@ class DescendantWatcher:
                 os.setpgid(0, 0)  # to let its installers go on if the launcher's group is killed
                 for opened in set(map(int, os.listdir("/proc/self/fd"))) - {ended, *loads}:
                     os.closerange(opened, opened + 1)
-                self._watch(ended, loads, [root])
+                self._watch(ended, loads, [root], lambda: False)
             finally:
                 os._exit(0)
         for opened in (ended, *loads):
@@ -71,23 +71,49 @@ class DescendantWatcher:
     def wait(self) -> None:
         os.waitpid(self._pid, 0)
 
-    def watch_shells(self) -> None:
-        """Each line of the input has the ids of all, until it ends."""
-        loads = _watch_libraries()
-        os.dup2(2, 1)
-        self._watch(0, loads, [], _SHARE)
+    def watch_shells(self, link: str) -> None:
+        """Each line of the input has the ids of all. After its end, those that are still open are
+        watched until the next agent's watcher has put its own id in `link`.
+        """
+        from contextlib import suppress
 
-    def _watch(self, orders: int, loads: list[int], roots: list[int], share: float = 1.0) -> None:
+        def is_newest() -> bool:
+            with suppress(OSError):
+                return os.readlink(link) == str(os.getpid())
+            return False
+
+        loads = _watch_libraries()
+        with suppress(OSError):
+            os.unlink(link)
+        with suppress(OSError):  # a full disk
+            os.symlink(str(os.getpid()), link)
+        os.dup2(2, 1)
+        self._watch(0, loads, [], is_newest, _SHARE)
+
+    def _watch(
+        self,
+        orders: int,
+        loads: list[int],
+        roots: list[int],
+        stays: Callable[[], bool],
+        share: float = 1.0,
+    ) -> None:
+        """`stays` says whether to go on once the orders have ended."""
+        inputs = [orders]
         seen: set[int] = set()
         vetting: list[_thread.LockType] = []
         pause, unread, spent_until = _POLL_SECONDS, b"", 0.0
         while True:
             # Every program on the machine loads those, and a shell may be open for weeks.
             is_thrifty = spent_until - time.monotonic() > _BURST_SECONDS / share
-            ready = select.select([orders, *([] if is_thrifty else loads)], [], [], pause)[0]
+            ready = select.select([*inputs, *([] if is_thrifty else loads)], [], [], pause)[0]
             read = {it: os.read(it, 1 << 16) for it in ready}
             if read.get(orders) == b"":
-                break
+                inputs = []
+            if not inputs:
+                roots = [it for it in roots if os.path.exists(f"/proc/{it}/cwd")]
+                if not (roots and stays()):
+                    break
             *lines, unread = (unread + read.get(orders, b"")).split(b"\n")
             roots = [*map(int, lines[-1].split())] if lines else roots
             began, running = time.thread_time(), set()
@@ -113,6 +139,9 @@ class DescendantWatcher:
             return False
         env = _read(f"{pid}/environ")
         own, option = self._own_guards.get(_plain(name), ("", None))
+        if option == "-I":  # Python's own, which may be joined to others. `-E` does as much
+            flags = (it for it in words[: -len(after_options(words))] if it[1:].isalpha())
+            words = [option for it in flags if "I" in it or "E" in it]
         return option in words or not all(it in env for it in (*self._guards, os.fsencode(own)))
 
     def _may_stop(self, pid: int) -> bool:

@@ -28,7 +28,7 @@ else:  # their wrappers take milliseconds to build enums
 FORMAT = 5  # of the messages. It and control.FORMAT rise with that of the catalog
 HEAD = 4  # bytes, which give a message's length
 FOLDER, SOCKET, NAMESPACES = "run", "socket", "namespaces"  # in KEEL_HOME
-SHIMS = "keel-shims"
+SHIMS, SHELLS = "keel-shims", "shells"  # in that folder
 PATIENCE = 300.0
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps a tripwire's own value
 ISOLATED = "KEEL_ISOLATED"
@@ -287,14 +287,42 @@ def _watch_descendants(watched: list[Any] | None, env: dict[str, str]) -> Descen
     return watcher
 
 
-def _watcher(watched: list[Any], env: dict[str, str]) -> DescendantWatcher:
+def _watcher(
+    watched: list[Any], env: dict[str, str], start: Callable[[int], None] | None = None
+) -> DescendantWatcher:
+    """`start` starts an agent for an installer that is noticed while there is none."""
+
     def vet(pid: int) -> None:
-        if (agent := Line()).connect(env):
+        is_connected = (agent := Line()).connect(env)
+        if start and not is_connected:
+            agent.close()
+            start(pid)
+            is_connected = agent.connect(env)
+        if is_connected:
             agent.say({"how": "noticed", "format": FORMAT, "pid": pid})
         agent.close()
 
     path = os.path.join(os.path.dirname(__file__), "descendants.py")
     return _load(path).DescendantWatcher(*watched, vet)  # type: ignore[no-any-return]
+
+
+def _start_for_shell(pid: int) -> None:
+    """Start the agent with the settings that the last one has noted of the shell above this."""
+    import json
+    from contextlib import suppress
+
+    env = dict(os.environ)
+    with suppress(OSError, ValueError):
+        folder = os.path.join(home_of(env), FOLDER, SHELLS)
+        shells = {int(it.partition("-")[0]): it for it in os.listdir(folder)}
+        while pid not in shells:
+            with open(f"/proc/{pid}/stat", "rb") as status:
+                pid = int(status.read().rpartition(b")")[2].split()[1])
+        with open(os.path.join(folder, shells[pid]), "rb") as file:
+            own = json.load(file)
+        env = {name: it for name, it in env.items() if not name.startswith("KEEL_")} | own
+    with suppress(OSError, CommandRefused):
+        start_elsewhere(sys.executable, env)
 
 
 def _load(path: str) -> Any:
@@ -387,13 +415,14 @@ class _Witness:
         os.waitpid(self._pid, 0)
 
 
-def start_elsewhere(python: str = "") -> None:
+def start_elsewhere(python: str = "", env: dict[str, str] | None = None) -> None:
     """Start the agent from a Python that may not have keelmirror."""
-    if os.environ.get(ISOLATED):  # one in here would reach no mirror, and the launcher starts one
+    env = env or dict(os.environ)
+    if env.get(ISOLATED):  # one in here would reach no mirror, and the launcher starts one
         return time.sleep(2)
-    python = python or os.environ["KEEL_PYTHON"]
+    python = python or env["KEEL_PYTHON"]
     argv = [python, "-I", "-m", "keelmirror", "run", "--start"]
-    status = os.waitpid(os.posix_spawn(python, argv, os.environ, setsigmask=()), 0)[1]
+    status = os.waitpid(os.posix_spawn(python, argv, env, setsigmask=()), 0)[1]
     if status:
         raise CommandRefused(1, [])
     return None
@@ -427,7 +456,8 @@ if __name__ == "__main__":  # a shim
         if sys.argv[1] == "--watch":  # for the agent
             import json
 
-            _watcher(json.loads(sys.argv[2]), dict(os.environ)).watch_shells()
+            link = os.path.join(home_of(env := dict(os.environ)), FOLDER, "shell-watcher")
+            _watcher(json.loads(sys.argv[2]), env, _start_for_shell).watch_shells(link)
             sys.exit(0)
         if sys.argv[1].startswith("--"):  # a kind of question
             sys.exit(_pass_on(sys.argv[1][2:], sys.argv[2:]))

@@ -102,7 +102,7 @@ class Shells:
         )
 
     def _dismiss(self) -> None:
-        """It ends by itself, once it has let go on what it has stopped."""
+        """It ends by itself, once its shells have ended or have another watcher."""
         watcher, self._watcher, self._told = self._watcher, None, []
         if watcher and watcher.stdin:
             watcher.stdin.close()
