@@ -32,6 +32,7 @@ At a load of 74, with about 850 processes, that gave 111 and 129 ms against 104 
 A paused agent now holds up such a program for the 45 s after which the kernel ends a lease.
 So **run-paused-agent-holds-up-programs stays open**, also for `make` and C++ programs. Only a lease's holder can end it sooner, and the timeout is a setting of the whole
 machine. A second process could hold it, but would have to let installers go unvetted or know them itself. That was not built.
+A second look at the agent's watchdog as that process found the same: it cannot tell a paused agent from a starved one, whose installers it would then let go.
 
 ## Those who wait together
 

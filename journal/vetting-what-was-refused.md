@@ -15,6 +15,8 @@ pip on Python 3.7, a pip before 22.3 under `-I`, and `pip --python` below anothe
 The file holds an invalid line until the agent has vetted its reader, so without an agent pip still fails. Such a pip is judged as uv is, by all the places that it names.
 A real pip 22.0 then found no package: it asks only for `text/html`, which the agent took for a request for a page of links.
 **run-old-pip-refuses-piped-list stays open.** If the agent read a list in a pipe, pip would find it empty, and unread it could name a revoked file. No fix was built.
+A second look weighed two ways. The agent could drain the pipe and hand pip the lines in the leased list, but it must answer within 45 s, the writer may be slower, and
+the list's relative paths would change. Or pip could go on and be judged afterwards, but a revoked sdist would have been built by then. The refusal stays.
 
 ## Stopped packages that are left out
 
@@ -22,8 +24,8 @@ A real pip 22.0 then found no package: it asks only for `text/html`, which the a
   hides `devDependencies` instead, only if the lockfile has something stopped.
 - uv had to be kept from a stopped file in a folder of links, also for a build. A folder of links without it cannot replace one that the settings name. Constraints
   `NAME!=VERSION` apply wherever it is named. `uv sync` takes none from its arguments, so **run-uv-sync-refused-for-unused-link stays open** for projects with such a folder, and for a uv by its path.
-  **run-uv-refused-for-tgz-in-links stays open** too. A revoked npm tarball in that folder is known only by its digest, so no constraint is made for it. uv 0.14 takes no `.tgz`,
-  but keel does not know which uv it vets, and passing over such files could let another build one. No fix was built.
+  A revoked npm tarball in that folder is known only by its digest, and at first got no constraint. uv 0.14 takes no `.tgz`, but keel does not know which uv it vets,
+  and passing over such files could let another build one. So it gets a constraint for each way to read its name as NAME-VERSION.
 
 ## A cache of its own
 

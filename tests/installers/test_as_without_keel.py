@@ -9,7 +9,7 @@ import pytest
 from keelmirror.agent import control
 from tests.support.cluster import eventually
 from tests.support.nodes import Js
-from tests.support.packages import sdist, wheel
+from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
 
@@ -144,6 +144,21 @@ def test_uv_passes_over_a_stopped_file_in_a_folder_of_links(trial):
     for name in (py.name, "parent", "built"):
         assert REASON in trial.run(*install, name, code=3).stderr
         assert not (py.has() or py.has(name))
+
+
+@pytest.mark.parametrize("version", ["1.0.0", "1.0.0-beta.1", "1.0.0-next.1"])
+def test_uv_passes_over_a_stopped_npm_tarball_in_a_folder_of_links(trial, version):
+    py = Python(trial, "uv")
+    trial.publish(tarball := npm_tarball(trial.dist, py.name, version))
+    wheel(trial.dist, "good")
+    wheel(trial.dist, "parent", dependencies=[f"other @ {tarball.as_uri()}"])
+    trial.victim = f"pkg:npm/{py.name}@{version}"
+    trial.revoke()
+    install = *py.install, "--no-index", "-f", trial.dist
+    trial.run(*install, "good")
+    assert py.has("good")
+    for named in (tarball, *trial.dist.glob("parent-*")):
+        assert REASON in trial.run(*install, named, code=3).stderr
 
 
 def test_a_uv_by_its_path_keeps_its_own_cache_until_that_has_something_stopped(trial):

@@ -126,6 +126,8 @@ class Plan:
     prefetch: list[Target] = field(default_factory=list)  # releases or files that it will ask for
     # Given a holding's stopped releases before they refuse the command. True if it dealt with them.
     mend: Callable[[Holding, list[Target]], bool] | None = None
+    # Those of `check` that `mend` is also given if they are stopped by a digest alone.
+    nameless: list[Holding] = field(default_factory=list)
     after_mending: Callable[[], None] | None = None  # once `mend` has dealt with all
     hides_stopped: bool = False  # `mend` has kept them from it, so they may be why it fails
     # Reads what it could run from the vetted cache, where a script may have restored anything.
@@ -182,7 +184,7 @@ class Installer(ABC):
     started_as: tuple[str, ...] = ()  # how its executable's name begins, for `is_vetted_at_start`
     # Up to a dot, hyphen or version, the names by which it is noticed without keel's variables.
     watched_as: tuple[str, ...] = ()
-    isolating_option = ""  # with it, it ignores its variables, and so the `leased_list`
+    isolating_option = ""  # with it, it ignores its variables, and so its `own_guard`
     starts_by_shell = False  # its own program is a shell script
     takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     vetted_again = False  # at the checkpoint, also after its shim
@@ -276,6 +278,10 @@ class Installer(ABC):
     def is_hooked(self, call: Invocation) -> bool:
         """Whether a paused call has keel's code inside it, which sees to its vetting."""
         return False
+
+    def own_guard(self, access: AgentAccess) -> str:
+        """What its environment must hold besides, if it has an `isolating_option`."""
+        return str(access.leased_list or "")
 
     def misses_guards(self, call: Invocation) -> bool:
         """Whether neither a hook nor the `leased_list` will hold up this running call."""

@@ -125,6 +125,10 @@ class Toolchain(ABC):
         """What has come into the project of any command. `since` gives a time for each folder."""
         return []
 
+    def seeded(self, folders: Iterable[Path], since: float) -> list[Holding]:
+        """What has come into these new environments from the program that has made them."""
+        return []
+
     def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
         """Remove those of these packages that came into a folder after that time."""
         return

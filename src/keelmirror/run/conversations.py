@@ -55,7 +55,7 @@ Message = dict[str, Any]
 
 
 class Request(msgspec.Struct):
-    how: str  # run, isolate, shim, setup, hook (from inside an installer), or a HookQuestion's kind
+    how: str  # run, isolate, shim, setup; from inside a program: hook, seeded, or a question's kind
     argv: list[str]
     cwd: str
     env: dict[str, str]
@@ -87,7 +87,7 @@ class Conversations:
         """
         self._agent, self._access, self._guard, self._service = agent, access, guard, service
         self.vetter = CommandVetter(access, guard)
-        self.shells = Shells(access.folder / "shells", self._watched())
+        self.shells = Shells(access.folder / launcher.SHELLS, self._watched())
         self._leftovers = Leftovers()
         self._noticed: list[tuple[Process, asyncio.Task[None]]] = []
         self._last_config: Path | None = None
@@ -395,6 +395,11 @@ class Conversations:
         try:
             if (request.how, request.argv) == ("ask", ["address"]):
                 return {"url": self._access.url}
+            if request.how == "seeded":
+                await self.vetter.vet_seeded(
+                    service, [*map(Path, request.sites)], float(request.argv[0])
+                )
+                return {"clear": True}
             for toolchain in TOOLCHAINS.values():
                 if request.how in toolchain.questions:
                     place = Path(request.cwd), request.env, list(map(Path, request.sites))
@@ -485,7 +490,7 @@ class Conversations:
 
     def _watched(self) -> list[object]:
         lists = {
-            name: (str(self._access.leased_list or ""), it.isolating_option)
+            name: (it.own_guard(self._access), it.isolating_option)
             for it in INSTALLERS
             if it.isolating_option
             for name in it.watched_as

@@ -34,6 +34,7 @@ from keelmirror.run import environment
 from keelmirror.run.commands import Command
 from keelmirror.run.guard import CacheWatcher
 from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, TOOLCHAINS
+from keelmirror.run.leftovers import require_clear
 from keelmirror.run.sources import named_sources
 
 T = TypeVar("T")
@@ -41,6 +42,7 @@ T = TypeVar("T")
 # How long a command that can do without fresh metadata waits for it: when the agent has only begun
 # to look, and later.
 FIRST_WAIT, LATER_WAIT = 2.5, 0.3
+FIRST_LOOK = 10.0  # the same, on a machine that has never had any
 SENDING = 0.01  # seconds, by when a prefetch's first requests are on their way
 LEAST_ROOM = 4 << 20  # bytes
 OFFLINE = Refusal(
@@ -135,6 +137,20 @@ class CommandVetter:
         if command.plan.offline is None or not await self._is_offline(service, current):
             await current
             await self._require_clear(service, command.plan)
+
+    async def vet_seeded(self, service: Service, folders: list[Path], since: float) -> None:
+        """New environments. Without fresh metadata, they are refused only for a known stop."""
+        found = (it for each in TOOLCHAINS.values() for it in each.seeded(folders, since))
+        if not (holdings := [it for it in await asyncio.to_thread(list, found) if it.pins]):
+            return
+        current = self.start(service.client.refresh(current=True))
+        if service.client.head is None:
+            await asyncio.wait([current], timeout=FIRST_LOOK)
+        if service.client.head and not await self._is_offline(service, current):
+            await current
+            await require_clear(service, holdings, since)
+        elif known := self._guard.known.among(holdings):
+            raise Refused(known.values())
 
     def _escape(self, installer: Installer, call: Invocation) -> str | None:
         """A setting that leads past the proxy or the vetted caches."""
@@ -253,7 +269,8 @@ class CommandVetter:
         for holding, founds in by_holding.values():
             releases = [each.pin.release for each in founds if each.pin.release]
             mended = False
-            if plan.mend and len(releases) == len(founds):
+            is_nameless = any(holding is it for it in plan.nameless)
+            if plan.mend and (is_nameless or len(releases) == len(founds)):
                 mended = await asyncio.to_thread(plan.mend, holding, releases)
             if not mended:
                 refusals += [each.located for each in founds]

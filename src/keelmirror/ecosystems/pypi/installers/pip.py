@@ -128,7 +128,7 @@ class Pip(Installer):
             return False
         if "_PIP_RUNNING_IN_SUBPROCESS" in call.env:
             return str(HOOK) not in call.env.get("PYTHONPATH", "")
-        found = (it.name for site in _searched(call) for it in site.glob("pip-*.dist-info"))
+        found = (it.name for site in searched(call) for it in site.glob("pip-*.dist-info"))
         version = [*map(int, re.findall(r"\d+", next(found, "")))]
         return "PIP_PYTHON" not in call.env or [] < version < [22, 3]
 
@@ -197,7 +197,7 @@ class Pip(Installer):
             plan.follow = partial(follow, wanted=wanted, cwd=call.cwd, env=call.env)
         if command == "install" and not words.has("--dry-run"):
             plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
-        own = (it for it in _searched(call) if it.name.endswith("-packages") and it.parents[2:])
+        own = (it for it in searched(call) if it.name.endswith("-packages") and it.parents[2:])
         venv = next((it.parents[2] for it in own), None)
         plan.mend = partial(common.leaves_out, words, call.cwd, call.env, venv, wanted.holdings)
         if not words.has("--no-deps"):
@@ -248,7 +248,7 @@ def _own_lists(env: Mapping[str, str]) -> str | None:
 def _named(words: Words, call: Invocation, files: Sequence[str], *options: str) -> list[str]:
     """The values of these options, also in its variables and settings."""
     settings = [it for it in files if it.endswith((".conf", "FILE"))]
-    settings += (str(it.parents[2] / "pip.conf") for it in _searched(call) if it.parents[2:])
+    settings += (str(it.parents[2] / "pip.conf") for it in searched(call) if it.parents[2:])
     spelled = [it for it in words.names() if it in options or _in_full(it) in options]
     names = [it[2:] for it in options if it.startswith("--")]
     keys = "|".join(it.replace("-", "[-_]") for it in names)
@@ -283,10 +283,10 @@ def _sites(call: Invocation, words: Words) -> list[Path]:
     """Where pip will look for what is already satisfied, or leave what it finds."""
     if target := words.value("-t", "--target") or call.env.get("PIP_TARGET"):
         return [] if words.has("-U", "--upgrade") else [call.cwd / target]
-    return [] if words.has("-I", "--ignore-installed") else _searched(call)
+    return [] if words.has("-I", "--ignore-installed") else searched(call)
 
 
-def _searched(call: Invocation) -> list[Path]:
+def searched(call: Invocation) -> list[Path]:
     """A hook says where its Python finds packages. Otherwise they are the usual places."""
     if not call.interpreter:
         return list(call.sites)

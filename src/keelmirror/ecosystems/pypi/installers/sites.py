@@ -71,5 +71,5 @@ def _came(site: Path, since: float) -> Iterator[Path]:
     with suppress(FileNotFoundError, NotADirectoryError):
         for name in (it for it in os.listdir(site) if it.endswith("-info")):
             with suppress(FileNotFoundError):
-                if (site / name).stat().st_ctime >= since:
+                if max((site / name).stat().st_ctime, (site / name).lstat().st_ctime) >= since:
                     yield site / name

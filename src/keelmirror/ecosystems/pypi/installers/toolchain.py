@@ -1,7 +1,7 @@
 """The installers of Python's packages."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.ecosystems.installer import Invocation, Plan, carrying
@@ -12,13 +12,14 @@ from keelmirror.ecosystems.pypi.installers.build_inputs import used_by_build
 from keelmirror.ecosystems.pypi.installers.pip import PYTHON, Pip, PipCompile
 from keelmirror.ecosystems.pypi.installers.poetry import Poetry
 from keelmirror.ecosystems.pypi.installers.prefetch import prefetch
+from keelmirror.ecosystems.pypi.installers.seeds import Seeder, seeded
 from keelmirror.ecosystems.pypi.installers.uv import Uv
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.toolchain import AgentServices, HookQuestion, Toolchain
 
 
 class PyPIToolchain(Toolchain):
-    installers = (Pip(), PipCompile(), Uv(), Poetry())
+    installers = (Pip(), PipCompile(), Uv(), Poetry(), Seeder())
     questions = ("file", "build")  # on opening an archive; before and after a step of a build
     interpreters = PYTHON
     uploaders = r"twine .*|(uv|hatch|flit) publish"
@@ -36,6 +37,9 @@ class PyPIToolchain(Toolchain):
         found = {site for folder in folders for site in sites_of(folder)}
         way_out = "choose another version of {name}"
         return [it for site in found for it in sites.installed([site], way_out, since(site))]
+
+    def seeded(self, folders: Iterable[Path], since: float) -> list[Holding]:
+        return seeded(folders, since)
 
     def take_out(self, left: Holding, stopped: Collection[Target], since: float) -> None:
         sites.take_out(left.path, stopped, since)

@@ -23,11 +23,12 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.pypi import uv_files
-from keelmirror.ecosystems.pypi.filenames import file_target
+from keelmirror.ecosystems.pypi.filenames import file_target, release_of
 from keelmirror.ecosystems.pypi.installers import common, uv_cache, uv_links, uv_settings
 from keelmirror.ecosystems.pypi.installers.build_inputs import follow
 from keelmirror.ecosystems.pypi.installers.uv_job import UvJob
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
 
 _VALUED = frozenset(
     """--allow-insecure-host --annotation-style --bounds --branch --cache-dir --cert --color -C -P
@@ -230,18 +231,27 @@ class Uv(Installer):
 def _pass_over_links(plan: Plan, job: UvJob, access: AgentAccess) -> None:
     """Constraints keep it from the stopped files in a folder of links, as a listing would."""
     earlier, named, excluded = plan.mend, set(job.wanted.paths), set[str]()
+    for at, it in enumerate(plan.check):
+        is_nameless = it.path.suffix == ".tgz" and not any(pin.release for pin in it.pins)
+        if is_nameless and it in job.archives:  # such as npm's
+            plan.check[at] = it._replace()  # unlike the one that `follow` finds if it is named
+            plan.nameless.append(plan.check[at])
 
     def mend(holding: Holding, stopped: list[Target]) -> bool:
-        if not any(holding is it for it in job.archives):
+        if any(holding is it for it in plan.nameless):
+            releases = _readings(holding.path.stem)
+        elif not any(holding is it for it in job.archives):
             return bool(earlier and earlier(holding, stopped))
-        file = file_target(holding.path.name)  # uv goes by the name
-        if not file or holding.path in named or re.search(r"[\s,]", str(access.folder)):
+        elif file := file_target(holding.path.name):  # uv goes by the name
+            releases = [file.release]
+        else:
             return False
-        as_named = Holding(holding.path, (Pin(file.release),))
-        is_wanted = file.project in job.wanted.versions
-        if is_wanted and common.staying(as_named, job.wanted.versions).pins:
+        if holding.path in named or re.search(r"[\s,]", str(access.folder)):
             return False
-        excluded.add(f"{file.project}!={file.version}\n")
+        wanted = tuple(Pin(it) for it in releases if it.project in job.wanted.versions)
+        if common.staying(Holding(holding.path, wanted), job.wanted.versions).pins:
+            return False
+        excluded.update(f"{it.project}!={it.version}\n" for it in releases)
         plan.hides_stopped = True
         return True
 
@@ -255,6 +265,17 @@ def _pass_over_links(plan: Plan, job: UvJob, access: AgentAccess) -> None:
         plan.arguments = Words(plan.arguments or (), _VALUED).rewritten(more=more)
 
     plan.mend, plan.after_mending = mend, lambda: constrain() if excluded else None
+
+
+def _readings(stem: str) -> list[Target]:
+    """Each way to take it for NAME-VERSION."""
+    from packaging.version import InvalidVersion, Version
+
+    found = []
+    for hyphen in re.finditer("-", stem):
+        with suppress(InvalidVersion, KeelError):
+            found.append(release_of(stem[: hyphen.start()], str(Version(stem[hyphen.end() :]))))
+    return found
 
 
 def _may_be(version: str, name: str, files: Sequence[CachedFile]) -> bool:

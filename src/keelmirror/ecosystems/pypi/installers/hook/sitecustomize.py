@@ -48,6 +48,11 @@ def _http_libraries():
     return _load("keel_http_libraries", "../http_libraries.py")
 
 
+def _seed_hook():
+    _load("keel_launcher", "../../../../run/launcher.py")
+    return _load("keel_seed_hook", "../seed_hook.py")
+
+
 def _program(word):
     name = os.path.basename(word.partition("m")[2] if word.startswith("-") else word)
     return "pip" if name == "__pip-runner__.py" else name.rstrip("0123456789.")
@@ -59,7 +64,7 @@ def _is_build(script):
 
 
 class _Imports:
-    """Notices the programs that use pip, requests or urllib as a library."""
+    """Notices the programs that make environments, or use pip, requests or urllib as a library."""
 
     @staticmethod
     def find_spec(name, path=None, target=None):
@@ -67,6 +72,8 @@ class _Imports:
             _hooked().allow_pip_library()
         elif name == "pip._internal.cli.main" and "PIP_PYTHON" in os.environ:
             return _changed(name, path, _hooked().return_from_pip_main)
+        elif name in ("venv", "ensurepip", "virtualenv.run.session"):
+            return _changed(name, path, _seed_hook().judge_seeds)
         elif name == "requests.sessions":
             return _changed(name, path, _http_libraries().keep_own_ca)
         elif name == "urllib.request":
