@@ -246,3 +246,8 @@ def test_curls_own_answer_for_a_name_is_followed(trial, addresses):
     # Nothing listens at the address that is asked for.
     command = CURL, "-s", "--resolve", f"127.0.0.2:{port}:{addresses}", f"http://127.0.0.2:{port}"
     assert trial.run(*command).stdout == "the canary"
+
+
+def test_a_name_below_localhost_reaches_loopback(trial):
+    url, _ = echo(trial, "here")
+    assert trial.run(CURL, "-sSf", url.replace("127.0.0.1", "app.localhost")).stdout == "here"

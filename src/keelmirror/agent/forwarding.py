@@ -159,6 +159,13 @@ async def _connect_any(hosts: Sequence[str], port: int, proxy: SplitResult | Non
 
 
 async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:
+    if host.endswith(".localhost") and proxy is None:
+        # curl and browsers take such a name for loopback (RFC 6761), and not every resolver does.
+        with suppress(socket.gaierror):
+            found = await asyncio.get_running_loop().getaddrinfo(host, port)
+            if not any(it[4][0] in ("127.0.0.1", "::1") for it in found):
+                return await asyncio.open_connection(host, port)
+        host = "localhost"
     if (
         (namespace := NAMESPACE.get())
         and host in ("localhost", "127.0.0.1", "::1")

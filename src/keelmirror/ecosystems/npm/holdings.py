@@ -22,7 +22,10 @@ from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import KeelError
 
 # `npm update NAME` never goes back to an older version, and Yarn 1 upgrades only direct names.
-_NPM = "run `npm update {name}`, or `npm update` to go back a version, or uninstall what needs it"
+_NPM = (
+    "run `npm update {name}` if there is a newer version, else `npm install {name}@OLDER`"
+    " or `npm update`, or uninstall what needs it"
+)
 _PNPM = "run `pnpm update {name}` or `pnpm add {name}@ANOTHER`, or remove what needs it"
 _YARN = "run `yarn upgrade` (Yarn 1) or `yarn up -R {name}`, or remove what needs it"
 TARBALLS = (".tgz", ".tar.gz", ".tar")

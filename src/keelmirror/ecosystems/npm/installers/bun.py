@@ -21,7 +21,7 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.finder import bun_cache
-from keelmirror.ecosystems.npm.installers import trees
+from keelmirror.ecosystems.npm.installers import builds, trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     judge_project,
@@ -39,8 +39,9 @@ _VALUED = (*_OURS, "--cwd", "--registry", "--filter", "-F", "--package", "--link
 _ADDS = ("install", "i", "add", "a", "ci")
 _CHANGES = ("update", "remove", "rm", "uninstall")
 _REPAIRS = (*_CHANGES, "audit", "outdated", "why")
-_OTHERS = ("x", "create", "c", "init", "link", "patch", "info")
-_LINKS = ("link", "patch", "init")
+_TRUST = "pm trust"  # runs the scripts that an install has blocked
+_LINKS = ("link", "patch", "patch-commit", "init", "dedupe", "prune", _TRUST)
+_OTHERS = ("x", "create", "c", "info", *_LINKS)
 _NARROWING = ("--production", "-p", "--omit", "--filter", "-F")
 _COMMANDS = (*_ADDS, *_REPAIRS, *_OTHERS)
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
@@ -85,7 +86,7 @@ class Bun(JsInstaller):
         """It copies local and cached files while only its downloads wait for their certificates."""
         if _is_script(call) and self.exemptions(call):
             return True
-        if _read(call)[0] in (*_ADDS, *_CHANGES) or self.may_keep_cache(call):
+        if _read(call)[0] in (*_ADDS, *_CHANGES, *_LINKS) or self.may_keep_cache(call):
             return True
         return _may_run_cached(call)
 
@@ -111,9 +112,13 @@ class Bun(JsInstaller):
         command, words = _read(call)
         specs = words.plain if call.name.startswith("bunx") else words.plain[1:]
         plan, start = Plan(), words.value("--cwd")
+        if command == _TRUST:
+            return Plan(check=trees.installed(_project(call, words).members))
+        if command in (*_ADDS, *_CHANGES, *_LINKS) or (command == "audit" and "fix" in specs):
+            plan.check += builds.trusted_by_bun(_project(call, words), words, command, specs)
         if command not in (*_ADDS, *_REPAIRS):
             specs = [] if _is_script(call) else words.values("--package") or specs[:1]
-            plan.check += [*named(call.cwd, specs), *already_here(call.cwd, specs)]
+            plan.check += [*named(call.cwd, specs), *already_here(call.cwd, specs, "bun.lock")]
             if (own := _own_cache(call)) and not (command == "x" and already_here(call.cwd, specs)):
                 plan.check += bun_cache(own)
             plan.offline = {}
@@ -125,9 +130,7 @@ class Bun(JsInstaller):
         plan.arguments = words.rewritten(without=_OURS)
         if command in _ADDS:
             plan.check += named(call.cwd / start, specs)
-        project = project_at(call, start)
-        if words.has("-g", "--global"):  # whose packages are a project like any other
-            project = NpmProject(_global_folder(call))
+        project = _project(call, words)
         repairs = command in _REPAIRS or words.has("--lockfile-only")
         frozen = command == "ci" or words.has("--frozen-lockfile")
         locks = judge_project(
@@ -148,6 +151,12 @@ class Bun(JsInstaller):
         if repairs:
             plan.prefetch, plan.wants = [], []
         return plan
+
+
+def _project(call: Invocation, words: Words) -> NpmProject:
+    if words.has("-g", "--global"):  # whose packages are a project like any other
+        return NpmProject(_global_folder(call))
+    return project_at(call, words.value("--cwd"))
 
 
 def _is_script(call: Invocation) -> bool:
@@ -226,4 +235,7 @@ def _read(call: Invocation) -> tuple[str, Words]:
     if call.name.startswith("bunx"):
         return "x", first
     command = "".join(first.plain[:1])
-    return command, Words(call.arguments, _VALUED, None if command in (*_ADDS, *_REPAIRS) else 2)
+    if command == "pm" and Words(call.arguments, _VALUED).plain[1:2] == ["trust"]:
+        command = _TRUST
+    is_all_its_own = command in (*_ADDS, *_REPAIRS, _TRUST)
+    return command, Words(call.arguments, _VALUED, None if is_all_its_own else 2)

@@ -44,7 +44,7 @@ _SWITCHES = ("-y", "--yes", "--no", "--no-install", "-q", "--quiet", "-s", "--si
 MORE_CAS, CA_FILE = "NODE_EXTRA_CA_CERTS", "npm_config_cafile"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?[^/@:]+)(?:@(.*))?")
 _FOLDER = re.compile(r"(?:@?[^@:]+@)?(?:file:|link:|portal:|(?=[./~]|[^@].*/))(?P<path>.+)")
-_REMOVES = ("uninstall", "unlink", "remove", "rm", "r", "un", "uni", "prune")
+REMOVES = ("uninstall", "unlink", "remove", "rm", "r", "un", "uni", "prune")
 _REPORTS = ("why", "list", "ls", "outdated", "audit")
 _COREPACK = r"/corepack/dist/\w+\.js$"  # all its commands lead there. Node reads this too
 
@@ -236,6 +236,7 @@ def judge_project(
     repairs: bool,
     adds: Collection[str] = (),
     frozen: bool = False,
+    rebuilds: bool = False,
     is_cache_vetted: bool = False,
     is_left_out: Callable[[Holding, Sequence[Target]], bool] = lambda *_: False,
     past_stop: Changes | None = None,
@@ -244,6 +245,7 @@ def judge_project(
 
     A command that may repair the lockfile goes ahead, with the changes `past_stop`, once its local
     tarballs are clear. The agent and the vetted caches have no other stopped file to give it.
+    One that `rebuilds` runs the scripts of what is installed, which must then be clear.
     """
 
     def read() -> list[tuple[Holding, Lock]]:
@@ -257,19 +259,26 @@ def judge_project(
         plan.wants += project.wants()
     if command in _REPORTS and "fix" not in adds:
         return locks
-    plan.left_is_new = command in _REMOVES
+    plan.left_is_new = command in REMOVES
     plan.left = partial(trees.installed, project.members, time.time() if plan.left_is_new else 0)
+    added = {release.project for spec in adds if (release := named_release(spec))}
+    if rebuilds:  # pnpm also builds what it has fetched and not linked
+        plan.check += _trees(project, found)
+        for holding, _ in found:
+            pins = (it for it in holding.pins if it.release and it.release.project in added)
+            plan.check.append(holding._replace(pins=tuple(pins)))
     if call.paused and is_node(call) and not is_cache_vetted:  # no stop may reach that cache
         plan.check += [holding for holding, _ in found] or trees.installed(project.members)
         plan.check += holdings.local_files(project.tarballs())
         return locks
-    added = {release.project for spec in adds if (release := named_release(spec))}
     if added and not repairs:  # another version of something that it has, which may be the cause
         repairs = any(
             pin.release.project in added for it in locks for pin in it.pins if pin.release
         )
+    if repairs and not plan.left_is_new:
+        plan.left = partial(_trees, project, found)
     if repairs:
-        leaving = [name for name, spec in wanted(adds) if spec or command in _REMOVES]
+        leaving = [name for name, spec in wanted(adds) if spec or command in REMOVES]
         plan.check += holdings.local_files(project.tarballs(leaving), found)
         checked = [it._replace(pins=lock.pins) for it, lock in found] if past_stop else []
     else:
@@ -292,6 +301,12 @@ def judge_project(
 
     plan.mend = mend
     return locks
+
+
+def _trees(project: NpmProject, locks: Sequence[tuple[Holding, Lock]]) -> list[Holding]:
+    """Deleting one does not help while the lockfile has the package."""
+    first = "".join(f"{it.way_out}. Once {it.path.name} lacks it, " for it, _ in locks[:1])
+    return [it._replace(way_out=first + it.way_out) for it in trees.installed(project.members)]
 
 
 def leaves_out(

@@ -71,6 +71,7 @@ _KEEP_THE_LOCK = {  # options that have no bearing on what is resolved
     *("--cache", "--prefix", "-C", "--prefer-offline", "--offline", "--omit", "--include"),
     *("--ignore-scripts", "--no-audit", "--no-fund", "--no-progress", "--loglevel", "--silent"),
 }
+_REBUILDS = ("rebuild", "rebuil", "rebui", "rebu", "reb", "rb", "edit", "edi", "ed")
 _INFORMS = ("view", "info", "show", "v", "outdated", "search", "cache", "pack", "diff", "version")
 
 
@@ -183,8 +184,11 @@ class NpmCli(JsInstaller):
         kept = [] if command in _CLEAN else _in_own_cache(call, words, access)
         if kept and not (command in _ADDS and not specs and _takes_only_locked(call, words)):
             plan.check += kept
+        # The first word may be the value of an option.
+        rebuilds = command not in (*_ADDS, *_REPAIRS) and not {*_REBUILDS}.isdisjoint(words.plain)
         if words.has("-g", "--global") or words.value("--location") == "global":
             folders = [it / "lib" for it in _global_prefixes(call, prefix, self.source_files)]
+            plan.check += trees.installed(folders) if rebuilds else []
             plan.left, plan.left_is_new = partial(trees.installed, folders, time.time()), True
             return plan
         project = _project(call, prefix)
@@ -199,6 +203,7 @@ class NpmCli(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=command in _CLEAN,
+            rebuilds=rebuilds,
             is_cache_vetted=_uses_vetted_cache(call, words, access),
             is_left_out=partial(
                 leaves_out, words, call, [] if command in _CLEAN else project.members
@@ -301,7 +306,7 @@ def _fill(cache: Path, tarballs: list[bytes | memoryview | Path]) -> None:
         os.replace(staged, f"{folder}/{name[4:]}")
 
 
-def already_here(folder: Path, specs: list[str]) -> list[Holding]:
+def already_here(folder: Path, specs: list[str], lock: str = "package-lock.json") -> list[Holding]:
     """npx runs what a node_modules above it has, and asks nobody."""
     found = []
     for modules in (each / "node_modules" for each in (folder, *folder.parents)):
@@ -309,5 +314,5 @@ def already_here(folder: Path, specs: list[str]) -> list[Holding]:
             command = (modules / ".bin" / release.project).resolve()
             for package in (modules / release.project, *command.parents):
                 if package.is_relative_to(modules.resolve()) and (pins := read_package(package)):
-                    found.append(Holding(modules, pins, "run `npm update`"))
+                    found.append(Holding(modules, pins, holdings.LOCKFILES[lock][1]))
     return found

@@ -24,7 +24,7 @@ from keelmirror.ecosystems.installer import (
 )
 from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.finder import pnpm_store
-from keelmirror.ecosystems.npm.installers import trees
+from keelmirror.ecosystems.npm.installers import builds, trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     before_program,
@@ -70,6 +70,7 @@ _INSTALLS = (
     *("ic", "install-clean", "patch-remove"),
 )
 _REPAIRS = ("update", "up", "upgrade", "remove", "rm", "uninstall", "un", "uni", "audit", "import")
+_REBUILDS = ("rebuild", "rb", "approve-builds", "approve", "permissions", "edit")
 _FROM_THE_LOCK = ("install", "i", "ci", "clean-install", "ic", "install-clean")
 _DOWNLOADS = (*_INSTALLS, *_REPAIRS, "dlx", "create", "store")
 _RUNS = ("run", "exec", "test", "start")
@@ -247,6 +248,8 @@ class Pnpm(JsInstaller):
                 _name_store(call, state)
             if command in ("add", "install", "i", "update", "up", "upgrade"):
                 plan.left = lambda: trees.installed(home.glob("global/*"))
+            if command in _REBUILDS:
+                plan.check += trees.installed([*home.glob("global/*"), *home.glob("global/v*/*")])
         if command in ("dlx", "create", "store", "help", "") or words.has("-g", "--global"):
             return plan
         project = project_at(call, words.value("--lockfile-dir") or start)
@@ -270,6 +273,7 @@ class Pnpm(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=frozen,
+            rebuilds=command in _REBUILDS,
             is_cache_vetted=self.only_runs(call),
             # Before a script it installs by starting another pnpm, which is vetted in turn.
             is_left_out=partial(leaves_out, words, call, project.members)
@@ -277,6 +281,8 @@ class Pnpm(JsInstaller):
             else partial(may_leave_out, True, project),
             past_stop=_PAST_STOP,
         )
+        if command in (*_INSTALLS, *_REPAIRS) and command not in ("audit", "import"):
+            plan.check += builds.allowed_by_pnpm(call, project, words, command, specs)
         if lock_only or plan.offline is not None:
             plan.left = None
         if (left := plan.left) and (names := self._modules_folders(call, words, project.root)):

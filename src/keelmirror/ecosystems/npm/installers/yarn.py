@@ -196,6 +196,7 @@ class Yarn(JsInstaller):
                 repairs=repairs,
                 adds=specs,
                 frozen=frozen,
+                rebuilds=command == "rebuild",
                 is_left_out=partial(may_leave_out, narrows, project),
                 past_stop={"KEEL_JS_WITHOUT_DEV": "1"} if hides and not repairs else None,
             )

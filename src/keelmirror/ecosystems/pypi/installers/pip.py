@@ -55,7 +55,7 @@ _COMMANDS = (
     *("uninstall", "freeze", "inspect", "list", "show", "check", "config", "search", "cache"),
     *("index", "hash", "completion", "debug", "help"),
 )
-_WAY_OUT = "run `pip uninstall {name}`"
+_WAY_OUT = "run `pip uninstall {name}`, with the same pip as this command"
 _AGAIN = "keel-python"
 # With PIP_PYTHON set, a pip that the hook missed (under `python -I`, or with PYTHONPATH replaced)
 # starts itself again under this script, which gives it its own Python with the hook.
