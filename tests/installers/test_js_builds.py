@@ -122,6 +122,22 @@ def test_what_needs_a_stopped_package_with_a_script_can_be_removed(trial, instal
     trial.run(*js.frozen)
 
 
+@pytest.mark.parametrize("installer", ["pnpm", "bun"])
+def test_naming_a_package_is_no_excuse_while_another_needs_it(trial, installer):
+    js = Unbuilt(trial, installer)
+    js.publish(parent := f"{js.name}-app", dependencies={js.name: "1.0.0"})
+    js.needs[parent] = "1.0.0"
+    js.manifest(js.needs)
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.allow()
+    js.refuses("remove {bad}", "add {bad}@1.0.1")
+    js.clean()
+    trial.run(*js.remove, js.name, parent)
+    assert not js.mark.exists()
+
+
 def test_an_update_that_finds_nothing_newer_says_how_to_go_back(trial):
     js = Unbuilt(trial, "npm11")
     js.publish(version="0.9.0")

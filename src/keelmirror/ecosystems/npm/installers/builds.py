@@ -4,11 +4,14 @@ Any install does that, also one that goes ahead to repair something else, and it
 """
 
 import re
+from collections import Counter
 from collections.abc import Callable, Collection
 from fnmatch import fnmatchcase
+from pathlib import Path
 
 from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.installer import Invocation
+from keelmirror.ecosystems.npm.document import text_map
 from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.installers.common import REMOVES, is_node, named_release
 from keelmirror.ecosystems.npm.project import PNPM_WORKSPACE, NpmProject, settings
@@ -72,6 +75,10 @@ def _staying(
         return []
     named = filter(None, map(named_release, specs))
     leaving = {it.project for it in named if it.version or command in (*_UPDATES, *REMOVES)}
+    if leaving and command not in _UPDATES:  # which alone reaches what others need
+        folders = [*project.members, *trees.package_folders(project.members)]
+        needs = Counter(name for it in folders for name in _needs(it, it in project.members))
+        leaving = {it for it in leaving if needs[it] < 2}
     return [
         tree._replace(
             pins=tuple(
@@ -83,6 +90,13 @@ def _staying(
         )
         for tree in trees.installed(project.members)
     ]
+
+
+def _needs(folder: Path, with_dev: bool) -> set[str]:
+    manifest = settings(folder / "package.json")
+    kinds = ["dependencies", "optionalDependencies", "peerDependencies"]
+    kinds += ["devDependencies"] if with_dev else []
+    return {name for it in kinds for name in text_map(manifest.get(it))}
 
 
 def _names(stated: object) -> list[str]:

@@ -43,6 +43,12 @@ def installed(
     return found
 
 
+def package_folders(projects: Iterable[Path]) -> list[Path]:
+    """Of the packages in their trees."""
+    seen = set[str]()
+    return [Path(it) for each in projects for it in _packages(each / MODULES, seen)]
+
+
 def take_out(modules: Path, stopped: Collection[Target], since: float) -> None:
     """With the package that has one inside it, which the next install must then bring again.
 
