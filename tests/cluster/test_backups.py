@@ -8,8 +8,10 @@ from keelmirror.node import blob_integrity
 from tests.cluster.test_restores import BAD, GOOD, A, M, on_replica, revoke_bad
 from tests.support.authority import blob, healthy, publish, status, stored, upload
 from tests.support.cluster import KEEL, eventually
-from tests.support.operating import admin
+from tests.support.operating import admin, token
+from tests.support.packages import npm_tarball
 from tests.support.taps import stranger_at, whole
+from tests.support.upstream import running_upstream
 
 
 @pytest.fixture
@@ -110,3 +112,96 @@ def test_large_files_that_have_rotted_unnoticed_keep_no_others_from_a_backup(mak
             file.write(b"rot")
             blob_integrity.mark(file.fileno())
     assert "of 6 of its files" in on_replica(cluster, "backup", backup, code=1).stderr
+
+
+def flip_a_name(backup):
+    data = bytearray((path := backup / "catalog/current/data.mdb").read_bytes())
+    data[data.index(BAD.entry.filename.encode())] ^= 1
+    path.write_bytes(data)
+
+
+def test_a_mirrors_catalog_stands_in_for_a_backups_damaged_one(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    healthy(cluster, M, publish(cluster, [GOOD, BAD]).version)
+    on_replica(cluster, "backup", backup)
+    flip_a_name(backup)
+    cluster.wipe(A)
+    assert "is damaged" in on_replica(cluster, "restore", backup, "--without", M, code=1).stderr
+    assert "is damaged" in on_replica(cluster, "restore", backup).stderr
+    with stored(cluster, A) as store:
+        assert not store.missing([GOOD.entry.digest, BAD.entry.digest])
+
+
+def test_an_older_catalog_does_not_stand_in_for_a_damaged_one(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    healthy(cluster, M, publish(cluster, [GOOD, BAD]).version)
+    cluster.stop(M)
+    publish(cluster, [upload("unseen")])
+    on_replica(cluster, "backup", backup)
+    flip_a_name(backup)
+    cluster.wipe(A)
+    cluster.start(M, wait=False)
+    eventually(lambda: status(cluster, M).get("version"))
+    assert "or a later one" in on_replica(cluster, "restore", backup, code=1).stderr
+
+
+def test_a_backup_may_have_a_volume_to_itself(make_cluster, backup):
+    (backup / "lost+found").mkdir(parents=True)
+    (backup / "notes").touch()
+    cluster = make_cluster(mirrors=1)
+    assert "nor empty" in on_replica(cluster, "backup", backup, code=1).stderr
+    (backup / "notes").unlink()
+    on_replica(cluster, "backup", backup)
+
+
+def test_resend_says_how_a_restored_replica_learns_of_a_new_admin_token(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    on_replica(cluster, "backup", backup)
+    first_text = (node_file := cluster.deployment.node_file(A)).read_text()
+    token(cluster, "withdraw", "admin", "--yes")
+    cluster.wipe(A, M)
+    new_text = node_file.read_text()
+    node_file.write_text(first_text)
+    on_replica(cluster, "restore", backup, "--without", M)
+    cluster.start(A, wait=False)
+    assert "node.toml" in admin(cluster, "resend", "--timeout", "120", code=1).stderr
+    cluster.stop(A)
+    node_file.write_text(new_text)
+    cluster.start(A, M)
+    admin(cluster, "resend")
+
+
+@pytest.mark.parametrize("source", ["folder", "registry"])
+def test_an_import_brings_back_the_files_that_a_restore_lost(
+    make_cluster, backup, tmp_path, source
+):
+    cluster = make_cluster(mirrors=1)
+    with running_upstream(tmp_path / "old") as old:
+
+        def add(*versions):
+            for version in versions:
+                npm_tarball(tmp_path / "packages", "lib", version)
+                old.add_npm("lib", version)
+
+        def imported():
+            (names := tmp_path / "names").write_text("lib")
+            where = tmp_path / "packages" if source == "folder" else f"npm={old.url}/npm"
+            report = cluster.keel("import", "--json", where, "--names", names).json
+            return report["imported"], report["present"]
+
+        add("1.0.0")
+        assert imported() == (1, 0)
+        on_replica(cluster, "backup", backup)
+        add("1.1.0", "1.2.0", "1.3.0")
+        assert imported() == (3, 1)
+        cluster.keel("hold", "pkg:npm/lib@1.2.0", "--reason", "for a test", "--yes")
+        cluster.revoke("pkg:npm/lib@1.3.0")
+        healthy(cluster, M, status(cluster, A)["version"])
+        cluster.wipe(A)
+        on_replica(cluster, "restore", backup)
+        cluster.up()
+        healthy(cluster, M, status(cluster, A)["version"])
+        assert imported() == (2, 2)
+        assert imported() == (0, 4)
+    cluster.keel("fetch", "pkg:npm/lib@1.1.0", "--to", "out")
+    cluster.keel("fetch", "pkg:npm/lib@1.2.0", "--to", "out", code=3)

@@ -43,6 +43,7 @@ class _Origin(msgspec.Struct):
 
     replicas: list[str]
     buckets: list[str]
+    version: int = 0  # of the backup's catalog, which cannot say so once it is damaged
 
 
 class Backup(NamedTuple):
@@ -69,8 +70,10 @@ async def backup(config: NodeConfig, folder: Path) -> Backup:
     Keys and configuration are not part of a backup.
     """
     make_folders(folder)
-    if not any(folder.iterdir()):
+    if all(it.name == "lost+found" for it in folder.iterdir()):
         replace_file(folder / LABEL, _label(config))
+    elif not (folder / LABEL).exists():
+        raise KeelError(f"{folder} is not a backup of this cluster, nor empty")
     _check_label(config, folder)
     incoming = folder / "incoming"
     with locked(folder / "lock"):
@@ -104,7 +107,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     source = (writer.catalog.folder / "current").resolve()
     writer.catalog.close()
     buckets = [each.bucket for each in config.stores]
-    replace_file(folder / ORIGIN, msgspec.json.encode(_Origin(replicas, buckets)))
+    replace_file(folder / ORIGIN, msgspec.json.encode(_Origin(replicas, buckets, version)))
     replace_file(folder / LABEL, _label(config))
     store.make_current(source.rename(kept / source.name))
     await origin.guarded.erase(tombstones)
@@ -195,26 +198,41 @@ async def restore(
         generation = store.new_generation(catalog_folder(copy))
         shutil.copyfile(backed_up, generation / "data.mdb")
         store.make_current(generation)
-        if not await is_sound(catalog_folder(copy)):
-            raise Damaged(f"the backup in {folder} is damaged")
+        own = CatalogWriter(copy) if await is_sound(catalog_folder(copy)) else None
 
-        own = CatalogWriter(copy)
+        def check(copies: list[CatalogWriter]) -> None:
+            if own is None:
+                say(_stand_in(folder, copies))
 
-        async def copy_files(merged: View) -> Lacking:
+        async def copy_files(catalog: CatalogWriter, merged: View) -> Lacking:
             say(f"copying {folder}")
-            return await restored_files.copy_files(config, own, merged, folder / "blobs")
+            return await restored_files.copy_files(config, catalog, merged, folder / "blobs")
 
-        return await rebuild(config, caller, own, without, say, RESTORING, copy_files)
+        return await rebuild(config, caller, own, without, say, RESTORING, copy_files, check)
+
+
+def _stand_in(folder: Path, copies: list[CatalogWriter]) -> str:
+    """What is used for a damaged catalog. An older one could lack a revocation."""
+    damaged = f"the catalog of the backup in {folder} is damaged"
+    if not ((folder / ORIGIN).exists() and (version := _read_origin(folder).version)):
+        raise Damaged(damaged)
+    if (newest := max((it.view().version for it in copies), default=0)) < version:
+        raise Damaged(f"{damaged}, and no node that was asked has version {version} or a later one")
+    return f"{damaged}: another node's version {newest} is used instead of its {version}"
+
+
+def _read_origin(folder: Path) -> _Origin:
+    try:
+        return msgspec.json.decode((folder / ORIGIN).read_bytes(), type=_Origin)
+    except msgspec.DecodeError as error:
+        raise Damaged(f"{folder / ORIGIN} is damaged: {error}") from None
 
 
 async def _require_own_stores(config: NodeConfig, caller: Caller, folder: Path) -> None:
     """A copy has the original's objects in the stores, and would erase those that it revokes."""
     if not (config.stores and (folder / ORIGIN).exists()):
         return
-    try:
-        origin = msgspec.json.decode((folder / ORIGIN).read_bytes(), type=_Origin)
-    except msgspec.DecodeError as error:
-        raise Damaged(f"{folder / ORIGIN} is damaged: {error}") from None
+    origin = _read_origin(folder)
     # By bucket, since one store can have many addresses.
     if not (shared := [it.name for it in config.stores if it.bucket in origin.buckets]):
         return

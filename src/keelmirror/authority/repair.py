@@ -96,11 +96,13 @@ async def rebuild(
     without: Collection[str],
     say: Say,
     unfinished: str,
-    copy_files: Callable[[View], Awaitable[Lacking]] | None = None,
+    copy_files: Callable[[CatalogWriter, View], Awaitable[Lacking]] | None = None,
+    check: Callable[[list[CatalogWriter]], None] = lambda copies: None,
 ) -> Repaired:
     """The replica's data is touched only at the end, behind an alarm that says `unfinished`."""
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
-        if not (copies := await gathering.run(own)):
+        check(copies := await gathering.run(own))
+        if not copies:
             raise KeelError(f"neither {config.name} nor any other node has a catalog: use a backup")
         alarm, seen = Alarm(config), [gathering.highest_index()]
         for copy in copies:
@@ -113,7 +115,7 @@ async def rebuild(
         alarm.guard(start - 1, unfinished)
         data_folder.label(config)
         if copy_files:
-            result.lacking = await copy_files(merged)
+            result.lacking = await copy_files(own or copies[0], merged)
         _install(config, merged, Position(start, start))
         alarm.clear()
         return result

@@ -17,7 +17,7 @@ from keelmirror.cluster.operations import Operator, operating
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import Node, read_stores
 from keelmirror.cluster.turnover import old_data
-from keelmirror.errors import UsageError
+from keelmirror.errors import Forbidden, UsageError
 from keelmirror.trust.tuf_files import ROOT_LIFETIME
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -93,7 +93,9 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
     say(f"The old key and token of {name} are void. {_in_force(operator)}")
     if not deployment.is_local:
         say(f"Stop the old machine, and start the new one from {deployment.node_folder(name)}.")
-        say("The other nodes find it by themselves. Copy their new node.toml out when convenient.")
+        say(
+            "The other nodes find it by themselves. Copy their new node.toml out: a restore needs it."
+        )
         return
     if (data := old_data(deployment, name)).exists():
         say(f"Its old data is in {data}.")
@@ -227,8 +229,15 @@ def resume(**where: Any) -> None:
 @operator_options
 def resend(**where: Any) -> None:
     """After a restore, give the authority the roots, tokens and mirrors that it may have lost."""
-    with operating(**where) as operator:
-        kept = operator.resend()
+    try:
+        with operating(**where) as operator:
+            kept = operator.resend()
+    except Forbidden as error:
+        raise Forbidden(
+            f"{error}\nnext: if the token admin was replaced after the backup, the replicas know"
+            " only the old one. Copy each node's node.toml from the newest copy of this folder,"
+            " restart the nodes, and run this again"
+        ) from None
     if kept:
         raise Failure(
             f"the authority keeps its own {', '.join(kept)}, which may be later than this folder's;"

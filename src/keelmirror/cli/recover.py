@@ -108,7 +108,11 @@ def _lacking_lines(lacking: Lacking) -> list[str]:
         f"The backup lacks the bytes of {count(lacking.files, 'file')}, damaged in it or published"
         " later. Once started, the replica looks for them on the other nodes:"
     )
-    return [said, *lacking.first] if lacking.files else []
+    advice = (
+        "Publish or import again those that `keel status` goes on naming, or revoke them. Until"
+        " then, hold such npm and Cargo versions, or no version of their projects installs."
+    )
+    return [said, *lacking.first, advice] if lacking.files else []
 
 
 def _report(config: NodeConfig, result: repairs.Repaired) -> None:

@@ -1,4 +1,4 @@
-"""Moving a registry or a folder in. Run again, it skips what the catalog already has."""
+"""Moving a registry or a folder in. Run again, it skips what the authority already has."""
 
 import asyncio
 import tempfile
@@ -23,7 +23,7 @@ from keelmirror.ecosystems.upstream import (
     integrity_hashes,
     usable_hashes,
 )
-from keelmirror.errors import Forbidden, KeelError, Refused, UnknownFate, UsageError
+from keelmirror.errors import Forbidden, KeelError, Refused, Rejected, UnknownFate, UsageError
 from keelmirror.intake.folders import Found
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
@@ -32,7 +32,7 @@ from keelmirror.intake.web import Web, shown
 from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
-from keelmirror.wire.writes import AnyOp, Notice, Outcome, Publish, Tag
+from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, Tag
 
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
@@ -54,11 +54,13 @@ class Importer:
     def __init__(
         self,
         client: Client,
+        writer: Writer,
         saver: Saver,
         workers: ProcessPool,
         advance: Callable[[int, int], None],
     ) -> None:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
+        self._writer = writer
         self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._met: set[Target] = set()  # the projects that the folders have
         self.report = Report()
@@ -86,6 +88,22 @@ class Importer:
     def _skip(self, entry: Entry) -> None:
         self.report.present += 1
         self._advance(1, entry.size)
+
+    async def _lost(self, entries: Sequence[Entry]) -> set[Blob]:
+        """The files among these of the catalog whose bytes the leader lacks, as after a restore."""
+        if not (kept := [it for it in entries if it.state is not State.REVOKED]):
+            return set()
+        if len(kept) <= ENTRY_FILES:
+            try:
+                outcome = await self._writer.write([Publish(it) for it in kept], preview=True)
+                return {kept[at].blob for at in outcome.lacking}
+            except Forbidden:
+                raise
+            except Rejected:
+                if len(kept) == 1:  # a revocation bars it, so its bytes are not wanted
+                    return set()
+        half = len(kept) // 2
+        return await self._lost(kept[:half]) | await self._lost(kept[half:])
 
     async def files(self, found: Found, names: Sequence[str]) -> None:
         """With `names`, only those projects."""
@@ -122,7 +140,7 @@ class Importer:
         async def send(at: int) -> None:
             path, package, content = packages[at]
             async with self._attempt(path.name):
-                same = any(type(it) is Entry and _same(it, package.entry) for it in found[at])
+                same = there[at] and package.entry.blob not in lost
                 # An upstream's file is for the authority to refuse: its name would stay public.
                 if same and await self._is_internal(targets[at].whole):
                     return self._skip(package.entry)
@@ -131,6 +149,11 @@ class Importer:
         await each(paths, read, len(paths))
         targets = [Target.of(package.entry) for _, package, _ in packages]
         found = await self._client.lookup(targets) if targets else []
+        there = [
+            [it for it in leaves if type(it) is Entry and _same(it, package.entry)]
+            for leaves, (_, package, _) in zip(found, packages, strict=True)
+        ]
+        lost = await self._lost([it for same in there for it in same])
         await each(range(len(packages)), send, len(paths))
 
     async def _is_internal(self, project: Target) -> bool:
@@ -161,7 +184,9 @@ class Importer:
         offered, versions, fresh = defaultdict(list), set[str](), set[str]()
         for remote in page.files:
             offered[remote.version].append(remote)
-        stated = await self._stated_hashes(page, there)
+        lost = await self._lost([there[it.filename] for it in page.files if it.filename in there])
+        whole = {name: it for name, it in there.items() if it.blob not in lost}
+        stated = await self._stated_hashes(page, whole)
         names = project.ecosystem, project.project
         local = {it.version for it in there.values()} - offered.keys()
         ours, tagging = dict(own.tags if own and not own.upstream else {}), asyncio.Lock()
@@ -178,7 +203,11 @@ class Importer:
                 if remote.notice is not None and notice_of(offered[remote.version]) is None:
                     raise KeelError("it is yanked, and keel can only yank a whole release")
                 old = there.get(remote.filename)
-                if not (old and _matches(remote, old, stated.get(old.filename, {}))):
+                if old and old.blob in lost:
+                    async with registry.file(remote._replace(internal=True)) as (package, path):
+                        await self._publish(package, path)  # its tags and notice are not lost
+                    old = None
+                elif not (old and _matches(remote, old, stated.get(old.filename, {}))):
                     async with registry.file(remote._replace(internal=True)) as (package, path):
                         if not (old and _same(old, package.entry)):
                             await publish(package, path, remote.version)
@@ -283,7 +312,7 @@ async def run_import(
     advance: Callable[[int, int], None],
 ) -> Report:
     saver, workers = Saver(writer), ProcessPool()
-    importer = Importer(client, saver, workers, advance)
+    importer = Importer(client, writer, saver, workers, advance)
     async with AsyncExitStack() as stack:
         stack.callback(workers.close)
         stack.callback(asyncio.create_task(saver.run()).cancel)
