@@ -23,3 +23,28 @@ version cannot be told apart, so the restore says which version it took instead.
 
 `resend` cannot fall back on the old token: the folder keeps only its id. The new token's grant is in the folder's `node.toml` files,
 so the way back in is to copy them out.
+
+## Replacing a replica
+
+The first idea was to excuse any blob that all the other replicas lack. It loses confirmed data: with one emptied disk and one replica
+that lagged, the only copy is on the third, which may be down for a minute. So only what the restore itself lacked is excused. The
+restored replica keeps those digests, and says in its status whether they cover all that it lacks. The others show by a checksum that
+they lack the same. If the replica to be replaced answers, it has to lack the same too.
+
+## Still open: listings that need a lost manifest or page
+
+`authority-restore-breaks-backed-up-npm-version`: an npm listing needs the manifest of every allowed version. These ways were worked
+through against the code, and none was built:
+
+- The agent leaves out a version whose manifest does not come. It cannot tell a lost one from a withheld or slow one, so a range would
+  quietly resolve to an older release, at a mirror's choice. Each listing would also wait out the whole timeout.
+- It lists the version without a manifest. npm then sees no dependencies, and can write that into a lockfile.
+- The restore holds such versions. That is signed, but it also refuses the copies that machines and mirrors still have, and stays after the
+  bytes are back.
+
+A real fix needs a signed mark that bytes are lost, which is a change of the catalog's format. Meanwhile the restore and the manual say to
+hold the version, publish it again or revoke it.
+
+`authority-restore-loses-page-of-admitted-file`: going back to the backup's page would offer releases that upstream has since yanked as
+if it had not. Listing without the page, as the agent does with third-party sources, needs a short wait for it, and would then drop
+upstream's fields whenever mirrors are slow. It heals once upstream answers.

@@ -114,6 +114,39 @@ def test_large_files_that_have_rotted_unnoticed_keep_no_others_from_a_backup(mak
     assert "of 6 of its files" in on_replica(cluster, "backup", backup, code=1).stderr
 
 
+def test_a_file_that_a_restore_lost_does_not_bar_replacing_a_dead_replica(make_cluster, backup):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    _, second, dead = cluster.names("authority")
+    publish(cluster, [GOOD])
+    on_replica(cluster, "backup", backup)
+    healthy(cluster, M, publish(cluster, [upload("later")]).version)
+    cluster.wipe(A, second, dead)
+    on_replica(cluster, "restore", backup, "--without", second, "--without", dead)
+    cluster.start(A, second, wait=False)
+    eventually(lambda: not cluster.keel("vouch", A, second, code=None).returncode, 120)
+
+    def lacking():
+        found = [status(cluster, it).get("shortfall") for it in (A, second)]
+        return all(found) and found[0]["checksum"] == found[1]["checksum"]
+
+    # Without its note, the loss looks like that of bad disks, which the third might make good.
+    eventually(lacking, 120)
+    (note := cluster.data(A) / "unrestored").rename(aside := backup / "aside")
+    cluster.restart(A)
+    eventually(lacking, 120)
+    assert "all their data" in admin(cluster, "replace-replica", dead, code=1).stderr
+    aside.rename(note)
+    cluster.restart(A)
+    eventually(lacking, 120)
+
+    def replaced():
+        result = admin(cluster, "replace-replica", dead, "--timeout", "120", code=None)
+        assert not result.returncode or "all their data" in result.stderr
+        return not result.returncode
+
+    eventually(replaced, 120)
+
+
 def flip_a_name(backup):
     data = bytearray((path := backup / "catalog/current/data.mdb").read_bytes())
     data[data.index(BAD.entry.filename.encode())] ^= 1

@@ -5,10 +5,12 @@ import logging
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
+from functools import cached_property
 from itertools import islice
 
 from aiohttp import web
 
+from keelmirror.authority import unrestored
 from keelmirror.authority.checkpoint import Mark
 from keelmirror.authority.counting import blobs_named, find_lacking
 from keelmirror.authority.holders import Holders
@@ -28,6 +30,7 @@ from keelmirror.verify.leaves import Blob, Entry, Project, State, decode_leaves
 from keelmirror.verify.records import decode_delta
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
+from keelmirror.wire.messages import Shortfall
 from keelmirror.wire.writes import Missing
 
 log = logging.getLogger(__name__)
@@ -98,6 +101,17 @@ class BlobInventory:
     def whole(self) -> int:
         """The same, once they have all been counted."""
         return self.stocked() if self._counted else 0
+
+    def shortfall(self) -> Shortfall | None:
+        if not (self._counted and self._missing):
+            return None
+        digests = {blob.digest for blob in self._missing}
+        checksum = sum(int.from_bytes(it[:8]) for it in digests) % (1 << 63)
+        return Shortfall(self._checked, checksum, digests <= self._unrestored)
+
+    @cached_property
+    def _unrestored(self) -> set[bytes]:
+        return unrestored.read(self._signed_catalog.config)
 
     def start_over(self) -> None:
         self._checked, self._counted, self._counts_files = 0, False, True

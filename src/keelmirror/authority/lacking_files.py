@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from itertools import islice
 from typing import NamedTuple
 
+from keelmirror.authority import unrestored
 from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.origin import LOOKUP, OriginStore
 from keelmirror.catalog.view import View
@@ -18,6 +19,7 @@ AT_ONCE = 16
 class Lacking(NamedTuple):
     files: int = 0
     first: tuple[str, ...] = ()  # their names
+    digests: tuple[bytes, ...] = ()  # of their absent blobs
 
 
 async def count_lacking_files(
@@ -25,6 +27,7 @@ async def count_lacking_files(
 ) -> Lacking:
     """Look for every file on the disk. Not for upstreams' pages, which intake fetches again."""
     files, first, absent = 0, list[str](), set[Blob]()
+    digests: list[bytes] = []
 
     async def judge(blob: Blob) -> None:
         found = view.blob(blob.digest)
@@ -38,5 +41,6 @@ async def count_lacking_files(
             owners = [entry for entry in some if absent.intersection(blobs_named([entry]))]
             files += len(owners)
             first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
+            digests += (it.digest for it in islice(absent, unrestored.MOST - len(digests)))
             absent.clear()
-    return Lacking(files, tuple(first))
+    return Lacking(files, tuple(first), tuple(digests))

@@ -318,6 +318,7 @@ class Authority:
         status.disk = state.disk.value if state.disk else ""
         status.awaits_restore = state.finds_restore
         status.whole = self.inventory.whole() if status.serving else 0
+        status.shortfall = self.inventory.shortfall() if status.serving else None
         keyless = not self._key()
         apart = ", ".join(self.config.authorities[peer].name for peer in state.clocks_apart)
         warnings = (

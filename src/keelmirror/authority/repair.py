@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.authority import auditing
+from keelmirror.authority import auditing, unrestored
 from keelmirror.authority.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.editor import Editor
 from keelmirror.authority.gathering import Gathering, Say
@@ -116,6 +116,7 @@ async def rebuild(
         data_folder.label(config)
         if copy_files:
             result.lacking = await copy_files(own or copies[0], merged)
+            unrestored.write(config, result.lacking.digests)
         _install(config, merged, Position(start, start))
         alarm.clear()
         return result

@@ -93,9 +93,7 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
     say(f"The old key and token of {name} are void. {_in_force(operator)}")
     if not deployment.is_local:
         say(f"Stop the old machine, and start the new one from {deployment.node_folder(name)}.")
-        say(
-            "The other nodes find it by themselves. Copy their new node.toml out: a restore needs it."
-        )
+        say("The other nodes find it by themselves. Copy their new node.toml out, for restores.")
         return
     if (data := old_data(deployment, name)).exists():
         say(f"Its old data is in {data}.")

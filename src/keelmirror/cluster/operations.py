@@ -182,6 +182,7 @@ class Operator:
             ]
             version = version or max((each.version for each in known), default=0)
             whole = sum(each.whole >= version for each in known)
+            whole += self._lacking_only_unrestored(node, known, version)
             if whole > len(replicas) // 2 or len(known) <= len(replicas) // 2:
                 break
             time.sleep(0.2)
@@ -189,8 +190,16 @@ class Operator:
             raise Rejected(
                 f"replacing {node.name} gives up its disk, so {len(replicas) // 2 + 1} other "
                 f"replicas must be serving with all their data, and {whole} are: see `keel status`"
-                "\nnext: files that it goes on naming as missing must be published again or revoked"
             )
+
+    def _lacking_only_unrestored(self, node: Node, known: list[Status], version: int) -> int:
+        """How many lack only what a restore lost, unless `node` runs and may still have that."""
+        short = [it.shortfall for it in known if it.shortfall and it.shortfall.version >= version]
+        if not (lost := {it.checksum for it in short if it.unrestored}):
+            return 0
+        if isinstance(own := self.statuses([node])[0], Status):
+            lost &= {own.shortfall.checksum} if own.shortfall else set()
+        return sum(it.checksum in lost for it in short)
 
     # Tokens
 

@@ -112,6 +112,14 @@ class Dump(Packed, frozen=True):
     head: Head | None  # a beat that names the record, if the sender has one
 
 
+class Shortfall(msgspec.Struct, frozen=True):
+    """What a replica lacks, once it has counted its blobs."""
+
+    version: int  # up to which it has all the others
+    checksum: int  # of their digests
+    unrestored: bool  # it was restored itself, from a backup that lacked them all
+
+
 class Status(msgspec.Struct, omit_defaults=True):
     """A node's own account of itself. Nothing is trusted on its strength."""
 
@@ -132,6 +140,7 @@ class Status(msgspec.Struct, omit_defaults=True):
     ] = []  # a replica's or a signer's: the public halves of the keys in its folder, in hex
     whole: int = 0  # a replica's, once it has caught up: the version whose every file it has
     stocked: int = 0  # the same, without waiting for the count that follows each start
+    shortfall: Shortfall | None = None  # instead of `whole`
     software: str = ""  # its release; those before 0.3.0 do not say
     disk: str = ""  # a replica's: current, unproven, old or empty
     awaits_restore: bool = False  # a replica's: a peer has been restored, and has yet to go on
