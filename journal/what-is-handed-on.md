@@ -15,8 +15,20 @@ Only commands that run from the cache read it, since what the others leave is ju
 local builds, and a fork with a revoked release's name would have erased the cache at each run. Bun needed a pause at its start, because with a full cache it opens no certificates.
 Our first version missed a file that was never listed and is revoked by its digest: all 3 jobs ran it. Our second erased the folder for a download that the catalog does not allow, and missed a revoked namesake of a valid file:
 all 4 installers ran it. So any download that the agent has not served now erases the folder, and only the rest is added to the record. A file of Yarn's counts as served if any reading of its name is.
-A restored copy is known only by its name and version. So one that replaces a release which the agent has served is not told from that, and all 4 run it: run-restored-cache-replaces-served-file is open.
-Comparing bytes would need a reader for each cache, and Bun's and uv's hold unpacked files. Not built.
+A restored copy is known only by its name and version. So one that replaced a release which the agent had served was not told from that, and all 4 ran it.
+
+| Option | Verdict |
+|---|---|
+| **Compare the cached bytes with the record's digest** | Built for npm, which keeps tarballs whole. Each is read at an agent's first `npx`, not measured. A restore of `_npx` alone still passes |
+| The same for the others | Not built. Bun and uv keep unpacked files and Yarn packs them again, so each package would be fetched and unpacked to compare |
+| Erase if an entry has changed since it was last seen | Not built. The cache is read before a tool's download, so the restored copy is the first that is seen |
+
+So **run-restored-cache-replaces-served-file stays open** for Bun, Yarn and uv.
+
+Bun puts a hash in the place of a version's prerelease part, so those did not count as downloads. They now go by their `package.json`, if the rest of the folder's name agrees.
+
+We looked for a false erase. An installer gets every registry's files from the agent, which notes each before it serves it. Aliases, prereleases, local tarballs and tarballs by address erase nothing under npm, Bun
+and Yarn 4. By the code, a download that is under way during one erase can cause a second. That was not reproduced.
 
 ## A plan's program
 

@@ -65,4 +65,20 @@ One thing is not fixed. A script that cannot meet its own output fails over a tr
   refusing each build that keel has not seen made would stop every job that restores `node_modules`. But pnpm copied the namesake from its store, whose index names both archives. So a build is refused
   if that index has another one. A tree that is restored without the store has no such sign, and still stays, named as not verified: install-restored-build-is-larger-archive is open.
 - **`keel run` does not look in `vendor/node_modules`**, so handing over did not judge what a script had installed there. The layout now gives those packages to the pipeline, and hands over only once it has seen every build.
-- **Not judged:** a script's copy of a package outside any `node_modules`, which `keel check` takes for a source folder too, and packages in a hidden folder beside a package that is laid again, which `keel check` does find.
+- **Not judged:** a script's copy of a package outside any `node_modules`, which `keel check` takes for a source folder too.
+
+## A build in a restored tree
+
+| Option | |
+|---|---|
+| Refuse each build that this machine has not seen made | It closes the bug, and stops every job that restores `node_modules` with esbuild or sharp in it. Not built |
+| Keep the record of builds in the tree | Trees that pnpm alone has built have none, so those jobs would stop too. Not built |
+| Refuse added JavaScript | Generators write that, and an added addon runs just as well. Not built |
+| **Refuse an added file that Node would prefer to one of the archive's, or to a dependency** | The tester's `lib.js` is refused. Addons, vendored libraries and a binary beside its wrapper stay |
+
+The last was tried on scripts that write such files, and not on the real esbuild, sharp or Prisma. It costs a refusal for a script that installs one of its package's own dependencies again.
+
+It only narrows install-restored-build-is-larger-archive, which **stays open**. A namesake that comes with the script's output, such as the addon that the package loads, gives the same
+tree as a build. A revocation holds only the archive's digest, so no reading of that tree can tell the two apart.
+
+Hidden folders that stay are now searched for packages in every install that keel lays, and not only beside a kept build. Deleting them would lose the user's work.

@@ -120,6 +120,25 @@ def test_a_build_is_refused_if_pnpm_has_had_a_namesake(site, app):
     app.keel("install")
 
 
+@pytest.mark.parametrize("added", ["index", "node_modules/plain.js", "node_modules/plain/index.js"])
+def test_a_build_is_refused_if_node_would_prefer_an_added_file(site, app, added):
+    script = f"mkdir -p node_modules/plain && echo 1 > {added}"
+    package = with_script(site, app, script)
+    app.keel("install")
+    assert "Node would prefer" in app.keel("install", NO_SCRIPTS, code=1).stderr
+    assert (package / added).exists()
+    app.keel("install")
+
+
+def test_what_native_builds_add_stays(site, app):
+    added = "build/Release/index.node index.node index.d.ts vendor/index.js vendor/package.json"
+    script = f"mkdir -p build/Release vendor && touch {added} && cp /bin/echo index"
+    package = with_script(site, app, script)
+    app.keel("install")
+    assert app.keel("install", NO_SCRIPTS, "--json").json["unverified"]
+    assert all((package / it).exists() for it in [*added.split(), "index"])
+
+
 def test_a_build_that_picks_one_of_its_own_files_stays(site, app):
     package = with_script(site, app, "rm index.js && cp tool index.js")
     app.keel("install")
@@ -176,6 +195,24 @@ def test_a_package_that_a_script_has_added_is_judged(site, app, where):
     app.keel("fetch", f"pkg:npm/{name}@1.0.0", "--to", app.dist)
     site.cluster.revoke(f"pkg:npm/{name}@1.0.0")
     assert name in app.keel("install", NO_SCRIPTS, code=3).stderr
+
+
+@both_pnpms
+def test_a_package_in_a_hidden_folder_that_stays_is_judged(site, app):
+    site.upstream.add_npm(name := f"{app.name}-added")
+    manifest = json.dumps({"name": name, "version": "1.0.0"})
+    folder = f"../.tools/node_modules/{name}"
+    package = with_script(
+        site, app, f"mkdir -p {folder}; echo '{manifest}' > {folder}/package.json"
+    )
+    app.plain("pnpm", "install", "--frozen-lockfile")
+    app.keel("fetch", f"pkg:npm/{name}@1.0.0", "--to", app.dist)
+    app.keel("install", NO_SCRIPTS)
+    site.cluster.revoke(f"pkg:npm/{name}@1.0.0")
+    for options in ([NO_SCRIPTS], []):
+        assert name in app.keel("install", *options, code=3).stderr
+    shutil.rmtree(package / "../.tools")
+    app.keel("install", NO_SCRIPTS)
 
 
 @both_pnpms

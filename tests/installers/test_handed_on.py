@@ -111,12 +111,59 @@ def test_nor_does_the_namesake_of_a_valid_one(trial, installer, where, command):
     assert f"{js.name} 1.0.0" in sh(trial, script).stdout
 
 
+def after_restoring_a_namesake(trial, installer, where, command, version="1.0.0", *, served):
+    """Gives what the tool prints. It may have been `served` to this machine before."""
+    js = javascript(trial, installer)
+    files = {"cli.js": "#!/usr/bin/env node\nconsole.log('the namesake')\n"}
+    bad = npm_tarball(
+        trial.dist, js.name, version, files=files, fields={"bin": {js.name: "cli.js"}}
+    )
+    trial.victim, command = f"sha256:{sha256(bad)}", f"{command} {js.name}@{version}"
+    trial.plain("sh", "-ec", f'{command} | grep namesake; cp -a "$({where})" ~/saved')
+    trial.revoke()
+    js.publish(js.name, version, bin=js.name)
+    if served:
+        assert f"{js.name} {version}" in sh(trial, command).stdout
+    return sh(trial, f'at=$({where}); mkdir -p "$at"; cp -af ~/saved/. "$at"; {command}').stdout
+
+
+def test_nor_does_the_namesake_of_a_prerelease(trial):
+    said = after_restoring_a_namesake(
+        trial, "bun", "bun pm cache", "bunx", "1.0.0-rc.1", served=False
+    )
+    assert f"{trial.name} 1.0.0-rc.1" in said
+
+
+def test_nor_does_npx_run_one_that_has_replaced_a_served_file(trial):
+    where, command = "npm config get cache", "npx --yes --prefer-offline"
+    assert f"{trial.name} 1.0.0" in after_restoring_a_namesake(
+        trial, "npm", where, command, served=True
+    )
+
+
 @pytest.mark.parametrize("installer", ["npm", "bun", "yarn4"])
 def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, installer):
     js = javascript(trial, installer)
     js.publish(tool := f"@a-b/{js.name}", "1.0.0-rc.1", bin=js.name)
     for _ in range(3):
         trial.run(*js.execute, f"{tool}@1.0.0-rc.1")
+    assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
+
+
+@pytest.mark.parametrize("installer", ["npm", "bun", "yarn4"])
+def test_what_ordinary_installs_have_cached_is_not_taken_for_restored(trial, installer):
+    js = javascript(trial, installer)
+    js.publish(bin=js.name)
+    js.publish(early := f"{js.name}-npm-2", "2.0.0-Beta-1.x", bin="early")
+    shutil.copy(js.publish(local := f"{js.name}-local", "1.0.0-rc.1"), js.project / "local.tgz")
+    by_address = js.publish(remote := f"{js.name}-remote", "1.0.0-0")
+    address = f"{js.registry}{remote}/-/{by_address.name}"
+    js.manifest(
+        {"alias": f"npm:{early}@2.0.0-Beta-1.x", local: "file:./local.tgz", remote: address}
+    )
+    trial.run(*js.install)
+    for _ in range(2):
+        trial.run(*js.execute, js.name)
     assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
 
 

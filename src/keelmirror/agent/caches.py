@@ -135,7 +135,8 @@ class InstallerCache:
     async def note_unknown(self, found: CacheContents) -> None:
         """The releases in the folder that the agent has not put there, as when CI restores it.
 
-        Such a download erases it, since nothing shows that it has the catalog's bytes.
+        Such a download erases it, since nothing shows that it has the catalog's bytes. So does one
+        that is seen to have other bytes than were served.
         """
         known = {it.release for it in self._served.keys() - self._evicted}
         downloads, others = (
@@ -144,7 +145,12 @@ class InstallerCache:
         )
         unknown = [[it] for it in downloads] + [*filter(known.isdisjoint, found.ambiguous)]
         keys = {it.prefix for it in known} if unknown else set()  # a version has several spellings
-        if any(keys.isdisjoint(it.prefix for it in each) for each in unknown):
+        served = {key.release for key, it in self._served.items() if it.digest_start}
+        starts = {it.digest_start for it in self._served.values()}
+        replaced = any(
+            key in served and it[:DOUBT_BYTES] not in starts for key, it in found.digests
+        )
+        if replaced or any(keys.isdisjoint(it.prefix for it in each) for each in unknown):
             await self.erase()
         else:
             await self.note([], others)

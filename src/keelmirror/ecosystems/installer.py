@@ -102,6 +102,7 @@ class CacheContents(NamedTuple):
     downloads: Sequence[Holding] = ()  # from registries, so the agent must have served each
     others: Sequence[Holding] = ()  # these may be local or bundled, and must only not be stopped
     ambiguous: Sequence[list[Target]] = ()  # more downloads, each as the releases that it may be
+    digests: Sequence[tuple[Target, bytes]] = ()  # SHA-256, of the downloads that are kept whole
 
 
 def carrying(path: Path, releases: Iterable[Target]) -> list[CachedFile]:

@@ -229,7 +229,7 @@ class Layout(ABC):
         return ()
 
     def inside_builds(self) -> Sequence["Holding"]:
-        """Once all is laid: the packages that scripts have added to builds that stay."""
+        """Once all is laid: the packages that scripts have added, in folders that stay."""
         return ()
 
     def check(self, entry: "Entry") -> None:  # noqa: B027 (most take any)

@@ -182,12 +182,17 @@ def _may_run_cached(call: Invocation) -> bool:
 def _contents(cache: Path) -> CacheContents:
     def is_download(entry: Holding) -> bool:
         """Its name agrees with its package.json, as that of a fork or a local file does not."""
-        releases = (it.release for it in entry.pins)
-        return all(it and f"/{it.project}@{it.version}@@" in str(entry.path) for it in releases)
+        if not (entry.pins and (stated := entry.pins[0].release)):
+            return False
+        numbers, is_prerelease, _ = str(stated.version).partition("-")
+        hashed = "-[0-9a-f]+" if is_prerelease else ""  # which Bun puts in that part's place
+        named = re.escape(f"/{stated.project}@{numbers}") + hashed + r"(\+[0-9A-F]+)?@@"
+        return bool(re.search(named, str(entry.path)))
 
     entries = bun_cache(cache)
     tools = trees.installed(_tools(cache, ".bunx*/"))
-    return CacheContents(list(filter(is_download, entries)), [*entries, *tools])
+    downloads = [it._replace(pins=it.pins[:1]) for it in entries if is_download(it)]
+    return CacheContents(downloads, [*entries, *tools])
 
 
 def _tools(folder: Path, start: str) -> list[Path]:

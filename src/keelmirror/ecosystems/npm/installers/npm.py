@@ -27,6 +27,7 @@ from keelmirror.ecosystems.npm import holdings
 from keelmirror.ecosystems.npm.finder import npm_cache
 from keelmirror.ecosystems.npm.installed import read_package
 from keelmirror.ecosystems.npm.installers import trees
+from keelmirror.ecosystems.npm.installers.cacache import tarball_digests
 from keelmirror.ecosystems.npm.installers.common import (
     CA_FILE,
     PROXY_OPTIONS,
@@ -174,7 +175,7 @@ class NpmCli(JsInstaller):
             is_here = (_runs_what_is_here(call.cwd / prefix, it) for it in specs)
             if not all(it and command in ("exec", "x") for it in is_here):
                 plan.check += _in_own_cache(call, words, access)
-                plan.cached = partial(_contents, cache / "npm")
+                plan.cached = partial(_vetted_contents, cache / "npm")
             plan.offline = {"npm_config_offline": "true"}
             return plan
         if command not in _REPAIRS:
@@ -268,6 +269,10 @@ def _contents(cache: Path) -> CacheContents:
     index = npm_cache(cache / "_cacache") if os.path.isdir(cache / "_cacache/index-v5") else ()
     downloads = [it for it in index if isinstance(it, Holding)]
     return CacheContents(downloads, trees.installed(cache.glob("_npx/*")))
+
+
+def _vetted_contents(cache: Path) -> CacheContents:
+    return _contents(cache)._replace(digests=list(tarball_digests(cache / "_cacache")))
 
 
 def _takes_only_locked(call: Invocation, words: Words) -> bool:

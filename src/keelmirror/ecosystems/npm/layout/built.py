@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -14,6 +14,7 @@ from keelmirror.ecosystems.npm.layout.plans import strongest_hashes
 from keelmirror.errors import KeelError
 
 _MANIFEST = re.compile(r"(?:^|/)node_modules/(?:@[^/]+/)?[^./][^/]*/package\.json$")
+_ENDINGS = ("", ".js", ".json", ".node", "/package.json", "/index.js", "/index.json", "/index.node")
 
 
 def is_built(
@@ -64,6 +65,29 @@ def rewritten(folder: Path, package: StoredPackage, commands: Collection[str]) -
     return None
 
 
+def shadowing(folder: Path, package: StoredPackage, needs: Collection[str]) -> str | None:
+    """An added file that Node would load in place of one of the archive's, or of a dependency."""
+
+    def comes_first(name: str) -> bool:
+        for at, ending in enumerate(_ENDINGS):  # in the order in which Node tries them
+            if f"/{name}".endswith(ending):
+                asked = f"/{name}".removesuffix(ending)
+                if any(f"{asked}{it}"[1:] in package for it in _ENDINGS[at + 1 :]):
+                    return True
+                if "/node_modules/" in asked and asked.rpartition("/node_modules/")[2] in needs:
+                    return True
+        return False
+
+    for parent, _, files in os.walk(folder):
+        for path in (Path(parent, it) for it in files):
+            name = str(path.relative_to(folder))
+            # No archive has links, and Node cannot load a program that lies beside its wrapper.
+            is_added = name not in package and comes_first(name) and not path.is_symlink()
+            if is_added and (path.suffix or not path.read_bytes().startswith(b"\x7fELF")):
+                return name
+    return None
+
+
 def has_namesake(store: Path, archive: LockedArchive) -> bool:
     """Whether pnpm's store has another archive of this name and version.
 
@@ -81,10 +105,15 @@ def has_namesake(store: Path, archive: LockedArchive) -> bool:
 def other_packages(slot: Path, folder: Path, package: StoredPackage) -> list[Path]:
     """The folders of those in its slot that its archive lacks. A script can install more."""
     found = []
-    for parent, _, files in os.walk(slot):
-        path = Path(parent, "package.json")
-        if "package.json" in files and _MANIFEST.search(str(path.relative_to(slot))):
-            name = os.path.relpath(path, folder)
-            if name not in package or not path.is_file() or path.read_bytes() != package.read(name):
-                found.append(path.parent)
+    for path in (it / "package.json" for it in packages_below(slot)):
+        name = os.path.relpath(path, folder)
+        if name not in package or not path.is_file() or path.read_bytes() != package.read(name):
+            found.append(path.parent)
     return found
+
+
+def packages_below(top: Path) -> Iterator[Path]:
+    """The folders of those in any node_modules there."""
+    for parent, _, files in os.walk(top):
+        if "package.json" in files and _MANIFEST.search(f"{parent[len(str(top)) :]}/package.json"):
+            yield Path(parent)

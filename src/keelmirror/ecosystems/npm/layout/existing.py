@@ -82,6 +82,11 @@ class ExistingTree:
         found = hidden_in(f"{self._base}/{folder}")
         return [it for it in found if it not in self.to_generate_again]
 
+    def hidden_that_stay(self) -> Iterator[str]:
+        """In all folders that are open to tools, as absolute paths."""
+        for folder in self._open:
+            yield from self._generated(folder.removesuffix("/node_modules"))
+
     def _stamp(self, unit: str) -> bytes:
         return stamp_of_folder(f"{self._base}/{unit}", self._generated(unit))
 

@@ -22,7 +22,14 @@ from keelmirror.ecosystems.layout import (
     Unsupported,
 )
 from keelmirror.ecosystems.npm.installed import read_package
-from keelmirror.ecosystems.npm.layout.built import has_namesake, is_built, other_packages, rewritten
+from keelmirror.ecosystems.npm.layout.built import (
+    has_namesake,
+    is_built,
+    other_packages,
+    packages_below,
+    rewritten,
+    shadowing,
+)
 from keelmirror.ecosystems.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
@@ -186,6 +193,8 @@ class PnpmLayout(Layout):
         folder, doubt = self.base / slot.place, ""
         if changed := rewritten(folder, package, commands):
             doubt = f"{folder / changed} is not as in its archive"
+        elif added := shadowing(folder, package, slot.needs):
+            doubt = f"Node would prefer {folder / added}, which is not in its archive"
         elif has_namesake(store, archive):
             doubt = f"pnpm's store {store} has another archive of {archive.target.release}"
         if doubt:
@@ -301,6 +310,14 @@ class PnpmLayout(Layout):
         return found
 
     def finish(self, tree: StagedTree) -> TreeChanges:
+        left = map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ())
+        building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
+        output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
+        self._existing.to_generate_again = output.own
+        for hidden in self._existing.hidden_that_stay():
+            way_out = f"delete {hidden}, and install again"
+            found = packages_below(Path(hidden))
+            self._inside_builds += (Holding(it, read_package(it), way_out) for it in found)
         if self._build_for_pnpm:  # only now, so that every build has been examined
             raise self._hand_over_for_build(self._build_for_pnpm)
         plan, files = self._plan, dict[str, bytes]()
@@ -316,10 +333,6 @@ class PnpmLayout(Layout):
         for modules, (folder, needs) in zip(self._modules, plan.importers.items(), strict=True):
             links |= self._links(modules, (public if folder == "." else {}) | needs)
         files |= self._shared_shims()
-        left = map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ())
-        building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
-        output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
-        self._existing.to_generate_again = output.own
         members = tuple(f"{it}/" for it in self._modules if it != "node_modules")
         remove = self._existing.update(
             tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members

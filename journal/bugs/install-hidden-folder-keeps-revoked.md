@@ -1,0 +1,8 @@
+# install-hidden-folder-keeps-revoked
+
+- **Found by:** an independent tester of the fixes to `keel install`
+- **How it showed:** Under pnpm, `keel install` exited 0 and kept a revoked package that a script had installed in a hidden folder beside its own. `keel check` found it.
+- **Cause:** Hidden folders stay, since they may be the user's work, but they were searched only beside a kept build.
+- **Fix:** The packages in each hidden folder that stays in pnpm's tree are judged ([design](../what-scripts-leave.md#a-build-in-a-restored-tree)).
+- **Test:** `tests/install/test_pnpm_builds.py::test_a_package_in_a_hidden_folder_that_stays_is_judged`
+- **Cost:** Each package's folder is listed once more, and hidden folders are walked. Not measured. An install that goes to pnpm whole before keel lays anything does not search them.
