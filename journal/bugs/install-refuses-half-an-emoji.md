@@ -5,3 +5,4 @@
 - **Fix:** they go through the parser that published packages' manifests already use.
 - **Test:** `tests/install/test_js_trees.py::test_a_description_may_end_in_half_an_emoji`.
 - **Cost:** none known.
+- **Attempt to break it:** An independent tester gave the parser lone surrogates in keys and values, bytes that are not UTF-8, and deep nesting. Each was read or got a plain error.

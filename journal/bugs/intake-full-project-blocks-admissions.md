@@ -9,3 +9,4 @@
   leader. It was not run without the fix, nor the real cluster with it.
 - **Cost:** Each reading tries all rejected advisories again, about one a second on a busy machine, and new records wait meanwhile.
   It takes a feed with over 8 MiB of versions for one project.
+- **Attempt to break it:** An independent tester fed a real cluster 154 advisories with about 18 MB of versions for one project. Thirteen admissions in four minutes all worked, in about 5 to 25 s per pair of fetches. The rejections were not confirmed, so this shows little.

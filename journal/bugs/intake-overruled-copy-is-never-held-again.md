@@ -7,3 +7,4 @@
 - **Fix:** It also ends those of files with the bytes that it no longer names, unless it still reaches them by their name or by other bytes.
 - **Test:** tests/authority/test_overruling.py::test_an_overruled_copy_is_held_once_the_advisory_names_its_bytes_anew
 - **Cost:** Narrowing a record looks up the digest of each file that it gives up; not measured.
+- **Attempt to break it:** On a real cluster, an independent tester reworded, narrowed, widened, withdrew and reissued the record. The copy stayed overruled while the record named its bytes, and was held once it named them anew.

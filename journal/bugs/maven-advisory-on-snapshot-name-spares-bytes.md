@@ -9,3 +9,4 @@
   tests/authority/test_advised_snapshots.py. The same steps were seen to fail without the fix; these tests were not run without it.
 - **Cost:** Such an advisory, and overruling it, read all the project's files; not measured. One that 0.3.0 saved holds the bytes only
   once its record changes, though a review shows and revokes the builds at once.
+- **Attempt to break it:** An independent tester ran the steps against a cluster of 0.3.0, and after upgrading one that had the advisory. The upgraded one showed, released and revoked the build as it should, and its copy passed until the revocation, as the cost says. A leader of 0.3.0 still calls the build allowed. Nodes of both releases were not run together.

@@ -9,3 +9,4 @@
 - **Test:** tests/maven/test_snapshot_incident.py::test_a_review_frees_a_build_only_with_its_snapshot. The same steps were seen to fail
   without the fix; the test was not run without it.
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester released a build and then its snapshot on a cluster upgraded from 0.3.0. The first named the snapshot as still stopped, and the second freed the build.

@@ -6,3 +6,4 @@
 - **Fix:** The next leader reads them from the deltas ([dating a command](../dating-a-command.md#exact-dates-after-an-election)).
 - **Test:** tests/stops/test_dating.py::test_a_new_leader_dates_each_of_many_publishes_apart
 - **Cost:** The first dated command in a term's first five minutes waits while the leader reads up to 32 MiB of deltas. Not measured.
+- **Attempt to break it:** An independent tester started `keel revoke --all-versions` and `keel release` just after a confirmed write, while the leader was killed, stopped or paused, or all replicas restarted. None spared an earlier version or was refused. Eight restarts among 80 publishes each gave exact dates. The late commit itself was not repeated.

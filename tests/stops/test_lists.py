@@ -68,6 +68,7 @@ def read(tmp_path, text, given=None):
         ("a:b:main-SNAPSHOT", None, ["pkg:maven/a/b@main-SNAPSHOT"]),
         ("a:b:1.x-SNAPSHOT", None, ["pkg:maven/a/b@1.x-SNAPSHOT"]),
         ("pkg:maven/a/b@final", None, ["pkg:maven/a/b@final"]),
+        ("purl,version\npkg:maven/a/b@final,final", None, ["pkg:maven/a/b@final"]),
     ],
 )
 def test_each_form_gives_its_versions(tmp_path, text, given, expected):
@@ -91,6 +92,7 @@ def test_each_form_gives_its_versions(tmp_path, text, given, expected):
             (f"a:b:{it}", "no list of exact versions")
             for it in ("[1.0,1.5]", "]1.0, 1.5[", "[1.0,]", "1.0 - 1.5", "1.0 to 1.5", "1.x", "all")
         ),
+        *((f"a:b:{it}", "no list of exact versions") for it in ("[r03,r09]", "[,1.5]", "1.x.x")),
         ("pkg:maven/a/b@[1.0,1.5]", "no list of exact versions"),
         ('Name,Version\na:b,"[1.0,1.5]"', "no list of exact versions"),
         ("pad", "expected pkg:"),

@@ -204,7 +204,7 @@ class _Table:
         is_whole = bool(first.project and not first.version and not first.digest)
         if not (versions or (is_whole and any("version" in it for it in self._titles))):
             return named
-        if not first.project:
+        if not first.project or (len(named) == 1 and versions == first.version):
             return named
         listed = _releases(ecosystem(first.ecosystem), first.project, versions)
         own, others = {it.release.prefix for it in named}, {it.prefix for it in listed}

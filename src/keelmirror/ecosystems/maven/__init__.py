@@ -23,7 +23,10 @@ if TYPE_CHECKING:
 _NAME = r"(?a)(?=.{3,400}\Z)[\w-]+(\.[\w-]+)*[/:][\w-][\w.+-]*"
 _VERSION = r"(?a)[\w+~-]([\w.+~!@=-]|(?<=\w) (?=\w)){0,127}"
 # Nearly any word can be a version, but none is meant by `[1,2]`, `1 - 2`, `1 to 2`, `all` or `1.x`.
-_RANGE = r"""[][]\s*\d[^]["']*,|(?<![^\s,;|"'[])([A-Za-z]+|-+|[\d.]+\.[xX])(?![^]\s,;|"'])"""
+_RANGE = (
+    r"""(\[|]\s*\w)[^]["']*,"""
+    r"""|(?<![^\s,;|"'[])([A-Za-z]+|-+|[\d.]+(\.[xX])+)(?![^]\s,;|"'])"""
+)
 _BUILD = r"(.*-|)\d{8}\.\d{6}-\d+"
 SO_FAR = r"(.*-|)\d{8}\.\d{6}-0"  # stands for the builds until then: see snapshots.py
 MAX_PLACEHOLDER = 32 << 10  # a jar with only a manifest, a licence and its POM
