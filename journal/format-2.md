@@ -52,3 +52,7 @@ TUF 5.3.11 drops the trusted timestamp whenever its keys change. Here a rotation
 several, and a thief who still has a majority could use each rotation to roll a client back. So a client
 remembers who signed its newest beat, and drops it only when those are no longer a majority. A thief can
 also forge the time and facts under a true record's hash, so those go too.
+
+An earlier check of that recovery, verdict-fast-forward, lets the cluster play the thief and then puts its true disks back. It no longer gets that far: the
+replica's marker has seen the thief's versions, so it rightly takes the true disk for an older copy and raises the alarm. A real thief writes no marker on our
+machine. With the marker put back beside the disk, the same check passes.
