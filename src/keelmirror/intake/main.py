@@ -17,6 +17,7 @@ from keelmirror.config import ClientConfig, IntakeConfig, NodeConfig
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import AddressedUpstream
 from keelmirror.errors import Damaged, KeelError, UsageError
+from keelmirror.intake.activity import Activity
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.admission import Admitter
 from keelmirror.intake.advisories import Adviser
@@ -287,10 +288,12 @@ class Intake:
         if len(self._admitter.wants) + len(texts) > MAX_WANTS:
             raise web.HTTPTooManyRequests(text="intake is busy", headers={"Retry-After": "1"})
         misses: list[Miss] = []
+        unfinished = {position: Activity() for position in range(len(texts))}
 
         async def bring(position: int, text: str) -> int:
             try:
-                return await self._admitter.bring(parse_target(text), want.source)
+                own = partial(self._admitter.bring, parse_target(text), want.source)
+                return await unfinished[position].run(own)
             except Exception as error:  # one strange file must not cost its batch
                 if not isinstance(error, KeelError | OSError):
                     log.exception("cannot bring %r", text)
@@ -298,6 +301,8 @@ class Intake:
                 misses.append(Miss(position, "absent" if absent else "failed", str(error)[:1000]))
                 MISSES.labels(misses[-1].kind).inc()
                 return 0
+            finally:
+                del unfinished[position]
 
         async def bring_all() -> list[int]:
             return await asyncio.gather(*(bring(*pair) for pair in enumerate(texts)))
@@ -305,9 +310,12 @@ class Intake:
         response = await start_stream(request)
         work = asyncio.create_task(bring_all())
         try:
-            progress = self._progress()
+            progress, marks = self._progress(), [it.mark for it in unfinished.values()]
             while not (await asyncio.wait([work], timeout=REPORT_SECONDS))[0]:
-                if progress != (progress := self._progress()) or self._poller.is_working:
+                moved = progress != (progress := self._progress()) or self._poller.is_working
+                is_own = marks != (marks := [it.mark for it in unfinished.values()])
+                # Others' progress counts only for a target that may be in a queue behind them.
+                if moved and (is_own or not all(it.is_asking for it in unfinished.values())):
                     await response.write(frame(WORKING))
             index = max([(await self._catalog_writer.beat_at()).says.index, *work.result()])
         finally:

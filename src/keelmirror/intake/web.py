@@ -21,6 +21,7 @@ from yarl import URL
 from keelmirror.blobs.spool import naming_disk_trouble
 from keelmirror.ecosystems.upstream import MAX_PAGE_BYTES, FileStatus
 from keelmirror.errors import KeelError
+from keelmirror.intake.activity import Activity
 from keelmirror.intake.credentials import Credentials, Origin, origin
 from keelmirror.wire.calls import cannot_connect, describe
 from keelmirror.wire.frames import read_at_least
@@ -187,7 +188,7 @@ class Web:
 
         async def attempt() -> WebPage:
             answer, request = BytesIO(), self._open(url, source, headers, raw=False, body=body)
-            async with self._page_turns, request as response:
+            async with Activity.current().turn(self._page_turns), request as response:
                 reply = await self._copy(response, answer, MAX_PAGE_BYTES, source)
             return reply._replace(body=answer.getvalue())
 
@@ -200,7 +201,8 @@ class Web:
         headers = {"Accept-Encoding": "identity", "If-None-Match": etag}
 
         async def attempt() -> WebPage:
-            async with self._file_turns, self._open(url, source, headers, raw=True) as response:
+            request = self._open(url, source, headers, raw=True)
+            async with Activity.current().turn(self._file_turns), request as response:
                 with naming_disk_trouble(path.parent):
                     file = path.open("wb", buffering=0)
                 with file:
@@ -214,7 +216,7 @@ class Web:
 
         async def attempt() -> FileStatus:
             request = self._open(url, source, headers, raw=True, method="HEAD")
-            async with self._page_turns, request as response:
+            async with Activity.current().turn(self._page_turns), request as response:
                 modified = _http_date(response.headers.get("Last-Modified", "")) or 0
                 size = 0 if "Content-Encoding" in response.headers else response.content_length
                 return FileStatus(size or 0, max(0, int(modified)))
@@ -244,6 +246,10 @@ class Web:
         return WebPage(str(response.url), etag, encoding, response.status == 304)
 
     async def _insist(self, url: str, attempt: Callable[[], Awaitable[T]]) -> T:
+        with Activity.current().asking():
+            return await self._retry(url, attempt)
+
+    async def _retry(self, url: str, attempt: Callable[[], Awaitable[T]]) -> T:
         failures, end = 0, time.monotonic() + RATE_LIMIT_SECONDS
         while True:
             try:
@@ -251,7 +257,8 @@ class Web:
             except _Paused as error:
                 if time.monotonic() + error.seconds > end:
                     raise Trouble(f"{shown(url)}: {error}") from None
-                await asyncio.sleep(error.seconds)  # without a turn, which other sources need
+                with Activity.current().queued():  # without a turn, which other sources need
+                    await asyncio.sleep(error.seconds)
             except (aiohttp.InvalidURL, ValueError):
                 raise Trouble(f"{shown(url)}: it has a malformed link or header") from None
             except (_Again, aiohttp.ClientError, OSError) as error:
@@ -306,7 +313,8 @@ class Web:
                     continue
                 if response.status not in (301, 302, 303, 307, 308):
                     self._check_status(response, source, bool(headers.get("If-None-Match")))
-                    yield response
+                    with Activity.current().reading(response.content):
+                        yield response
                     return
                 following = url.join(_parse(response.headers.get("Location", "")))
             if url.scheme == "https" and following.scheme != "https":

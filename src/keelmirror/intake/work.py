@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager, suppress
 from multiprocessing import get_context
 from typing import Any, Generic, TypeVar
 
+from keelmirror.intake.activity import Activity
 from keelmirror.intake.web import Trouble
 from keelmirror.node.process import end_with_parent
 
@@ -21,7 +22,7 @@ class Flights(Generic[T]):
 
     def __init__(self, linger: float) -> None:
         self._linger = linger
-        self._tasks: dict[Hashable, asyncio.Task[T]] = {}
+        self._tasks: dict[Hashable, tuple[asyncio.Task[T], Activity]] = {}
 
     def __len__(self) -> int:
         return len(self._tasks)
@@ -31,9 +32,13 @@ class Flights(Generic[T]):
 
     def run(self, key: Hashable, work: Callable[[], Coroutine[Any, Any, T]]) -> Awaitable[T]:
         if key not in self._tasks:
-            self._tasks[key] = task = asyncio.create_task(work())
+            activity = Activity()
+            task = asyncio.create_task(activity.run(work))
+            self._tasks[key] = task, activity
             task.add_done_callback(lambda _: self._landed(key, task))
-        return asyncio.shield(self._tasks[key])
+        task, activity = self._tasks[key]
+        Activity.current().wait_for(activity, result := asyncio.shield(task))
+        return result
 
     def _landed(self, key: Hashable, task: asyncio.Task[T]) -> None:
         if not task.cancelled():

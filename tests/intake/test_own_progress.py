@@ -1,0 +1,57 @@
+"""Others' progress keeps a client waiting only while its request is in a queue behind theirs."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from keelmirror.intake import web
+from keelmirror.intake.activity import Activity
+from keelmirror.intake.work import Flights
+from tests.support.cluster import eventually
+
+
+def test_a_silent_download_times_out_while_anothers_page_keeps_coming(site, upstream):
+    def hang(said):
+        ended.wait(600)
+        return said
+
+    ended, path = threading.Event(), f"/files/{upstream.add_python('stuck')['filename']}"
+    upstream.add_python("busy")
+    upstream.twists[path] = hang
+    upstream.twists["/simple/busy/"] = lambda said: said._replace(padded_until=ended)
+    with ThreadPoolExecutor() as pool:
+        try:
+            busy = pool.submit(site.fetch, "pkg:pypi/busy@1.0", "--timeout", 120, home="other")
+            eventually(lambda: upstream.hits["/simple/busy/"])
+            site.fetch("pkg:pypi/stuck@1.0", "--timeout", 3, code=6)
+            assert upstream.hits[path] < web.ATTEMPTS
+        finally:
+            ended.set()
+        assert busy.result().files
+
+
+async def test_a_request_in_the_queue_is_not_taken_for_a_silent_one(team, monkeypatch):
+    async def until(condition):
+        await asyncio.to_thread(eventually, condition)
+
+    monkeypatch.setattr(web, "CONNECTIONS", 1)
+    ended, requests, flights = threading.Event(), web.Web([team.url], {}), Flights(0)
+    team.twists["/simple/"] = lambda said: said._replace(padded_until=ended)
+    page = partial(requests.page, team.url + "/simple/")
+    first, joined, queued = Activity(), Activity(), Activity()
+    tasks = [
+        asyncio.create_task(activity.run(partial(flights.run, key, page)))
+        for activity, key in [(first, "a"), (joined, "a"), (queued, "b")]
+    ]
+    try:
+        await until(lambda: team.hits["/simple/"])
+        assert (first.is_asking, joined.is_asking, queued.is_asking) == (True, True, False)
+        mark = joined.mark
+        async with asyncio.timeout(60):
+            while joined.mark == mark:
+                await asyncio.sleep(0.05)
+    finally:
+        ended.set()
+        await asyncio.gather(*tasks)
+        await requests.close()
