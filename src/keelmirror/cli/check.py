@@ -53,10 +53,11 @@ def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
                 survey.unread.extend(await Judge(client).learn_digests(holdings))
             except Refused as error:
                 outage = error
+            oldest = await client.refresh()  # a later beat may stop what is judged before it
             found = await Judge(client).stopped(holdings, every_digest=True)
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
-            return found, (await client.refresh()).version
+            return found, (client.head if found and client.head else oldest).version
 
     found, version = uvloop.run(judge(survey.holdings))
     checked = _checked(survey)

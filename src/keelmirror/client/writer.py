@@ -176,6 +176,10 @@ class Writer:
         await self._preview(batch := _Batch(items, tag, progress, claim))
         if not batch.outcome.problems:
             await self._save(batch)
+            rejected = [it.message for it in batch.outcome.problems if it.kind == "rejected"]
+            if rejected and batch.unanswered and not batch.changed:
+                # What rejects it now, such as a revocation, may have come after it was saved.
+                raise _unknown(f"an attempt got no answer, and the next was told: {rejected[0]}")
         return _joined([batch])
 
     async def load(self, items: Sequence[Upload]) -> Outcome:
@@ -260,7 +264,9 @@ class Writer:
                         return batch.outcome
                 uploaded_to = ""
                 await self._upload(url, batch, watchdog)
+                batch.unanswered += 1
                 outcome = await self._send(url, Write(ops), watchdog)
+                batch.unanswered -= 1
                 batch.changed = max(batch.changed, outcome.changed)
                 if not any(problem.kind == "upload" for problem in outcome.problems):
                     break
@@ -367,6 +373,7 @@ class _Batch:
         self._progress = progress or (lambda files, size: None)
         self.outcome = Outcome(lacking=list(range(len(items))))  # until a preview knows better
         self.changed = 0
+        self.unanswered = 0  # attempts that may have saved it
         self._unreported = sum(item.entry.size for item in items)
 
     def ops(self) -> list[AnyOp]:
@@ -441,13 +448,15 @@ def _check_names(items: Sequence[Upload]) -> None:
             raise Rejected(f"cannot publish {entry.filename}: it is given twice, with other bytes")
 
 
+def _unknown(why: str) -> UnknownFate:
+    return UnknownFate(f"the write may or may not have been saved: {why}\nnext: look at `keel log`")
+
+
 def _raise_problems(problems: Sequence[OpProblem], changed: int, version: int) -> None:
     if not problems:
         return
     if unknown := next((it.message for it in problems if it.kind == "unknown"), None):
-        raise UnknownFate(
-            f"the write may or may not have been saved: {unknown}\nnext: look at `keel log`"
-        )
+        raise _unknown(unknown)
     serious = [problem for problem in problems if problem.kind != "unlisted"]
     if not serious:
         advice = "check the name and the version; nothing was changed"

@@ -1,0 +1,8 @@
+# report-check-clears-version-it-never-judged
+
+- **Found by:** an independent tester of the core
+- **How it showed:** With a revocation saved while it ran, `keel check` exited 0 "as of version N", though version N revoked the file.
+- **Cause:** It asked for one more beat after its verdicts, and reported that beat's version.
+- **Fix:** It takes the beat before the verdicts. See [Commands that others' work overtakes](../overtaken-commands.md).
+- **Test:** `tests/stops/test_overtaken_commands.py::test_check_clears_no_version_that_revokes_the_file`
+- **Cost:** None known. It makes as many requests as before.
