@@ -7,27 +7,33 @@ import pytest
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected, UnknownFate
 from keelmirror.wire.messages import FETCH
+from keelmirror.wire.writes import Stop
 from tests.support import packages
 from tests.support.authority import publish, upload
 from tests.support.liar import lying_mirror
 
 
 def test_check_clears_no_version_that_revokes_the_file(cluster, tmp_path):
-    def check(path, revoke_at=0):
-        async def delay(liar, *_):
-            if liar.requests[FETCH] == revoke_at and not saved:
-                saved.append(0)
-                saved[0] = (await asyncio.to_thread(cluster.revoke, path_target))["version"]
+    async def revoke():
+        async with Writer(cluster.admin_config, 120) as writer:
+            outcome = await writer.write([Stop("revoke", "pkg:pypi/revoked@1.0", "for a test")])
+            await writer.spread(outcome)
+        saved.append(outcome.version)
 
-        saved, path_target = [], f"pkg:pypi/{path.name.partition('-')[0]}@1.0"
+    def check(path, revoke_at=0):
+        async def delay(liar, request, _):
+            if request.path == FETCH and liar.requests[FETCH] == revoke_at:
+                await revoke()
+
         with lying_mirror(cluster) as liar:
-            liar.lie, env = delay if revoke_at else None, {"KEEL_MIRRORS": liar.url}
+            liar.lie, env = delay, {"KEEL_MIRRORS": liar.url}
             result = cluster.keel("check", "--json", path, env=env, home=path.stem, code=None)
         assert result.returncode in (0, 3), result.output
-        if saved and saved[0]:
+        if saved:
             assert (result.returncode == 3) == (result.json["version"] >= saved[0])
         return liar.requests[FETCH]
 
+    saved = []
     control, revoked = (packages.wheel(tmp_path, name, "1.0") for name in ("control", "revoked"))
     cluster.publish(control, revoked)
     check(revoked, revoke_at=check(control))
