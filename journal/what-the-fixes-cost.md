@@ -53,3 +53,13 @@ Milliseconds until a client holds it, at the 99th percentile:
 | 50 in 5 s, a new writer each | 334 | 566, 349 |
 | 500 at once | 291 | 499, 430 |
 | 1,100 at once | 448 | 556, 533 |
+
+Later we ran it three times each, the new code at `4dd27fe`, on another machine of that kind. A burst that comes at once costs about a fifth more:
+
+| | 0.3.0 | New |
+|---|---|---|
+| 10 in 5 s | 243, 238, 211 | 278, 234, 259 |
+| 500 in 5 s | 308, 319, 329 | 318, 318, 319 |
+| 50 in 5 s, a new writer each | 364, 349, 351 | 367, 478, 417 |
+| 500 at once | 395, 343, 377 | 485, 445, 371 |
+| 1,100 at once | 582, 522, 502 | 764, 560, 611 |

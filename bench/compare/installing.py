@@ -115,6 +115,7 @@ class Machines:
                 peers.add(way.project)
             if way.name == "keel install":
                 self._timed(way._replace(command=[*way.command, "--no-agent"]), home, "first")
+                self._stop_agent(way, home)  # install scripts have started one
             shutil.rmtree(home)
 
     def round(self, ways: Sequence[Way]) -> list[Times]:

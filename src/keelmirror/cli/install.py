@@ -40,7 +40,7 @@ from keelmirror.cli.options import json_option, timeout_option, was_given
 @click.option("--python", metavar="PATH", default="", help="The Python for the environment.")
 # Spares an agent's 0.3 s of CPU and 49 MB. Off since the agent saves each warm install about 150
 # ms. Use it on a machine that installs once. See journal/install-pipeline.md.
-@click.option("--no-agent", is_flag=True, help="Use no agent, and leave none running.")
+@click.option("--no-agent", is_flag=True, help="Use no agent, unless an installer has to run.")
 @json_option
 @timeout_option
 def install(**options: Any) -> int:
