@@ -9,7 +9,7 @@ from tests.cluster.test_restores import BAD, GOOD, A, M, on_replica, revoke_bad
 from tests.support.authority import blob, healthy, publish, status, stored, upload
 from tests.support.cluster import KEEL, eventually
 from tests.support.operating import admin, token
-from tests.support.packages import npm_tarball
+from tests.support.packages import npm_tarball, wheel
 from tests.support.taps import stranger_at, whole
 from tests.support.upstream import running_upstream
 
@@ -238,3 +238,25 @@ def test_an_import_brings_back_the_files_that_a_restore_lost(
         assert imported() == (0, 4)
     cluster.keel("fetch", "pkg:npm/lib@1.1.0", "--to", "out")
     cluster.keel("fetch", "pkg:npm/lib@1.2.0", "--to", "out", code=3)
+
+
+def test_an_import_goes_on_past_files_that_its_token_may_not_publish(
+    make_cluster, backup, tmp_path
+):
+    cluster, folder, config = make_cluster(mirrors=1), tmp_path / "packages", tmp_path / "ours.toml"
+    token(cluster, "issue", "ours", "--scope=publish", "--prefix=pypi/ours-", "--out", config)
+    on_replica(cluster, "backup", backup)
+    healthy(cluster, M, cluster.publish(wheel(folder, "theirs"))["version"])
+    eventually(lambda: status(cluster, A).get("whole"))
+    wheel(folder, "ours-first")
+    report = cluster.keel("import", "--json", folder, config=config).json
+    assert (report["imported"], report["present"]) == (1, 1)
+
+    healthy(cluster, M, status(cluster, A)["version"])
+    cluster.wipe(A)
+    on_replica(cluster, "restore", backup)
+    cluster.up()
+    healthy(cluster, M, status(cluster, A)["version"])
+    report = cluster.keel("import", "--json", folder, config=config, code=1).json
+    assert report["imported"] == 1
+    assert ["may not publish" in it for it in report["problems"]] == [True]

@@ -1,6 +1,7 @@
 """Setting stores up, moving a cluster to them, and backups."""
 
 import tomllib
+from hashlib import sha256
 from types import SimpleNamespace
 
 import pytest
@@ -17,6 +18,7 @@ from tests.support.authority import (
     others,
     publish,
     status,
+    stored,
     under_load,
     upload,
     warnings,
@@ -306,3 +308,20 @@ def test_stores_that_could_not_work_are_refused(tmp_path, changes, problem):
     with pytest.raises(KeelError, match=problem) as refused:
         read_stores(path)
     assert SECRET not in str(refused.value)
+
+
+def test_a_second_import_uploads_nothing_while_a_store_is_down(servers, cluster_with, tmp_path):
+    cluster = cluster_with(buckets_on(servers))
+    content = wheel(folder := tmp_path / "packages", "lib").read_bytes()
+    cluster.keel("import", folder)
+    settled(cluster, status(cluster, NAME)["version"])
+
+    def is_offloaded():
+        with stored(cluster, NAME) as store:
+            return store.missing([sha256(content).digest()])
+
+    eventually(is_offloaded, 180)
+    healthy(cluster, "mirror-0", status(cluster, NAME)["version"])
+    servers[1].kill()
+    report = cluster.keel("import", "--json", folder).json
+    assert (report["imported"], report["present"]) == (0, 1)

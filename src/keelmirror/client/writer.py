@@ -8,6 +8,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from keelmirror.client.bursts import BurstSender, may_travel_together
@@ -33,7 +34,7 @@ from keelmirror.verify.leaves import FORMAT, Blob, Entry
 from keelmirror.wire import frames, uploads, writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller, Content
-from keelmirror.wire.messages import decode, encode
+from keelmirror.wire.messages import STATUS, Status, decode, encode
 from keelmirror.wire.uploads import Watchdog
 from keelmirror.wire.writes import (
     ENTRY_FILES,
@@ -223,6 +224,18 @@ class Writer:
     async def leader_is_old(self) -> bool:
         """Whether its release is from before 0.3.0."""
         return await self._on_leader(_is_old)
+
+    async def leader_is_whole(self) -> bool:
+        """Whether it has counted its blobs, and misses none."""
+
+        async def ask(url: str, _: _Attempts) -> bool:
+            said = await self._caller.read(url, STATUS, patience=self.timeout, limit=ANSWER_BYTES)
+            try:
+                return msgspec.json.decode(said, type=Status).whole > 0
+            except msgspec.DecodeError as error:
+                raise BadAnswer(f"its status is malformed: {error}") from None
+
+        return await self._on_leader(ask)
 
     async def ask_leader(self, path: str, shape: type[T], if_unknown: T | None = None) -> T:
         """A GET that takes the whole token. `if_unknown` is for a release that lacks the path."""

@@ -37,7 +37,7 @@ from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish,
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
 FOLDER_BATCH = 200
-REMEMBERED_SECONDS = 60  # whether a project is internal, for its other files
+REMEMBERED_SECONDS = 60  # whether a project is internal, and whether the leader is whole
 MOST_PROJECTS = 200_000  # more means a public registry, which is an upstream and not an import
 
 
@@ -62,6 +62,7 @@ class Importer:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
         self._writer = writer
         self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
+        self._whole: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._met: set[Target] = set()  # the projects that the folders have
         self.report = Report()
 
@@ -93,12 +94,16 @@ class Importer:
         """The files among these of the catalog whose bytes the leader lacks, as after a restore."""
         if not (kept := [it for it in entries if it.state is not State.REVOKED]):
             return set()
+        # A preview also lists files that are safe in one store while another is down.
+        if await self._whole.run(None, self._writer.leader_is_whole):
+            return set()
         if len(kept) <= ENTRY_FILES:
             try:
                 outcome = await self._writer.write([Publish(it) for it in kept], preview=True)
                 return {kept[at].blob for at in outcome.lacking}
             except Forbidden:
-                raise
+                if len(kept) == 1:  # it may be lost, and its publish names the trouble
+                    return {kept[0].blob}
             except Rejected:
                 if len(kept) == 1:  # a revocation bars it, so its bytes are not wanted
                     return set()
