@@ -160,7 +160,8 @@ def test_a_mirrors_catalog_stands_in_for_a_backups_damaged_one(make_cluster, bac
     flip_a_name(backup)
     cluster.wipe(A)
     assert "is damaged" in on_replica(cluster, "restore", backup, "--without", M, code=1).stderr
-    assert "is damaged" in on_replica(cluster, "restore", backup).stderr
+    said = on_replica(cluster, "restore", backup).stderr
+    assert "is damaged" in said and "later restore" not in said
     with stored(cluster, A) as store:
         assert not store.missing([GOOD.entry.digest, BAD.entry.digest])
 
@@ -176,6 +177,21 @@ def test_an_older_catalog_does_not_stand_in_for_a_damaged_one(make_cluster, back
     cluster.start(M, wait=False)
     eventually(lambda: status(cluster, M).get("version"))
     assert "or a later one" in on_replica(cluster, "restore", backup, code=1).stderr
+
+
+def test_a_stand_in_of_a_later_history_is_said_to_be_one(make_cluster, backup, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [GOOD, BAD])
+    on_replica(cluster, "backup", older := tmp_path / "older")
+    cluster.revoke("pkg:pypi/good@1.0")
+    on_replica(cluster, "backup", backup)
+    flip_a_name(backup)
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", older, "--without", M)
+    cluster.up()
+    healthy(cluster, M, status(cluster, A)["version"])
+    cluster.wipe(A)
+    assert "Repeat the backup's revocations" in on_replica(cluster, "restore", backup).stderr
 
 
 def test_a_backup_may_have_a_volume_to_itself(make_cluster, backup):

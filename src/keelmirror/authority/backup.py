@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from keelmirror.authority import restored_files
-from keelmirror.authority.alarm import RESTORING, Alarm
+from keelmirror.authority.alarm import RESTORING, Alarm, repaired_at
 from keelmirror.authority.gathering import PATIENCE, Say
 from keelmirror.authority.inventory import BlobInventory
 from keelmirror.authority.lacking_files import Lacking, count_lacking_files
@@ -218,7 +218,13 @@ def _stand_in(folder: Path, copies: list[CatalogWriter]) -> str:
         raise Damaged(damaged)
     if (newest := max((it.view().version for it in copies), default=0)) < version:
         raise Damaged(f"{damaged}, and no node that was asked has version {version} or a later one")
-    return f"{damaged}: another node's version {newest} is used instead of its {version}"
+    said = f"{damaged}: another node's version {newest} is used instead of its {version}"
+    if any(repaired_at(it.view()) <= version <= it.view().version for it in copies):
+        return said
+    return (
+        f"{said}\nThat version follows a later restore or repair, which may not have had all that"
+        " this backup had. Repeat the backup's revocations and holds before you publish anything"
+    )
 
 
 def _read_origin(folder: Path) -> _Origin:
