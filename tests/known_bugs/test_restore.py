@@ -5,9 +5,10 @@ import pytest
 from tests.cluster.test_restores import A, M, on_replica
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
-from tests.support.authority import healthy, status
+from tests.support.authority import healthy, publish, status, upload
 from tests.support.cluster import eventually
 from tests.support.known_bugs import expect_fixed
+from tests.support.operating import admin
 from tests.support.packages import npm_tarball
 
 __all__ = ["make_site"]
@@ -52,3 +53,20 @@ def test_a_backed_up_file_is_listed_although_upstreams_later_page_is_lost(make_s
     site.fetch("pkg:pypi/lib@1.0")
     answer = RunningAgent(cluster, "fresh").get("/pypi/simple/lib/", Accept=JSON)
     expect_fixed(answer.status == 200, answer)
+
+
+@pytest.mark.known_bug("authority-restored-replica-cannot-be-replaced")
+def test_the_restored_replica_is_replaced_although_its_restore_lost_a_file(make_cluster, tmp_path):
+    """Only that replica has the note of what the restore lost."""
+    cluster = make_cluster(authorities=3, mirrors=1)
+    _, *others = names = cluster.names("authority")
+    on_replica(cluster, "backup", tmp_path / "backup")
+    healthy(cluster, M, publish(cluster, [upload("later")]).version)
+    cluster.wipe(*names)
+    on_replica(cluster, "restore", tmp_path / "backup", *(f"--without={it}" for it in others))
+    cluster.start(*names, wait=False)
+    eventually(lambda: all(status(cluster, it).get("shortfall") for it in names), 120)
+    cluster.kill(A)
+    result = admin(cluster, "replace-replica", A, "--timeout", "120", code=None)
+    assert not result.returncode or "all their data" in result.stderr
+    expect_fixed(not result.returncode, result.stderr)

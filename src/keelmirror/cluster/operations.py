@@ -190,6 +190,7 @@ class Operator:
             raise Rejected(
                 f"replacing {node.name} gives up its disk, so {len(replicas) // 2 + 1} other "
                 f"replicas must be serving with all their data, and {whole} are: see `keel status`"
+                "\nnext: files that it goes on naming as missing must be published again or revoked"
             )
 
     def _lacking_only_unrestored(self, node: Node, known: list[Status], version: int) -> int:
