@@ -17,7 +17,7 @@ tags or a notice, since the catalog has kept those.
 
 Going on with whatever catalog answers would lose revocations if that mirror is older than the backup. The damaged catalog cannot be
 asked for its version, so `origin.json` records it, and an older catalog is refused. A catalog of another history with a higher
-version cannot be told apart, so the restore says which version it took instead. It never writes to the backup.
+version may lack what the backup had, so the restore says which version it took instead, and whether that follows a later restore or repair. It never writes to the backup.
 
 ## A new admin token
 
