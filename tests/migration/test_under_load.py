@@ -122,9 +122,11 @@ def test_an_upgrade_from_0_3_0_fails_no_install_and_loses_no_write(tmp_path_fact
         old.publish(wheel(site.dist, "steady"))
         load = Load(old)
         with load.running():
+            new.restart("intake-0")
+            load.carry_on()
             load.keel = new
             load.carry_on()
-            for name in (*new.names("mirror"), *new.names("signer"), "intake-0"):
+            for name in (*new.names("mirror"), *new.names("signer")):
                 new.restart(name)
             load.carry_on()
             assert software(new, "authority") == {"0.3.0"}
