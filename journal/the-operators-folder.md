@@ -64,9 +64,14 @@ Now the replicas are always asked. The leader must confirm a store that stays if
 does not know. Asking that for every drop was rejected by reading: a store that refuses writes and lacks files keeps all others from
 counting as filled, and could then never be replaced. With all replicas down, or on 0.3.0, only the folder was then asked, and 4 of 4 unsafe changes in a test passed.
 A drop now takes a leader, and the stores of 0.3.0 are known by their names. It cannot say that a store is filled, so no working store is dropped before the upgrade.
-Left open: with all replicas down, an older folder can still leave out a store that it never knew. That looks like a first `set-stores`, which must work before any start.
-That was reproduced. The files stay in their buckets, and `keel status` names them as missing. Refusing whenever no replica answers would also refuse `keel up --stores` on a stopped cluster, and
-mirrors do not know the stores. A replica that refused to start with none of its earlier stores would turn the mistake into an outage of revocations. Neither was built.
+
+With all replicas down, an older folder could still leave out a store that it never knew. That looks like a first `set-stores`, and mirrors do not know the stores.
+
+| Option | Against |
+|---|---|
+| A replica refuses to start with none of its earlier stores | The mistake becomes an outage of revocations |
+| Always require the replicas | They may never have run, or be unable to start with the present stores |
+| **Require a majority, unless `--replicas-down` is given. Local replicas run from the folder's own `node.toml` files, so those are asked instead** | One more option. With it, or by copying out an old `node.toml` by hand, stores can still be left out. The files stay in their buckets |
 
 An older copy of the folder could also add a mirror at a listed mirror's address, since only names were compared. That is now rejected.
 

@@ -1,5 +1,6 @@
 """Setting stores up, moving a cluster to them, and backups."""
 
+import shutil
 import tomllib
 from hashlib import sha256
 from types import SimpleNamespace
@@ -7,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 import tomli_w
 
+from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.topology import read_stores
 from keelmirror.errors import KeelError
 from keelmirror.trust import certificates
@@ -110,6 +112,29 @@ def test_an_older_folder_drops_no_stores_that_it_never_knew(
     set_stores(fourth, fifth)
     for item in ITEMS:
         arrives(fifth, item)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_an_older_folder_drops_no_stores_while_the_replicas_are_down(
+    server, make_cluster, tmp_path, is_local
+):
+    buckets = buckets_on([server] * 4)
+    cluster = make_cluster(mirrors=1)
+    older = shutil.copytree(
+        cluster.folder, tmp_path / "older", ignore=shutil.ignore_patterns("data", "cluster.json")
+    )
+    admin(cluster, "set-stores", stores_file(tmp_path, buckets[:2]))
+    cluster.down()
+    path = stores_file(tmp_path, buckets[2:])
+    if is_local:
+        shutil.copy(older / "deployment.json", cluster.folder)
+        for words in (("admin", "set-stores"), ("up", "--stores")):
+            said = cluster.keel(*words, path, "--dir", cluster.folder, code=1)
+            assert "region-0, region-1" in said.stderr
+    else:
+        said = cluster.keel("admin", "set-stores", path, "--dir", older, code=1)
+        assert "no majority" in said.stderr
+        assert not Deployment(older).node_config(NAME).stores
 
 
 def test_a_first_store_that_has_missed_files_does_not_stay_alone(server, cluster_with, tmp_path):
@@ -270,7 +295,10 @@ def test_a_stores_certificate_is_checked(make_cluster, tmp_path):
         assert all(blob(cluster, NAME, item) == (200, item.content) for item in ITEMS)
 
 
-@pytest.mark.parametrize("with_stores", [False, True])
+@pytest.mark.parametrize(
+    "with_stores",
+    [pytest.param(False, marks=pytest.mark.option("admin set-stores --replicas-down")), True],
+)
 def test_deploy_gives_stores_to_replicas_or_says_what_a_region_would_cost(tmp_path, with_stores):
     nodes = [
         {"role": role, "name": role, "url": f"https://127.0.0.1:{port}", "region": region}
@@ -283,7 +311,7 @@ def test_deploy_gives_stores_to_replicas_or_says_what_a_region_would_cost(tmp_pa
     assert ("a majority of the replicas is in eu" in said.stderr) != with_stores
     if not with_stores:
         (path := tmp_path / "stores.toml").write_text(tomli_w.dumps({"store": tables()}))
-        said = run([*KEEL, "admin", "set-stores", path, *where[:2]])
+        said = run([*KEEL, "admin", "set-stores", path, *where[:2], "--replicas-down"])
         assert "Copy node.toml to authority" in said.stdout
     for role, expected in (("authority", tables()), ("mirror", None)):
         config = tomllib.loads((tmp_path / "prod/nodes" / role / "node.toml").read_text())

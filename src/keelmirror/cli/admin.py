@@ -15,6 +15,7 @@ from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import START_SECONDS, LocalCluster, local_data, local_url
 from keelmirror.cluster.operations import Operator, operating
 from keelmirror.cluster.ports import free_ports
+from keelmirror.cluster.store_changes import require_majority
 from keelmirror.cluster.topology import Node, read_stores
 from keelmirror.cluster.turnover import old_data
 from keelmirror.errors import Forbidden, UsageError
@@ -105,13 +106,20 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
 @admin.command()
 @click.argument("path", metavar="FILE", type=FILE)
 @dir_option
-def set_stores(path: Path, folder: Path) -> None:
+@click.option(
+    "--replicas-down",
+    is_flag=True,
+    help="Take this folder's word for the present stores, as before the replicas' first start.",
+)
+def set_stores(path: Path, folder: Path, replicas_down: bool) -> None:
     """Move files to the S3-compatible stores that FILE's [[store]] tables name.
 
     Run it again to add or replace a store, or to change its keys.
     """
-    deployment = Deployment(folder)
-    deployment.set_stores(read_stores(path))
+    deployment, stores = Deployment(folder), read_stores(path)
+    if not (replicas_down or deployment.is_local):  # local replicas run from this folder's files
+        require_majority(deployment.client_config(admin=True))
+    deployment.set_stores(stores)
     replicas = [node.name for node in deployment.topology.of("authority")]
     if deployment.is_local:
         LocalCluster(deployment).restart_in_turn(replicas)

@@ -195,13 +195,18 @@ class Deployment:
         """Change the object stores. Returns the replicas that have to start again for it."""
         changed = []
         with self.changing():
-            check_change(self.folder, self.client_config(admin=True), self.topology.stores, stores)
+            names = [node.name for node in self.topology.of("authority")]
+            configs = {name: read_toml(self.node_file(name), NodeConfig) for name in names}
+            written = tuple(store for it in configs.values() for store in it.stores)
+            admin = self.client_config(admin=True)
+            check_change(self.folder, admin, self.topology.stores, stores, written)
             self._set_topology(stores=stores)
-            for node in self.topology.of("authority"):
-                config = read_toml(path := self.node_file(node.name), NodeConfig)
+            for name, config in configs.items():
                 if config.stores != stores:
-                    _write_toml(path, msgspec.structs.replace(config, stores=stores))
-                    changed.append(node.name)
+                    _write_toml(
+                        self.node_file(name), msgspec.structs.replace(config, stores=stores)
+                    )
+                    changed.append(name)
         return changed
 
     def _set_topology(self, **fields: object) -> None:

@@ -25,11 +25,25 @@ class _NewStores(msgspec.Struct):
     places: set[str]  # of those that were added later, and have not been seen to be filled
 
 
-def check_change(folder: Path, admin: ClientConfig, old: Stores, new: Stores) -> None:
+def require_majority(admin: ClientConfig) -> None:
+    """Only the replicas can say whether a copy of the folder knows their stores."""
+    if len(_ask(admin)[0]) <= len(admin.authorities) // 2:
+        raise KeelError(
+            "no majority of the replicas answers, so nothing was changed: they may have files in"
+            " stores that this copy of the folder does not know\nnext: start them, and run this"
+            " again. If they have never run, or cannot start without the change, add"
+            " --replicas-down in the newest copy of the folder"
+        )
+
+
+def check_change(
+    folder: Path, admin: ClientConfig, old: Stores, new: Stores, written: Stores = ()
+) -> None:
     """Raises if the files could be in no store that stays. Notes the stores that are added.
 
     The folder may be an older copy, and a store may have missed files in an outage. So the folder
-    alone decides only about stores that it knows and that a leader cannot use.
+    alone decides only about stores that it knows and that a leader cannot use. `written` are
+    those that the replicas' files in the folder name.
     """
     before, after = ({it.place_id for it in stores} for stores in (old, new))
     unfilled = _read(path := folder / NEW_STORES)
@@ -42,6 +56,7 @@ def check_change(folder: Path, admin: ClientConfig, old: Stores, new: Stores) ->
         places = {it.name: it.place_id for it in (*new, *old)}
         replica.places = replica.places or [places.get(name, name) for name in replica.stores]
     used = {place: name for it in replicas for place, name in _names(it).items()}
+    used = used or {it.place_id: it.name for it in written}
     doubted = before - after and (not leader or before & after <= unfilled)
     if doubted or used.keys() - before - after or _usable(leader) - after:
         if not (filled := _filled(admin, leader, after)):
