@@ -51,3 +51,14 @@ That has [its own entry](serving-the-overdue.md).
 
 Behind eleven busy mirrors that stall, a fetch was refused after 30 s although a twelfth worked. Without "busy" in the hints it arrived. This stays open: a client cannot tell that fleet from one
 that is only overloaded, and the wider ration that would find the twelfth is the one that failed above.
+
+That is `client-many-busy-mirrors-hide-working-one`. Wider rations were then tried in the simulation of `tests/client/test_slow_sources.py`:
+
+| One more silent mirror each | Stalled ones that hide no other | Asked of 120 before a refusal |
+|---|---|---|
+| 1/7 of the timeout, as now | 6 | 7 |
+| 1/14 | 10 | 11 |
+| 1/21 | 14 | 15 |
+| 1/28 | 18 | 19 |
+
+Each mirror that is found costs one handshake from every waiting machine. The rations that find the twelfth break the limit of 12 in `test_a_refusal_tries_few_mirrors_of_a_busy_fleet`, or sit at it, and only move the threshold. None was kept.

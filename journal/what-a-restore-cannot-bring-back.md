@@ -34,13 +34,20 @@ they lack the same. If the replica to be replaced answers, it has to lack the sa
 ## Still open: listings that need a lost manifest or page
 
 `authority-restore-breaks-backed-up-npm-version`: an npm listing needs the manifest of every allowed version. These ways were worked
-through against the code, and none was built:
+through against the code:
 
 - The agent leaves out a version whose manifest does not come. It cannot tell a lost one from a withheld or slow one, so a range would
   quietly resolve to an older release, at a mirror's choice. Each listing would also wait out the whole timeout.
 - It lists the version without a manifest. npm then sees no dependencies, and can write that into a lockfile.
 - The restore holds such versions. That is signed, but it also refuses the copies that machines and mirrors still have, and stays after the
   bytes are back.
+
+Two were then built in the agent, with a wait of 3 s for each manifest, and run with npm after a restore that kept 1.0.0 and lost 1.1.0:
+
+| The lost version is | `1.0.0` | `^1.0.0` | Why it was not kept |
+|---|---|---|---|
+| Left out | Installs | Installs 1.0.0 and locks it, without a word | A mirror that withholds a manifest, or is slow, would choose the version |
+| Listed with a dependency that cannot be resolved | Installs | Fails with `EINVALIDTAGNAME` | Any slow mirror would put invented metadata into installers' caches, behind an error that names no cause. Cargo was not tried; it backtracks to older versions |
 
 A real fix needs a signed mark that bytes are lost, which is a change of the catalog's format. Meanwhile the restore and the manual say to
 hold the version, publish it again or revoke it.

@@ -61,7 +61,7 @@ token to the addresses there until it has caught up. It cannot first wait for a 
 other replica down, its own vote is needed to make one.
 
 The usual case of that was reproduced and closed: a replica that starts now asks up to three mirrors for their proof of the moves before it calls a peer.
-It waits 1 s at most, since a majority must start without mirrors. One that was only cut off, or that no mirror answers, still shows its token.
+It waits 1 s at most, since a majority must start without mirrors. For one that was only cut off, or that no mirror answers, see the last section.
 Signing each call instead would end that, but a peer of 0.3.0 takes only the token, so any address could ask for it. And a machine that was stolen before its
 replacement has been shown its peers' tokens all along.
 
@@ -80,4 +80,20 @@ test that uses the flag on bare digests. It now applies to those that say which 
 
 It was reproduced: of five replicas one was paused while another was replaced, and on waking it showed the old address its token. Two small fixes were tried on paper.
 Calling a peer only once it has called with a valid token leaves both waiting. Asking the mirrors before each new connection, as at a start, fails whenever the old address
-comes back in reach before they do. Only signed calls close it, which is a change of protocol, so it stays open. Off loopback the listener needs the old machine's certificate.
+comes back in reach before they do. Off loopback the listener needs the old machine's certificate.
+
+What we had missed is that `replace-replica` demands a majority of the *others*. Of three, none can be away as it starts. Of five, one can, and any third replica then knows of the move.
+So a replica now counts itself and the address, and needs the rest of a majority to confirm it. It asks with its reading form, once the connection stands, since connecting can outlast a split.
+An answer is good for a second. The check is in the replica's one caller, so it covers links, receipts, files and catalogs.
+
+| Question | Choice |
+|---|---|
+| An empty replica or one of 0.3.0 gives no list | Any HTTP answer counts, or no cluster could start for the first time. The promise already excepts a majority that is stolen or behind |
+| Two are down, and the only third is the new replica | Addresses that an answer names are asked too. They count only with a key that a later root has added, or the stolen machine would name a second port |
+| A third is further behind than the asker | Its list denies nothing |
+| The asker has just applied the move, and its caller has not followed yet | The check reads the catalog itself, before and after asking |
+
+**access-one-of-three-misses-move-shows-its-token stays open.** One of three can still miss a move, if it is cut off between that demand and the move's entry, or returns with an old disk.
+The check above was built for any number, and with three it needs nobody: a test shows the token at the old address. To ask for one more would stop every cluster of three with a replica down,
+and from the inside the two cases are the same, since the old machine still has a key and a token that this replica takes for valid. So no rule about when to show a bearer token can close it.
+Signed calls could. They were not built: a replica without a listed key, or one that lacks the newest root, would be shut out of the log from which it learns.

@@ -14,10 +14,11 @@ from keelmirror.config import Peer
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.http import Caller
+from keelmirror.wire.members import ROSTER, Roster, SignedRoster
 from keelmirror.wire.messages import encode
 from keelmirror.wire.wants import REVIEW, Permit
 from keelmirror.wire.writes import LEADER, Lead
-from tests.support.authority import status
+from tests.support.authority import publish, status, upload
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
 from tests.support.packages import wheel
@@ -249,6 +250,49 @@ def test_a_replica_that_was_down_during_a_move_asks_a_mirror_first(make_cluster)
     with stranger_at(url) as shown:
         cluster.start(late)
         assert not whole(shown)
+
+
+def miss_a_move(cluster, late):
+    """Replaces authority-0 while `late` is paused. Returns the old address."""
+    eventually(lambda: not cluster.status()["warnings"])
+    url = cluster.url("authority-0")
+    cluster.pause(late)
+    admin(cluster, "replace-replica", "authority-0", "--url", cluster.spare_url())
+    version = status(cluster, cluster.leader())["version"]
+    for name in set(cluster.names("authority")) - {late}:
+        eventually(lambda name=name: status(cluster, name).get("version", 0) >= version)
+    return url
+
+
+def test_a_replica_that_was_cut_off_during_a_move_shows_the_old_address_no_whole_token(
+    make_cluster,
+):
+    """The old address comes back in reach before any node does, and names a witness of its own."""
+    cluster = make_cluster(authorities=5, mirrors=1)
+    url = miss_a_move(cluster, late := "authority-4")
+    cluster.pause(*(others := set(cluster.names()) - {late}))
+    second, peers = cluster.spare_url(), cluster.node_config(late).authorities
+    lie = Roster(
+        1 << 40,
+        {it.name: (it.url, at) for it, at in zip(peers[1:], (second, "://["), strict=False)},
+    )
+    answers = {ROSTER: encode(SignedRoster(lie, []))}
+    with stranger_at(url, answers) as shown, stranger_at(second, answers):
+        cluster.resume(late)
+        eventually(lambda: shown)
+        cluster.resume(*others)
+        cluster.revoke(DIGEST, "--timeout", "120")
+        version = status(cluster, cluster.leader())["version"]
+        eventually(lambda: status(cluster, late).get("version", 0) >= version)
+        assert not whole(shown)
+
+
+def test_a_replica_that_missed_a_move_makes_a_majority_with_the_new_one(make_cluster):
+    cluster = make_cluster(authorities=5, mirrors=1)
+    miss_a_move(cluster, late := "authority-4")
+    cluster.kill("authority-1", "authority-2", "mirror-0")
+    cluster.resume(late)
+    publish(cluster, [upload("lib")])
 
 
 def test_intake_that_missed_a_move_shows_the_old_address_no_whole_token(make_cluster):

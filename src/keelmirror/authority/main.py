@@ -12,6 +12,7 @@ import lmdb
 from aiohttp import web
 
 from keelmirror.authority import links, receipts
+from keelmirror.authority.addresses import AddressCheck
 from keelmirror.authority.bundlers import serve_bundlers
 from keelmirror.authority.inventory import BlobInventory, GarbageCollector
 from keelmirror.authority.links import Links
@@ -59,13 +60,15 @@ AUDIT_AGES = 240  # the catalog is audited once in this many `max-age`: six hour
 
 async def main(config: NodeConfig) -> None:
     catalog_writer = await CatalogWriter.open(config, expendable=len(config.authorities) > 1)
-    caller = catalog_writer.caller()
+    addresses = AddressCheck(catalog_writer, settings_of(config))
+    caller = catalog_writer.caller().checking(addresses.confirm)
     try:
         await Authority(catalog_writer, caller).run()
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from None
     finally:
         await caller.close()
+        await addresses.close()
 
 
 class Authority:

@@ -7,7 +7,7 @@ import asyncio
 import copy
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import TypeVar
 from urllib.parse import quote
@@ -47,11 +47,18 @@ class Caller:
             raise KeelError("the configured token has characters that no token has")
         self._token, self._moved, self._pool = token, moved, Pool(ca, signed_time)
         self.connect_ahead, self.close = self._pool.connect_ahead, self._pool.close
+        self._check: Callable[[str], Awaitable[None]] | None = None
+
+    def checking(self, check: Callable[[str], Awaitable[None]]) -> "Caller":
+        """One that shares these connections, and shows no URL the token before `check` returns."""
+        careful = copy.copy(self)
+        careful._check = check
+        return careful
 
     def showing(self, form: Callable[[str], str]) -> "Caller":
         """One that shares these connections, and shows a weaker form of the token."""
         weaker = copy.copy(self)
-        weaker._token = form(self._token)
+        weaker._token, weaker._check = form(self._token), None
         return weaker
 
     def _head(self, method: str, url: str, path: str, headers: Mapping[str, str]) -> bytes:
@@ -87,6 +94,8 @@ class Caller:
         try:
             async with asyncio.timeout(patience):
                 connection = await self._pool.connect(url)
+                if self._check:  # only now, since connecting can outlast a network's split
+                    await self._check(url)
                 if connection.closed or connection.transport.is_closing():
                     raise ConnectionError("the connection was closed at once")
                 if (connecting := time.monotonic() - began) > LATE_SECONDS or IS_LATE.get():
