@@ -4,9 +4,13 @@ import pytest
 
 from tests.intake.conftest import site, team
 from tests.intake.test_other_indexes import proxy
+from tests.migration.upgrading import answer, old_cluster
+from tests.support.cluster import eventually
 from tests.support.known_bugs import expect_fixed
+from tests.support.packages import npm_tarball
 from tests.support.paths import Trial
 from tests.support.pythons import Python
+from tests.support.released import RELEASE_0_3_0, released_keel
 
 __all__ = ["site", "team"]
 
@@ -30,3 +34,21 @@ def test_a_range_installs_behind_a_proxy_that_has_kept_a_deleted_release(site, t
     install("without-keel", "control")
     result = install("with-keel", code=None)
     expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("stop-upgrade-keeps-repacked-copy")
+def test_a_copy_that_0_3_0_admitted_is_stopped_with_the_original(tmp_path_factory, tmp_path):
+    program = released_keel(tmp_path, RELEASE_0_3_0)
+    with old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as cluster:
+        cluster.upstream.add_npm("original")
+        for name in ("earlier", "later"):
+            repacked = npm_tarball(tmp_path / name, "original", files={"padding": name})
+            cluster.upstream.add_npm(name, data=repacked.read_bytes())
+        for name in ("original", "earlier"):
+            assert answer(cluster.old, f"pkg:npm/{name}@1.0.0").state == "allowed"
+        cluster.upgrade()
+        assert answer(cluster.new, "pkg:npm/later@1.0.0").state == "allowed"
+        cluster.new.revoke("pkg:npm/original@1.0.0")
+        eventually(lambda: answer(cluster.new, "pkg:npm/later@1.0.0").state == "revoked")
+        state = answer(cluster.new, "pkg:npm/earlier@1.0.0").state
+        expect_fixed(state == "revoked", f"the earlier copy is {state}")

@@ -1,14 +1,17 @@
 """The pages that the agent makes follow from the catalog, whatever deploys and upstream do."""
 
+import copy
 import json
 
 import pytest
 
 from keelmirror.ecosystems.documents import parse_xml
 from keelmirror.ecosystems.maven.pom import texts
+from tests.migration.upgrading import answer
 from tests.support import maven
 from tests.support.cluster import eventually
 from tests.support.maven import GROUP, Repository
+from tests.support.released import RELEASE_0_3_0, released_keel
 from tests.support.upstream import advisory
 
 pytestmark = pytest.mark.xdist_group("maven-pages")
@@ -220,6 +223,28 @@ def test_a_stopped_snapshots_unseen_build_is_refused_on_disk(site, name, upstrea
         Repository(tmp_path / version).add(name, version)
         site.keel("check", tmp_path / version, code=code)
         site.keel("fetch", "--to", tmp_path / "out", f"{GROUP}:{name}:{version}", code=code)
+
+
+@pytest.mark.parametrize("stop", ["revoke", "hold"])
+def test_a_stopped_snapshots_unseen_build_is_not_admitted_for_an_older_machine(
+    site, name, stop, tmp_path
+):
+    """0.3.0 does not know what the build numbered 0 stands for."""
+    old = copy.copy(site.cluster)
+    old.program = released_keel(tmp_path, RELEASE_0_3_0)
+    upstream_deploys(site, name, "20240101.000000", 1)
+    assert site.get(upstream_deploys(site, name, "20240102.000000", 2)).status == 200
+    site.keel(stop, "--yes", "--wait", "--reason", "it is bad", f"{GROUP}:{name}:1-SNAPSHOT")
+    upstream_deploys(site, name, "20990101.000000", 3)
+
+    def fetched(version):
+        return bool(answer(old, f"pkg:maven/{GROUP}/{name}@{version}", "--timeout=20").files)
+
+    assert fetched("1-20990101.000000-3")
+    assert not fetched("1-20240101.000000-1")
+    if stop == "hold":
+        site.keel("release", f"{GROUP}:{name}:1-SNAPSHOT")
+        eventually(lambda: fetched("1-20240101.000000-1"), 90)
 
 
 def test_a_snapshot_is_stopped_by_name_while_upstream_cannot_say_its_builds(site, name):

@@ -134,6 +134,8 @@ class Admitter:
             for each in wanted
             if _has_work(Target.of(each.seen), known) and not reconciler.is_stopped(each.seen)
         ]
+        if await reconciler.is_stopped_so_far(target.release):
+            wanted = []
         index = 0
         if len(files) > 1 or not wanted:
             # The release is listed first, so that it never looks whole while a file is missing.

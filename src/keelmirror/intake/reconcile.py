@@ -14,6 +14,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
 from keelmirror.intake.memory import Memory
+from keelmirror.node.series import standing_for
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
 from keelmirror.wire.wants import MIN_AGE
@@ -79,6 +80,15 @@ class Reconciler:
         return (
             target.verdict(leaves).stopped or target.with_digest(file.digest).ruling(leaves).stopped
         )
+
+    async def is_stopped_so_far(self, build: Target) -> bool:
+        """Whether a stop of its series' builds so far covers it. Its own leaves do not say."""
+        for it in await standing_for(self.signed_catalog.view(), build):
+            view = self.signed_catalog.view()
+            leaves = [leaf for key in it.wider_keys for leaf in view.at(key)]
+            if it != build.series and it.verdict(leaves).stopped:
+                return True
+        return False
 
     def barred(self, remote: Remote) -> str:
         """Why a file is not to be taken, if it is not."""
