@@ -26,7 +26,8 @@ Neither Yarn did: each was refused, or failed as it fetched the package again.
   has as unbuilt and the project now allows (`installers/builds.py`), unless it names that package to remove or replace it.
   Deleting `node_modules` leads on. At first the name alone excused it, and `remove NAME` then ran the script of a copy that another package needed.
 
-The second part reads the installers' settings, and so can err. It does not read an allowance in pnpm's global settings or in a hook.
+The second part reads the installers' settings, and so can err. What a hook of pnpm allows cannot be read without running it, so it is taken to allow everything.
+A name is an excuse only if the command changes every need of that package. Counting the needs was not enough: the one need could be an alias's, or another member's.
 What it misses is still found when the command ends, but for a removal.
 
 ## Leads that proved false

@@ -138,6 +138,67 @@ def test_naming_a_package_is_no_excuse_while_another_needs_it(trial, installer):
     assert not js.mark.exists()
 
 
+@pytest.mark.parametrize("installer", ["pnpm", "bun"])
+def test_naming_a_package_is_no_excuse_for_its_copy_under_another_name(trial, installer):
+    js = Unbuilt(trial, installer)
+    js.needs["alias"] = f"npm:{js.name}@1.0.0"
+    js.manifest(js.needs)
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.allow()
+    js.refuses("remove {bad}", "update {bad}", "add other@npm:{bad}@1.0.1")
+    trial.run(*js.remove, js.name, "alias")
+    assert not js.mark.exists()
+
+
+@pytest.mark.parametrize("installer", ["pnpm", "bun"])
+def test_naming_a_package_is_an_excuse_only_in_the_member_that_needs_it(trial, installer):
+    js = Unbuilt(trial, installer)
+    js.manifest(workspaces=["member"])
+    js.write("member/package.json", {"name": "member", "dependencies": js.needs})
+    js.write("pnpm-workspace.yaml", (members := "packages: [member]\n") + "strictDepBuilds: false")
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.manifest(workspaces=["member"], trustedDependencies=[js.name])
+    js.write("pnpm-workspace.yaml", f"{members}allowBuilds:\n  {js.name}: true\n")
+    js.refuses("remove {bad}", "add {bad}@1.0.1" + " -w" * (installer == "pnpm"))
+    if installer == "pnpm":
+        trial.run("pnpm", "--filter", "member", "remove", js.name)
+    else:
+        trial.run(*js.remove, js.name, cwd=js.project / "member")
+    assert not js.mark.exists()
+
+
+def test_an_update_by_bun_is_no_excuse_for_another_members_copy(trial):
+    js = Unbuilt(trial, "bun")
+    js.manifest(js.needs, workspaces=["member"])
+    js.write("member/package.json", {"name": "member", "dependencies": {js.name: "1.0.0"}})
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.manifest(js.needs, workspaces=["member"], trustedDependencies=[js.name])
+    js.refuses("update {bad}")
+    trial.run("bun", "update", "-r", "--latest", js.name)
+    assert not js.mark.exists()
+
+
+@pytest.mark.parametrize("by", ["user", "hook"])
+def test_a_script_that_is_allowed_elsewhere_does_not_run_in_a_repair(trial, by):
+    js = Unbuilt(trial, "pnpm")
+    if by == "user":
+        js.write(trial.user / "config/pnpm/config.yaml", "dangerouslyAllowAllBuilds: true\n")
+    else:
+        allows = f"it => ({{...it, allowBuilds: {{{js.name}: true}}}})"
+        js.write(".pnpmfile.cjs", f"module.exports = {{hooks: {{updateConfig: {allows}}}}}")
+    trial.run(*js.install, "--ignore-scripts")
+    trial.revoke()
+    js.refuses("remove {good}")
+    trial.run(*js.remove, js.name)
+    assert not js.mark.exists()
+
+
 def test_an_update_that_finds_nothing_newer_says_how_to_go_back(trial):
     js = Unbuilt(trial, "npm11")
     js.publish(version="0.9.0")
