@@ -71,6 +71,14 @@ def test_a_shell_that_leaves_its_bashrc_early_is_protected(trial, returning):
     assert file.read_text() == before
 
 
+def test_a_here_document_is_left_as_it_is(trial):
+    returning = '[ -z "$PS1" ] && return\n'
+    (trial.user / ".bashrc").write_text(f"cat <<'END'\n{returning}END\n{returning}")
+    trial.keel("setup", "--yes")
+    output = trial.plain("bash", "-c", ". ~/.bashrc; echo $KEEL_PROXY").stdout
+    assert output.startswith(returning) and trial.agent in output
+
+
 def test_links_and_later_lines_are_kept(trial):
     (real := trial.project / "bashrc").write_text("a=1")
     (trial.user / ".bashrc").symlink_to(real)

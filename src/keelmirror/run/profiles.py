@@ -34,6 +34,7 @@ _RETURNS = re.compile(
     r"|[^#\s].*(\$-|\$\{?PS1).*(&&|\|\|)\s*return\b)",
     re.M,
 )
+_HERE_DOCUMENT = re.compile(r"""^[^#\n]*(?<!<)<<-?[ \\'"]*(\w+).*\n((?:.*\n)*?)\t*\1$""", re.M)
 _EARLY = "  # keel setup, for a shell that returns below\n"
 
 
@@ -118,6 +119,9 @@ def edit(path: Path, command: str | None) -> Edit:
     if command is None:
         return Edit(path, old, None if created and not rest else rest)
     line = f"case $- in *i*) ;; *) {command.replace(chr(10), '; ')} ;; esac{_EARLY}"
-    rest = _RETURNS.sub(lambda found: line + found[0], rest)  # the first may be a function's
+    data = [range(*it.span(2)) for it in _HERE_DOCUMENT.finditer(rest)]
+    for found in reversed(list(_RETURNS.finditer(rest))):  # the first may be a function's
+        if not any(found.start() in it for it in data):
+            rest = rest[: found.start()] + line + rest[found.start() :]
     # At the end, so that the shims come before whatever the file puts on PATH.
     return Edit(path, old, f"{rest}\n{_BEGIN}{_CREATED if created else ''}\n{command}\n{_END}\n")

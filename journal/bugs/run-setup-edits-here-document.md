@@ -1,0 +1,7 @@
+# run-setup-edits-here-document
+- **Found by:** an independent tester of the fixes to `keel run` and `keel setup`
+- **How it showed:** `keel setup` put its line inside a here-document of a .bashrc, and so into the file that this wrote.
+- **Cause:** The line goes before whatever looks like an early return. Since [run-setup-misses-return-after-function](run-setup-misses-return-after-function.md), that is no longer only the first.
+- **Fix:** Here-documents are passed over.
+- **Test:** tests/installers/test_setup.py::test_a_here_document_is_left_as_it_is
+- **Cost:** None known. A quoted text of several lines is still taken for code.
