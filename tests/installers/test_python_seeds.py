@@ -92,3 +92,8 @@ def test_an_environment_is_made_where_nothing_is_stopped_and_without_fresh_metad
             trial.go_stale()
             trial.plain("sh", "-ec", f"{SETUP}; {VIRTUALENV} env")
             assert installed(trial)
+
+
+def test_a_projects_own_module_named_venv_is_left_alone(trial):
+    (trial.project / "venv.py").write_text("class Session:\n    def run(self): print('ran')\n")
+    assert trial.run(PYTHON, "-c", "import venv; venv.Session().run()").stdout == "ran\n"

@@ -27,7 +27,7 @@ _REVOKED = 3
 def judge_seeds(module: Any) -> None:
     if hasattr(module, "EnvBuilder"):
         _judge_after(module.EnvBuilder, "create", _of_venv)
-    elif hasattr(module, "Session"):
+    elif module.__name__ == "virtualenv.run.session":  # a project's own `venv` may have one too
         _judge_after(module.Session, "run", lambda session: [session.creator.dest])
     elif hasattr(module, "bootstrap"):
         _judge_after(module, "_bootstrap", _of_ensurepip)
