@@ -5,4 +5,4 @@
 - **Cause:** [The watcher](../watching-descendants.md) and the agent each took an interpreter's first argument without a dash for its script.
 - **Fix:** One function serves both. It passes over an option's value, and reads a module that is joined to `-m`.
 - **Test:** tests/installers/test_lost_variables.py::test_an_interpreters_own_options_do_not_hide_the_installer, which was not run without the fix. Such commands were, by hand.
-- **Cost:** Node has many options. Only `-r`, `--require`, `--import`, `--loader` and `--conditions` are known to take the next word, so another that is written without `=` still hides the script.
+- **Cost:** Node's options that take the next word must be listed. At first only five were.

@@ -156,7 +156,16 @@ def test_a_pip_with_neither_hook_nor_leased_list_is_refused_before_it_installs(t
     assert "ended -9" in result.stdout and REASON in result.stderr and not target.exists()
 
 
-@pytest.mark.parametrize("start", ["-Impip", "-X utf8 -IW ignore -m pip", "-r fs"])
+@pytest.mark.parametrize(
+    "start",
+    [
+        "-Impip",
+        "-X utf8 -IW ignore -m pip",
+        "-m pip.__main__",
+        "-r fs",
+        "-C dev --dns-result-order ipv4first",
+    ],
+)
 def test_an_interpreters_own_options_do_not_hide_the_installer(trial, start):
     target = trial.folder / "layer"
     if "pip" in start:

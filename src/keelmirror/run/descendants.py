@@ -29,7 +29,18 @@ _INTERPRETERS = ("node", "nodejs", "python", "pypy")
 # These take no notice when a child stops. Others, such as su and sudo, would then stop themselves.
 _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
 # Options of those interpreters whose value is the next word, and Python's that have none.
-_VALUED = ("-r", "--require", "--import", "--loader", "--conditions", "--check-hash-based-pycs")
+_VALUED_OPTIONS = """-C -r --allow-fs-read --allow-fs-write --check-hash-based-pycs --conditions
+    --cpu-prof-dir --cpu-prof-interval --cpu-prof-name --diagnostic-dir --disable-proto
+    --disable-warning --dns-result-order --env-file --env-file-if-exists --experimental-config-file
+    --experimental-loader --heap-prof-dir --heap-prof-interval --heap-prof-name
+    --heapsnapshot-near-heap-limit --heapsnapshot-signal --icu-data-dir --import --inspect-port
+    --inspect-publish-uid --loader --localstorage-file --max-http-header-size
+    --max-old-space-size-percentage --network-family-autoselection-attempt-timeout --openssl-config
+    --redirect-warnings --report-dir --report-directory --report-filename --report-signal --require
+    --secure-heap --secure-heap-min --title --tls-cipher-list --tls-keylog --trace-event-categories
+    --trace-event-file-pattern --trace-require-module --unhandled-rejections --use-largepages
+    --v8-pool-size --watch-kill-signal --watch-path"""
+_VALUED = _VALUED_OPTIONS.split()
 _PYTHONS_FLAGS = "bBdEiIOPqRsSuvx"
 
 
@@ -182,7 +193,7 @@ class DescendantWatcher:
 def after_options(words: list[str]) -> list[str]:
     """Of an interpreter's arguments, its script or module and those that follow."""
     rest = iter(words)
-    for word in rest:
+    for word in (it.removesuffix(".__main__") for it in rest):
         if not word.startswith("-"):
             return [word, *rest]
         last = word[1:].lstrip(_PYTHONS_FLAGS)  # they can be joined, as in `-Impip`
