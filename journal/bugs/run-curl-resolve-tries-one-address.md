@@ -6,3 +6,4 @@
 - **Fix:** It tries each in turn.
 - **Test:** tests/installers/test_passing_on.py::test_curls_own_answer_for_a_name_is_followed
 - **Cost:** An address that does not answer at all is given the kernel's whole timeout before the next.
+- **Attempt to break it:** Ran lists with an IPv6 address first, with the open address first or last, and with none open. Each ended as without keel, except that the last gives 56 for 7, as for any closed port. Its test fails without the fix.

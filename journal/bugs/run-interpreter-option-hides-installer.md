@@ -6,3 +6,4 @@
 - **Fix:** One function serves both. It passes over an option's value, and reads a module that is joined to `-m`.
 - **Test:** tests/installers/test_lost_variables.py::test_an_interpreters_own_options_do_not_hide_the_installer, which was not run without the fix. Such commands were, by hand.
 - **Cost:** Node's options that take the next word must be listed. At first only five were.
+- **Attempt to break it:** Ran ten more spellings below `env -i`. Joined flags, values after `=` and `--` held. Four installed: [run-node-option-hides-installer](run-node-option-hides-installer.md). Without the fix the test's installer is never noticed, and waits until it is ended.
