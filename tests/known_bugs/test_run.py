@@ -145,6 +145,18 @@ def test_a_uv_behind_a_wrapper_that_makes_it_quiet_installs(trial):
 
 
 @pytest.mark.known_bug("run-uv-sync-refused-for-unused-link")
+def test_uv_pip_compile_passes_over_a_stopped_file_in_a_folder_of_links(trial):
+    Python(trial, "uv").bad_wheel()
+    wheel(trial.dist, "good")
+    (trial.project / "needs.in").write_text("good\n")
+    command = "uv", "pip", "compile", "needs.in", "--no-index", "-f", trial.dist
+    trial.run(*command)
+    trial.revoke()
+    result = trial.run(*command, code=None)
+    expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("run-uv-sync-refused-for-unused-link")
 def test_uv_sync_passes_over_a_stopped_file_in_a_folder_of_links(trial):
     """It is refused for a revoked wheel that the project does not need."""
     py = Python(trial, "uv")
