@@ -29,5 +29,8 @@ lists the snapshot as still stopped.
 ## The team's own snapshots
 
 A first version added the snapshot's name to every review. With `--revoke`, under an advisory on a public namesake, that would have revoked
-the team's snapshot for good. Now only `--release` adds it, a review no longer shows such an advisory for that snapshot, and the leader refuses
+the team's snapshot for good. Now a review no longer shows such an advisory for that snapshot, and the leader refuses
 a review's revocation of a snapshot whose builds are published here.
+
+For a while only `--release` added the name. Then `--revoke` of a team's snapshot that an advisory listed exited 0, and said that advisories held
+no named version there. An independent tester found that the test of the refusal had been dropped with that change, and restored both.

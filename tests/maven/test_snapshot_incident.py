@@ -196,7 +196,8 @@ def test_a_review_never_revokes_a_snapshot_that_is_published_here(
     assert "Nothing to revoke" in site.keel("review", "--revoke", snapshot, "--yes").stdout
     advise(site, name, tmp_path)
     site.becomes(jar, 403)
-    result = site.keel("review", "--revoke", project, "--yes", code=None)
-    assert result.returncode and "is published here" in result.output
+    for target in snapshot, project:
+        result = site.keel("review", "--revoke", target, "--yes", code=None)
+        assert result.returncode and "is published here" in result.output
     site.keel("review", "--release", snapshot, "--yes")
     site.becomes(jar, 200)

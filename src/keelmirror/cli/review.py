@@ -61,7 +61,7 @@ def review(
     config, *_, doubt = current_config("write", timeout)
     if revoke or release:
         # An advisory may hold a snapshot's own name, whatever stands for that in people's stops.
-        targets = list(dict.fromkeys([*with_builds(targets, timeout), *targets * release]))
+        targets = list(dict.fromkeys([*with_builds(targets, timeout), *targets]))
     stops = _read(config, targets, timeout, deciding=revoke or release)
     if not (revoke or release):
         stopped = [str(it) for it in targets if stops.findings[it]]
