@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from keelmirror.client.writer import Writer
-from keelmirror.errors import Rejected, UnknownFate
+from keelmirror.config import load_client_config
+from keelmirror.errors import Forbidden, Rejected, UnknownFate
+from keelmirror.wire import frames
 from keelmirror.wire.messages import FETCH
-from keelmirror.wire.writes import Stop
+from keelmirror.wire.writes import OUTCOME, Stop
 from tests.support import packages
 from tests.support.authority import publish, upload
 from tests.support.liar import lying_mirror
@@ -58,3 +60,37 @@ def test_a_publish_that_lost_its_answer_is_not_called_rejected(cluster):
     assert publish(cluster, files[1:]).changed == 0
     with pytest.raises(Rejected, match="were revoked"):
         publish(cluster, files)
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_withdrawn_token_refuses_only_a_write_that_cannot_have_been_saved(
+    cluster, tmp_path, monkeypatch, is_saved
+):
+    def withdraw():
+        cluster.keel("token", "withdraw", "team", "--yes", "--dir", cluster.folder)
+
+    async def losing(*given):
+        async for arrived in read_frames(*given):
+            if any(kind == OUTCOME for kind, _ in arrived):
+                await asyncio.to_thread(withdraw)
+                raise ConnectionResetError
+            yield arrived
+
+    async def send():
+        async with Writer(load_client_config(), 120) as writer:
+            await writer.write([stop], preview=True)
+            if is_saved:
+                monkeypatch.setattr(frames, "read_frames", losing)
+            else:
+                await asyncio.to_thread(withdraw)
+            await writer.write([stop])
+
+    issued, read_frames = tmp_path / "team.toml", frames.read_frames
+    options = "--scope", "revoke", "--out", issued, "--dir", cluster.folder
+    cluster.keel("token", "issue", "team", *options)
+    monkeypatch.setenv("KEEL_CONFIG", str(issued))
+    cluster.publish(path := packages.wheel(tmp_path, "lib", "1.0"))
+    stop = Stop("revoke", "pkg:pypi/lib@1.0", "for a test")
+    with pytest.raises(UnknownFate if is_saved else Forbidden, match="token"):
+        asyncio.run(send())
+    cluster.keel("check", path, code=3 if is_saved else 0)

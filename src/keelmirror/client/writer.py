@@ -75,6 +75,7 @@ class _Attempts(Watchdog):
         self._id, self._numbers = os.urandom(16), count(1)
         self.leader: Leader | None = None  # that is being tried
         self._sent_at: int | None = None
+        self.unrefused = 0  # requests that may have saved it
 
     def body(self, write: Write, version: int) -> Content:
         """A long one counts as progress, and its ticket runs from its end."""
@@ -326,10 +327,18 @@ class Writer:
             refuse_misread(op for write in burst for op in write.ops)
         body = watchdog.body(replace(first, format=FORMAT, others=others), self._version)
         outcomes: list[Outcome] = []
-        async with self._caller.open(url, writes.WRITE, body, patience=None) as response:
-            async for arrived in frames.read_frames(response.content, self.timeout, _ANSWER_FRAMES):
-                outcomes += [decode(it, Outcome) for kind, it in arrived if kind == writes.OUTCOME]
-                watchdog.feed()
+        watchdog.unrefused += not first.preview
+        try:
+            async with self._caller.open(url, writes.WRITE, body, patience=None) as response:
+                answer = frames.read_frames(response.content, self.timeout, _ANSWER_FRAMES)
+                async for parts in answer:
+                    outcomes += [
+                        decode(it, Outcome) for kind, it in parts if kind == writes.OUTCOME
+                    ]
+                    watchdog.feed()
+        except HttpError as error:
+            watchdog.unrefused -= not first.preview and error.status in FINAL
+            raise
         if not outcomes:
             raise BadAnswer("an answer has no outcome")
         self._version = outcomes[0].version
@@ -362,6 +371,10 @@ class Writer:
                     finally:
                         watchdog.restart()
                         await cancel([attempt, rival])
+        except Forbidden as error:
+            if watchdog.unrefused:  # the token may have ended after it was saved
+                raise _unknown(f"an attempt got no answer, and then {error}") from None
+            raise
         except TimeoutError:
             raise UnknownFate(
                 f"the write may or may not have been saved: no progress for {self.timeout:g} s"

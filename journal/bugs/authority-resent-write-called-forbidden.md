@@ -1,0 +1,8 @@
+# authority-resent-write-called-forbidden
+
+- **Found by:** an independent tester of the fix to [authority-resent-publish-called-rejected](authority-resent-publish-called-rejected.md)
+- **How it showed:** A relay lost the answer to a saved `keel publish`, and its token was then withdrawn. The command failed as `rejected`, while its files could be fetched.
+- **Cause:** A refusal of the token was taken for the fate of all attempts, for any kind of write.
+- **Fix:** The writer counts the requests of a write that were sent and not refused. If there is one, a refusal of the token is reported as `unknown`, with its reason.
+- **Test:** `tests/stops/test_overtaken_commands.py::test_a_withdrawn_token_refuses_only_a_write_that_cannot_have_been_saved`
+- **Cost:** A write whose earlier attempt never reached a leader is also called `unknown` in that case.
