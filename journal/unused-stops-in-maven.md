@@ -81,7 +81,7 @@ A lead proved true: a 401 for such an absent jar gave its POM a 503. It now coun
 - Open: maven-cleaned-repository-keeps-installs. Removing one group from a named folder changes nothing that keel can see, since the installs are not
   in that folder; only keeping them there would mend it. For the first folder in settings, two ways were weighed and neither built. Erasing the usual repository
   once that folder is emptied would take installs from other builds, even running ones. Giving the folder its own from then on would refuse the script that writes
-  its settings and then runs `./mvnw`.
+  its settings and then runs `./mvnw`. [Markers in the user's folder](cleaning-maven-repositories.md) were built and withdrawn.
 - Open: Gradle's argument `-Dmaven.repo.local` means the real folder, so it does not find what Maven has installed there.
 - **Gradle's home** is now one for each user's home even while that is empty, and is linked again when Gradle is paused. Linking into the common home would
   have shown one job's secrets to the next.
