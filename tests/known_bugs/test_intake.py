@@ -46,7 +46,8 @@ def test_a_copy_that_0_3_0_admitted_is_stopped_with_the_original(tmp_path_factor
             cluster.upstream.add_npm(name, data=repacked.read_bytes())
         for name in ("original", "earlier"):
             assert answer(cluster.old, f"pkg:npm/{name}@1.0.0").state == "allowed"
-        cluster.upgrade()
+        cluster.old.down()
+        cluster.new.up()
         assert answer(cluster.new, "pkg:npm/later@1.0.0").state == "allowed"
         cluster.new.revoke("pkg:npm/original@1.0.0")
         eventually(lambda: answer(cluster.new, "pkg:npm/later@1.0.0").state == "revoked")
