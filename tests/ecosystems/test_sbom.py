@@ -155,6 +155,7 @@ def test_a_list_is_read_in_an_array_and_as_a_predicates_text(tmp_path, document)
 
 
 def test_sound_files_about_attestations_are_not_unread(tmp_path):
+    note = '{"payloadType": "text/plain", "payload": "%s", "signatures": []}'
     other, listing = (json.dumps(envelope(it), indent=2) for it in ({"Data": "{x"}, BOM))
     for at, (text, expected) in enumerate(
         (
@@ -165,6 +166,8 @@ def test_sound_files_about_attestations_are_not_unread(tmp_path):
             ('{ // of RTP\n"payloadType": 96}', ([], False)),
             ('[tool]\nkey = "purl"\n', ([], False)),
             (f"{other}\n{listing}\n", ([JS], False)),
+            (f"{note % 'aGkh'}\n" * 100 + listing, ([JS], False)),
+            (f"{note % ('aGkh' * 2000)}\n{listing}", ([JS], False)),
             (f"{other}\n{listing[:-9]}", ([], True)),
         )
     ):

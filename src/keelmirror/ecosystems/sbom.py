@@ -27,6 +27,8 @@ from keelmirror.errors import KeelError
 _START = re.compile(
     rb'\A\s*+(\[\s*+)?\{.*"(bomFormat|bom-ref|purl|spdxVersion|SPDXID|spdxId|https://spdx\.org/rdf/[^"]*+'
     rb'|https://(spdx\.dev/Document|cyclonedx\.org/bom)[^"]*+'
+    # An envelope of another type, which a list may follow.
+    rb'|payloadType".*"(signatures|payload"\s*+:\s*+"[\w+/=-]{2000}[^"]*+)'
     # An envelope, by its type or by how JSON, XML or SPDX's tags start in base64.
     rb'|payloadType"\s*+:\s*+"[^"]{0,200}?(?i:in-toto|cyclonedx|spdx)[^"]*+'
     rb'|payload"\s*+:\s*+"(e[wy]|P[D-H]|U1BE)[\w+/=-]{2000}[^"]*+|eyJfdHlwZSI[^"]*+'
