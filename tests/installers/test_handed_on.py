@@ -150,6 +150,14 @@ def test_a_tool_that_the_agent_has_served_leaves_the_cache_as_it_is(trial, insta
     assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
 
 
+def test_a_version_may_look_like_the_start_of_one_in_yarns_file_names(trial):
+    js = javascript(trial, "yarn4")
+    js.publish(js.name, "1.0.0-npm-1", bin=js.name)
+    for _ in range(2):
+        trial.run(*js.execute, f"{js.name}@1.0.0-npm-1")
+    assert not (trial.home / "run/caches/vetted/npm/evicted").exists()
+
+
 @pytest.mark.parametrize("installer", ["npm", "bun", "yarn4"])
 def test_what_ordinary_installs_have_cached_is_not_taken_for_restored(trial, installer):
     js = javascript(trial, installer)

@@ -21,7 +21,7 @@ from keelmirror.errors import KeelError
 
 # Where pnpm, Yarn and Bun keep the real folders that the links at the top lead to.
 _STORES = (".pnpm", ".store", ".bun")
-CACHED = re.compile(r"(.+)-npm-(\d.*)-[0-9a-f]{10}-\w+\.zip")
+CACHED = re.compile(r"(.+)-npm-(\d+\.\d+\.\d.*)-[0-9a-f]{10}-\w+\.zip")
 _VERSION_START = re.compile(r"-\d+\.\d+\.\d")
 
 
