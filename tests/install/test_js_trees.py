@@ -72,11 +72,21 @@ def test_kinds_of_dependencies_can_be_left_out(app, kind):
         ("libc=${WANTED}", {"WANTED": "musl"}),
         ('"omit" = "dev"', {}),
         ("[todo] look again\n  [indented]\nomit=dev\n[section]\ninclude=dev", {}),
+        ("\ufeff[no-section]\nomit=dev", {}),
+        ("\ufeffomit=dev", {}),
     ],
 )
 def test_npms_settings_count(app, npmrc, env):
     (app.project / ".npmrc").write_text(npmrc)
     assert faults(app, NO_SCRIPTS, env=env) == []
+
+
+def test_a_path_in_npms_settings_may_have_escaped_signs(app):
+    (app.folder / "C#;x\\").write_text("omit=dev")
+    (app.project / ".npmrc").write_text(rf"userconfig={app.folder}/C\#\;x\\; a comment")
+    app.keel("install", NO_SCRIPTS)
+    assert not (app.project / "node_modules/only-dev").exists()
+    assert faults(app, NO_SCRIPTS) == []
 
 
 def test_a_description_may_end_in_half_an_emoji(app):

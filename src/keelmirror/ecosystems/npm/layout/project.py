@@ -30,7 +30,7 @@ _SWITCHES = (
     *("auto-install-peers", "trust-lockfile"),
 )
 _VARIABLE = re.compile(r"\$\{([^${}?]+)\??\}")
-_COMMENT = re.compile(r"(?<!\\)[;#].*")
+_ESCAPE_OR_COMMENT = re.compile(r"\\([\\;#])|[;#].*")
 _SECTION = re.compile(r"\[[^]]*\]\s*")  # the whole line, which npm does not trim first
 
 
@@ -143,10 +143,11 @@ def read_text(path: Path) -> str:
 
 def read_npmrc(path: Path, env: Mapping[str, str]) -> dict[str, Any]:
     found: dict[str, Any] = {}
-    for line in read_text(path).splitlines() if path.is_file() else ():
+    text = read_bytes(path).decode(errors="replace") if path.is_file() else ""
+    for line in text.splitlines():  # npm keeps a byte order mark, and takes it for a space
         if _SECTION.fullmatch(line):  # a section's keys are no settings
             break
-        key, equals, value = map(_unquoted, line.partition("="))
+        key, equals, value = map(_unquoted, line.lstrip("\ufeff").partition("="))
         if key:
             typed = _typed(_VARIABLE.sub(lambda it: env.get(it[1], ""), value)) if equals else True
             if key.endswith("[]"):
@@ -159,7 +160,7 @@ def _unquoted(text: str) -> str:
     """A key or a value, without its quotes or else its comment."""
     text = text.strip()
     is_quoted = len(text) > 1 and text[0] == text[-1] and text[0] in "'\""
-    return text[1:-1] if is_quoted else _COMMENT.sub("", text).strip()
+    return text[1:-1] if is_quoted else _ESCAPE_OR_COMMENT.sub(r"\1", text).strip()
 
 
 def _typed(value: str) -> Any:
