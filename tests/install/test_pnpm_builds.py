@@ -215,6 +215,21 @@ def test_a_package_in_a_hidden_folder_that_stays_is_judged(site, app):
     app.keel("install", NO_SCRIPTS)
 
 
+def test_so_is_one_in_a_hidden_folder_of_the_projects_own_node_modules(site, app):
+    site.upstream.add_npm(name := f"{app.name}-added")
+    manifest = json.dumps({"name": name, "version": "1.0.0"})
+    folder = app.project / "node_modules/.cache/tool/node_modules" / name
+    with_script(site, app, f"mkdir -p {folder}; echo '{manifest}' > {folder}/package.json")
+    app.plain("pnpm", "install", "--frozen-lockfile")
+    app.keel("fetch", f"pkg:npm/{name}@1.0.0", "--to", app.dist)
+    app.keel("install", NO_SCRIPTS)
+    site.cluster.revoke(f"pkg:npm/{name}@1.0.0")
+    for options in ([NO_SCRIPTS], []):
+        assert name in app.keel("install", *options, code=3).stderr and folder.exists()
+    shutil.rmtree(folder)
+    app.keel("install", NO_SCRIPTS)
+
+
 @both_pnpms
 def test_what_a_git_package_has_prepared_stays(app):
     (repository := app.folder / "git").mkdir()

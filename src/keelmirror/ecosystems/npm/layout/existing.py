@@ -83,7 +83,10 @@ class ExistingTree:
         return [it for it in found if it not in self.to_generate_again]
 
     def hidden_that_stay(self) -> Iterator[str]:
-        """In all folders that are open to tools, as absolute paths."""
+        """In the project's own node_modules and in those that are open to tools. Absolute paths."""
+        for folder in self._modules:
+            found = hidden_in(f"{self._base}/{folder}")
+            yield from (it for it in found if os.path.basename(it) not in (".pnpm", STAGING))
         for folder in self._open:
             yield from self._generated(folder.removesuffix("/node_modules"))
 

@@ -315,9 +315,10 @@ class PnpmLayout(Layout):
         output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
         self._existing.to_generate_again = output.own
         for hidden in self._existing.hidden_that_stay():
-            way_out = f"delete {hidden}, and install again"
-            found = packages_below(Path(hidden))
-            self._inside_builds += (Holding(it, read_package(it), way_out) for it in found)
+            self._inside_builds += (
+                Holding(it, read_package(it), f"delete {it}, and install again")
+                for it in packages_below(Path(hidden))
+            )
         if self._build_for_pnpm:  # only now, so that every build has been examined
             raise self._hand_over_for_build(self._build_for_pnpm)
         plan, files = self._plan, dict[str, bytes]()
