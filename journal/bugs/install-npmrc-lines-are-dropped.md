@@ -6,4 +6,4 @@
 - **Fix:** keys are read as values are, and a section is a whole line in brackets, as in npm's `ini`. `keel check` uses the same reader.
 - **Test:** `tests/install/test_js_trees.py::test_npms_settings_count`.
 - **Cost:** none known.
-- **Attempt to break it:** An independent tester compared the reader with npm's `ini` on 27 odd lines. They differ only for an escaped `\;` in a value, and for a section right after a byte order mark. Both are left.
+- **Attempt to break it:** An independent tester compared the reader with npm's `ini` on 27 odd lines. They differ only for an escaped `\;` in a value, and for a section right after a byte order mark. Both are fixed since: install-npmrc-escapes-and-mark-are-misread.

@@ -5,3 +5,4 @@
 - **Fix:** A missing `.crates.toml` means that nothing is installed, unless it is named on the command line. Other such links still count as unread.
 - **Test:** tests/installers/test_check.py::test_a_home_in_which_keel_has_run_is_clean
 - **Cost:** none known
+- **Attempt to break it:** Held. An independent tester checked a home after npm, pnpm, Bun, both Yarns and uv had run under keel, with the agent running and stopped: each was clean. A garbled `.crates.toml` behind the link still made the check incomplete. Its test fails with the source change reverted, and passed three times on busy cores.

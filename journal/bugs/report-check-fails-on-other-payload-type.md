@@ -6,3 +6,4 @@
 - **Fix:** Its value must name one of the types that keel reads.
 - **Test:** `tests/ecosystems/test_sbom.py::test_sound_files_about_attestations_are_not_unread`
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester checked 13 files before and after: keys in either order, escapes, capitals, an array, a cut, and logs. One got worse, and is repaired: report-check-passes-list-after-other-envelope. Its test fails with the source change reverted, and passed three times on busy cores.

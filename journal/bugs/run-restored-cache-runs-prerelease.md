@@ -6,3 +6,4 @@
 - **Fix:** Such a folder counts as a download ([design](../what-is-handed-on.md#a-restored-cache)).
 - **Test:** `tests/installers/test_handed_on.py::test_nor_does_the_namesake_of_a_prerelease`
 - **Cost:** None known.
+- **Attempt to break it:** Held. An independent tester restored namesakes of 5 more versions, with build parts, several dashes and a numeric prerelease: bunx ran none. 9 valid versions of that kind, local and git prereleases, and 6 bunx at once erased nothing. Its test fails with the source change reverted, and passed three times on busy cores.
