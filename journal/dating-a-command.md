@@ -89,12 +89,15 @@ A date is saved with its decision, so it is that of the plan. An independent tes
 that was not saved. It dates the last one that it applied as the leader by the start of its term.
 
 **authority-next-leader-dates-late-hold-early stays open.** The correction dies with that leader. It takes a slow commit, a command that starts during it, and the
-loss of the leader before that command gets through. We worked through two more designs, and built neither:
+loss of the leader before that command gets through. We worked through two more designs:
 
 | Option | Against |
 |---|---|
 | Save the corrected date in the next entry | The leader can be lost before that one too. Each slow write would make a second version |
 | Let each follower date an entry when it applies it | One that lags dates everything too late. `--all-versions` would then spare versions from before its start, which is the leak of the section above |
+
+The second was then built. The bug's test passed in 2 of 2 runs. But a follower that was paused over a publish, and led later, dated an `--all-versions` that had started 1 s after that publish
+before it: at version 2, where the present code says 3. A pause is a far more ordinary fault than the one that it mends, so it was taken out.
 
 ## Older leaders
 

@@ -93,6 +93,15 @@ An answer is good for a second. The check is in the replica's one caller, so it 
 | A third is further behind than the asker | Its list denies nothing |
 | The asker has just applied the move, and its caller has not followed yet | The check reads the catalog itself, before and after asking |
 
+`python -m tests.faults.failover` has five replicas under load, and loses the leader ten times in each run. On a busy machine no install failed, and writes resumed after these seconds:
+
+| Leader | Without the check: median, most | With it |
+|---|---|---|
+| Killed | 1.46, 1.87 | 1.28, 2.99 |
+| Paused | 1.50, 1.64 | 1.69, 4.41; 1.62, 1.94; 1.39, 2.49 |
+
+One write of the run with 4.41 took 9.7 s. We did not find why, and in the next two none took over 2.8 s.
+
 **access-one-of-three-misses-move-shows-its-token stays open.** One of three can still miss a move, if it is cut off between that demand and the move's entry, or returns with an old disk.
 The check above was built for any number, and with three it needs nobody: a test shows the token at the old address. To ask for one more would stop every cluster of three with a replica down,
 and from the inside the two cases are the same, since the old machine still has a key and a token that this replica takes for valid. So no rule about when to show a bearer token can close it.
