@@ -88,7 +88,7 @@ A date is saved with its decision, so it is that of the plan. An independent tes
 4 s later ended it. The leader now corrects its own dates in memory as each entry commits. Entries are made one at a time, so a new leader can inherit at most one
 that was not saved. It dates the last one that it applied as the leader by the start of its term.
 
-**authority-next-leader-dates-late-hold-early stays open.** The correction dies with that leader. It takes a slow commit, a command that starts during it, and the
+The correction dies with that leader (authority-next-leader-dates-late-hold-early). It takes a slow commit, a command that starts during it, and the
 loss of the leader before that command gets through. We worked through two more designs:
 
 | Option | Against |
@@ -98,6 +98,19 @@ loss of the leader before that command gets through. We worked through two more 
 
 The second was then built. The bug's test passed in 2 of 2 runs. But a follower that was paused over a publish, and led later, dated an `--all-versions` that had started 1 s after that publish
 before it: at version 2, where the present code says 3. A pause is a far more ordinary fault than the one that it mends, so it was taken out.
+
+Both attempts had looked for one date. But the safe error differs: a hold or a release should give way to what may have come later, and a revocation should spare nothing that
+came earlier. So the leader now gives two ages. `--all-versions` keeps the estimate. Holds and releases take the least age: since this replica applied the version, which is never
+before its commit, or else the estimate less the allowance for another leader's clock. A follower that lagged then costs a waiting release a second run, and frees nothing.
+
+**authority-restart-dates-late-hold-early stays open.** A replica that has restarted no longer knows when it applied a version. Taking its start instead would fail every release that
+waits through a restart, however old the hold. And a slow publish still has only its plan's date for `--all-versions` under a later leader.
+
+## A clock that is put back
+
+Dates from a fast clock lie in the future once it is corrected, and each new leader took them for the start of its term. So for an hour, every `--all-versions` that waited through an
+election spared those versions. A leader that finds the last date ahead of its clock now saves a new one, and no date counts as later than the next. If the clock is corrected while all
+replicas are down, a command that waits for their start still leaves those versions out, and lists them.
 
 ## Older leaders
 

@@ -3,15 +3,14 @@
 import pytest
 
 from tests.stops.test_late_commits import release_beside_a_late_hold
-from tests.support.authority import leader
 from tests.support.known_bugs import expect_fixed
 
 
-@pytest.mark.known_bug("authority-next-leader-dates-late-hold-early")
-def test_a_late_hold_outlasts_a_release_also_if_its_leader_is_lost(make_cluster):
-    """The next leader knows only when the hold was planned, so the release ends it."""
+@pytest.mark.known_bug("authority-restart-dates-late-hold-early")
+def test_a_late_hold_outlasts_a_release_also_if_all_replicas_restart(make_cluster):
+    """A restarted replica knows only when the hold was planned, so the release ends it."""
     cluster = make_cluster(authorities=3, mirrors=1)
     outcome = release_beside_a_late_hold(
-        cluster, election=True, then=lambda: cluster.kill(leader(cluster))
+        cluster, election=True, then=lambda: cluster.restart(*cluster.names("authority"))
     )
     expect_fixed(outcome.blocked == [0], outcome)

@@ -15,9 +15,9 @@ from keelmirror.client.writer import Writer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import Stop
-from tests.support.authority import leader, others, publish, upload, write
+from tests.support.authority import leader, others, publish, status, upload, write
 from tests.support.cluster import eventually
-from tests.support.faults import valve_to
+from tests.support.faults import HOUR, WrongClock, valve_to
 from tests.support.plans import NOW, ROOT, Offline, add, hold, release
 
 PROJECT = "pkg:pypi/lib"
@@ -60,12 +60,54 @@ def test_a_new_leader_knows_which_decisions_came_after_a_start(make_cluster):
 
     cluster = make_cluster(authorities=3, mirrors=1)
     publish(cluster, [upload("lib")])
-    first, started = write(cluster, hold(PROJECT)).version, now() + 1
+    first, replicas = write(cluster, hold(PROJECT)).version, cluster.names("authority")
+    eventually(lambda: all(status(cluster, it)["version"] >= first for it in replicas))
+    started = now() + 1
     eventually(lambda: now() > started + 1)
     second = write(cluster, Stop("hold", PROJECT, "malware")).version
     cluster.kill(old := leader(cluster))
     leader(cluster, others(cluster, old))
     assert first <= asyncio.run(version_at(started)) < second <= asyncio.run(version_at(now()))
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_clock_that_was_put_back_spares_no_version_after_an_election(make_cluster, replicas):
+    async def revoking(started):
+        async with Writer(cluster.admin_config, 120) as writer:
+            ops = [Stop("revoke", PROJECT, "worm", all_versions=True)]
+            return await writer.write(await writer.dated(ops, started))
+
+    cluster = make_cluster(authorities=replicas, mirrors=1)
+    clocks = [WrongClock(cluster, name, HOUR) for name in cluster.names("authority")]
+    cluster.restart(*cluster.names("authority"))
+    for version in ("1.0", "1.1"):
+        publish(cluster, [upload("lib", version)])
+    for clock in clocks:
+        clock.set(0)
+    write(cluster)
+    started = now() + 1
+    eventually(lambda: now() > started)
+    cluster.restart(leader(cluster))
+    outcome = asyncio.run(revoking(started))
+    assert sorted(it.version for it in outcome.hits) == ["1.0", "1.1"] and not outcome.spared
+
+
+@pytest.mark.parametrize("applied", [True, False])
+def test_a_slow_leaders_date_never_makes_a_decision_older(tmp_path, monkeypatch, applied):
+    def at(second, slow=0.0):
+        monkeypatch.setattr(dating.time, "monotonic", lambda: second)
+        monkeypatch.setattr(dating.time, "time", lambda: second - slow)
+
+    offline = Offline(tmp_path)
+    at(100, slow=1.5)
+    dating.DecisionDates().note(plan := DeltaPlan(offline.catalog.view(), ROOT, NOW))
+    offline.put(plan.changes)
+    at(105)
+    dates = dating.DecisionDates(0, {plan.version: 100.25} if applied else {}, allowance=2)
+    at(110)
+    ages = dates.ages(DeltaPlan(offline.catalog.view(), ROOT, NOW))
+    assert ages == [(plan.version, 11.5)]
+    assert dates.least_ages(ages) == [(plan.version, 9.75 if applied else 9.5)]
 
 
 def test_a_leader_without_a_majority_dates_nothing(make_cluster):

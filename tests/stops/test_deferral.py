@@ -24,6 +24,7 @@ from keelmirror.authority.writing import Writing
 from keelmirror.catalog.buckets import split_pending
 from keelmirror.catalog.store import Catalog
 from keelmirror.client.client import Client
+from keelmirror.client.writer import Writer
 from keelmirror.consensus.messages import START
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
@@ -303,6 +304,20 @@ def test_the_command_returns_once_every_path_refuses(make_cluster, tmp_path):
         assert [it for _, it in files_in(catalog.view()) if not it.state] == [
             catalog.view().at(Target.of(spared).prefix)[0]
         ]
+
+
+def test_a_repeated_revocation_names_no_version_that_lacks_its_pending_entry(make_cluster):
+    async def twice():
+        async with Writer(cluster.admin_config, 300) as writer:
+            ops = [revoke(str(Target.of(it).release)) for it in entries]
+            return await writer.write(ops), await asyncio.gather(
+                *(writer.write([it]) for it in ops[::500])
+            )
+
+    cluster = make_cluster(mirrors=1)
+    entries = many_files(cluster)
+    first, repeated = asyncio.run(twice())
+    assert min(it.version for it in repeated) >= first.version
 
 
 @pytest.mark.parametrize("writer_too", [False, True])

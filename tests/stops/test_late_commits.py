@@ -52,3 +52,11 @@ def test_a_release_ends_no_hold_that_only_the_leader_had_at_its_start(make_clust
     cluster = make_cluster(authorities=3, mirrors=1)
     assert release_beside_a_late_hold(cluster, election=election).blocked == [0]
     assert not write(cluster, release(PROJECT)).blocked
+
+
+def test_a_late_hold_outlasts_a_release_also_if_its_leader_is_lost(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    outcome = release_beside_a_late_hold(
+        cluster, election=True, then=lambda: cluster.kill(leader(cluster))
+    )
+    assert outcome.blocked == [0]

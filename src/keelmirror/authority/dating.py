@@ -3,8 +3,10 @@ the leader can tell which of them came after its start.
 """
 
 import asyncio
+import math
 import time
 from collections import deque
+from collections.abc import Mapping
 
 from keelmirror.authority.overlay import Overlay
 from keelmirror.catalog.view import View
@@ -23,8 +25,15 @@ RECALLED_BYTES = 32 << 20  # of earlier terms' deltas are read for their exact d
 class DecisionDates:
     """For one term. Wall clocks date only what earlier leaders have saved."""
 
-    def __init__(self, inherited: int = 0) -> None:
-        """`inherited` is a version that an earlier term has planned, and this one has saved."""
+    def __init__(
+        self, inherited: int = 0, applied: Mapping[int, float] = {}, allowance: float = 0
+    ) -> None:
+        """`inherited` is a version that an earlier term has planned, and this one has saved.
+
+        `applied` says when this replica has applied the latest versions of earlier terms.
+        `allowance` is the seconds by which another leader's clock may differ.
+        """
+        self._applied, self._allowance = dict(applied), allowance
         self._term_began = time.monotonic()
         self._own = {inherited: self._term_began}  # by version
         self._recent: deque[tuple[int, float]] = deque(maxlen=RECENT)
@@ -36,13 +45,14 @@ class DecisionDates:
             if self._has_recalled or time.monotonic() - self._term_began > RECENT_SECONDS:
                 return
             first = self._recent[0][0] if self._recent else view.version + 1
-            found, budget = [], RECALLED_BYTES
+            found, budget, next_date = [], RECALLED_BYTES, math.inf
             for version in range(min(first - 1, view.version), 0, -1):
                 if budget <= 0 or not (delta := view.delta(version)):
                     break
                 budget -= len(delta)
                 if date := _date_in(delta, version):
-                    found.append((version, self._date_of(version, date)))
+                    next_date = min(next_date, date)  # a clock may have been put back
+                    found.append((version, self._date_of(version, next_date)))
                     if len(found) >= RECENT or found[-1][1] < time.monotonic() - RECENT_SECONDS:
                         break
                 if pace.due():
@@ -54,9 +64,17 @@ class DecisionDates:
         earlier = min(self._term_began, time.monotonic() - (time.time() - wall))
         return self._own.get(version, earlier)
 
+    def are_ahead(self, plan: Overlay) -> bool:
+        """Whether a clock has been put back since the last date. The next one corrects them."""
+        return any(date > time.time() + self._allowance for _, date in _saved(plan)[-1:])
+
     def note(self, plan: Overlay) -> None:
         """Date the version that a plan makes."""
-        dates = [*_saved(plan), (plan.version, time.time())]
+        wall = time.time()
+        dates = [
+            *((version, min(date, wall)) for version, date in _saved(plan)),
+            (plan.version, wall),
+        ]
         self._own[plan.version] = now = time.monotonic()
         self._recent.append((plan.version, now))
         while self._recent[0][1] < now - RECENT_SECONDS:
@@ -84,6 +102,20 @@ class DecisionDates:
             first, date = self._recent[0]
             dates = [(version, min(it, date)) for version, it in dates if version < first]
         return [(version, now - date) for version, date in (*dates, *self._recent)]
+
+    def least_ages(self, ages: list[tuple[int, float]]) -> list[tuple[int, float]]:
+        """The same versions, each as young as it can be. An earlier leader's date is that of the
+        plan and not of the commit, and its clock may have been slow.
+        """
+        now, least = time.monotonic(), []
+        for version, age in ages:
+            at_least = min(age, now - self._term_began)
+            if version in self._applied:
+                age = min(age, now - self._applied[version])
+            else:
+                age = max(age - self._allowance, at_least)
+            least.append((version, age))
+        return least
 
 
 def _error_of_joining(dates: list[tuple[int, float]], at: int) -> float:

@@ -2,6 +2,8 @@
 
 import logging
 import os
+import time
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -9,6 +11,7 @@ from functools import partial
 import lmdb
 
 from keelmirror.authority.alarm import repaired_at
+from keelmirror.authority.dating import RECENT
 from keelmirror.authority.payload import Payload, position_of
 from keelmirror.authority.signer import Signer
 from keelmirror.catalog.comparing import count_lacking
@@ -69,6 +72,7 @@ class Machine:
         # A term that this replica has led, and the last version of earlier terms that it applied
         # as the leader. Entries are made one at a time, so any before that one were saved already.
         self._inherited = 0, 0
+        self.applied_at: OrderedDict[int, float] = OrderedDict()  # the latest versions' times
 
     def inherited(self, term: int) -> int:
         """A version that may have been saved only as this term began, or 0."""
@@ -97,6 +101,10 @@ class Machine:
             while not catalog_writer.tuf_file("root", keys):  # a catalog that is being rebuilt
                 keys -= 1
         self.applied = entry.index
+        if payload.delta:
+            self.applied_at[record.version] = time.monotonic()
+            if len(self.applied_at) > RECENT:
+                self.applied_at.popitem(last=False)
         status = self._status()
         if payload.delta and status.role is Role.LEADER and entry.position.term < status.term:
             self._inherited = status.term, record.version

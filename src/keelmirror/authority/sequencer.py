@@ -80,7 +80,7 @@ class Sequencer:
         log: ReplicatedLog,
         term: int,
         all_upgraded: Callable[[], bool] = lambda: False,
-        inherited: int = 0,
+        dates: DecisionDates | None = None,
     ) -> None:
         self._all_upgraded = all_upgraded
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
@@ -89,7 +89,7 @@ class Sequencer:
         self._arrived = asyncio.Event()
         self._over = self._urgent_alone = self._migrated = False
         self._upkeep = WriteJob()
-        self.dates = DecisionDates(inherited)
+        self.dates = dates or DecisionDates()
         self._store_after = 0.0
         self._attempts: OrderedDict[bytes, int] = OrderedDict()  # the latest of each recent write
         self._later: dict[tuple[str, str], bytes] = {}  # settings, by group and name
@@ -247,6 +247,7 @@ class Sequencer:
                 included.append((job, queue, done))
         for log in logs.values():
             log.save()
+        plan.decides |= bool(queues) and self.dates.are_ahead(plan)
         if plan.decides:
             self.dates.note(plan)
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)

@@ -168,7 +168,8 @@ class Writing:
             outcome = await self._unchanged(tally)
             dates = self._sequencer.dates
             await dates.recall(self._sequencer.signed_catalog.view(), self._pace)
-            return replace(outcome, decided=dates.ages(self._sequencer.plan()))
+            ages = dates.ages(self._sequencer.plan())
+            return replace(outcome, decided=ages, least_ages=dates.least_ages(ages))
         if write.preview:
             return await self._unchanged(tally, await self._lacking(adds))
         if len(steps) == len(self._places) > writes.ENTRY_FILES:
@@ -456,6 +457,8 @@ class Writing:
         A write that is sent again after a failover gets the version of its first attempt.
         """
         view: View = self._sequencer.signed_catalog.view()
+        if view.has_pending:  # those revocations are under other keys until they are stored
+            return view.version
         version, budget = view.version, LOOK_BACK_BYTES
         while keys and budget > 0 and (delta := view.delta(version)):
             if not keys.isdisjoint(key for key, _ in decode_delta(delta)):

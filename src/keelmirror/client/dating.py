@@ -19,13 +19,17 @@ def is_undated(op: AnyOp) -> bool:
     return type(op) is Stop and (op.action != "revoke" or op.all_versions) and not op.seen
 
 
-async def version_at(started: float, ask: Callable[[], Awaitable[Outcome]]) -> int:
-    """`ask` sends an empty write. Only a leader that a majority still follows can answer one."""
+async def version_at(started: float, ask: Callable[[], Awaitable[Outcome]], yields: bool) -> int:
+    """`ask` sends an empty write. Only a leader that a majority still follows can answer one.
+
+    A hold or a release `yields` to what may have come later. A revocation would spare too much.
+    """
     for _ in range(ATTEMPTS):
         asked = now()
         outcome = await ask()
+        ages = outcome.least_ages if yields else outcome.decided
         given = max(asked, (answered := now()) - PROMPT_SECONDS)
-        if given == asked or all(answered - age < started for _, age in outcome.decided):
+        if given == asked or all(answered - age < started for _, age in ages):
             break
-    later = [version - 1 for version, age in outcome.decided if given - age > started]
+    later = [version - 1 for version, age in ages if given - age > started]
     return max(min([outcome.version, *later]), 1)  # 0 would leave it undated

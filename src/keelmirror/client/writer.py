@@ -151,13 +151,14 @@ class Writer:
         """The ops, such that they undo nothing that was decided after a time of `dating.now`."""
         if not any(map(is_undated, ops)):
             return ops
-        seen = await self.version_at(started)
+        yields = any(isinstance(op, writes.Stop) and op.action != "revoke" for op in ops)
+        seen = await self.version_at(started, yields)
         return [replace(op, seen=seen) if is_undated(op) else op for op in ops]
 
-    async def version_at(self, started: float) -> int:
+    async def version_at(self, started: float, yields: bool = True) -> int:
         empty = Write([], preview=True)
         return await self._on_leader(
-            lambda url, dog: version_at(started, lambda: self._send(url, empty, dog))
+            lambda url, dog: version_at(started, lambda: self._send(url, empty, dog), yields)
         )
 
     async def publish(

@@ -243,6 +243,7 @@ class Outcome(msgspec.Struct, frozen=True):
     spared: list[str] = []  # the first thousand versions that were published after `all_versions`
     # For a write with no ops: the latest versions with decisions, with their ages in seconds.
     decided: list[tuple[int, float]] = []
+    least_ages: list[tuple[int, float]] = []  # the same, where a doubt counts as later
 
 
 class Missing(msgspec.Struct, frozen=True):
