@@ -320,6 +320,10 @@ class Installer(ABC):
         """What a call that installs nothing gets, beyond the baseline."""
         return {}
 
+    def plugins(self, call: Invocation) -> list[Holding]:
+        """The packages that it loads into itself, even for a call that installs nothing."""
+        return []
+
     @abstractmethod
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         """`cache` is this ecosystem's folder, which holds only files that are allowed."""

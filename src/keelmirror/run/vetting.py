@@ -82,6 +82,8 @@ class CommandVetter:
     ) -> Plan:
         """Raises Refused unless it may start."""
         if not installer.installs(call):
+            plugins = await asyncio.to_thread(installer.plugins, call)
+            await self._require_unstopped(service, plugins, time.time())
             plan = Plan(env=installer.aside(call))
         else:
             with ExitStack() as stack:
@@ -139,9 +141,15 @@ class CommandVetter:
             await self._require_clear(service, command.plan)
 
     async def vet_seeded(self, service: Service, folders: list[Path], since: float) -> None:
-        """New environments. Without fresh metadata, they are refused only for a known stop."""
+        """New environments."""
         found = (it for each in TOOLCHAINS.values() for it in each.seeded(folders, since))
-        if not (holdings := [it for it in await asyncio.to_thread(list, found) if it.pins]):
+        await self._require_unstopped(service, await asyncio.to_thread(list, found), since)
+
+    async def _require_unstopped(
+        self, service: Service, found: list[Holding], since: float
+    ) -> None:
+        """Without fresh metadata, they are refused only for a known stop."""
+        if not (holdings := [it for it in found if it.pins]):
             return
         current = self.start(service.client.refresh(current=True))
         if service.client.head is None:

@@ -16,7 +16,12 @@ from keelmirror.ecosystems.npm.document import text_map
 from keelmirror.ecosystems.npm.layout.project import read_npmrc
 from keelmirror.ecosystems.npm.lockfiles import Lock, PinCollector
 from keelmirror.ecosystems.npm.pnpm_lock import NAME_AT
-from keelmirror.ecosystems.npm.project import NpmProject, parse_manifest, settings
+from keelmirror.ecosystems.npm.project import (
+    NpmProject,
+    config_dependencies,
+    parse_manifest,
+    settings,
+)
 from keelmirror.ecosystems.npm.specs import SOURCE_TREE, aliased, local_tarball
 from keelmirror.ecosystems.npm.workspaces import is_linked, workspace_versions
 from keelmirror.ecosystems.pins import (
@@ -137,8 +142,7 @@ def _needs(document: dict[str, Any]) -> list[tuple[str, str]]:
         if isinstance(table, dict):
             for key in ("overrides", "resolutions", "catalog", "catalogs"):
                 specs += _overrides(table.get(key))
-            with_integrity = text_map(table.get("configDependencies")).items()
-            specs += ((name, spec.partition("+")[0]) for name, spec in with_integrity)
+            specs += config_dependencies(table)
             for extension in (table.get("packageExtensions") or {}).values():
                 specs += (it for kind in _NEEDS for it in text_map(extension.get(kind)).items())
     if manager := NAME_AT.fullmatch(str(document.get("packageManager")).partition("+")[0]):

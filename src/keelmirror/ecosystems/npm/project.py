@@ -109,6 +109,17 @@ class NpmProject:
         return list(dict.fromkeys(named))
 
 
+def config_dependencies(table: object) -> list[tuple[str, str]]:
+    """pnpm's plug-ins: each name with its version, or with the address of its tarball."""
+    stated = table.get("configDependencies") if isinstance(table, dict) else None
+    found = []
+    for name, spec in stated.items() if isinstance(stated, dict) else ():
+        fields = text_map(spec) or {"integrity": str(spec)}
+        found.append((str(name), fields.get("integrity", "").partition("+")[0]))
+        found += [(str(name), fields["tarball"])] if "tarball" in fields else []
+    return found
+
+
 def _texts(mapping: dict[str, Any], depth: int = 8) -> Iterator[tuple[str, str]]:
     for key, value in mapping.items():
         if isinstance(value, str):

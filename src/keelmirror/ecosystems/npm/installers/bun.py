@@ -28,8 +28,10 @@ from keelmirror.ecosystems.npm.installers.common import (
     may_leave_out,
     named,
     project_at,
+    tools_with,
+    wanted,
 )
-from keelmirror.ecosystems.npm.installers.npm import already_here
+from keelmirror.ecosystems.npm.installers.npm import already_here, installed_tool
 from keelmirror.ecosystems.npm.project import NpmProject
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.settings_files import configured
@@ -65,9 +67,11 @@ class Bun(JsInstaller):
     def copies(self, cache: Path, files: Sequence[CachedFile]) -> Iterable[Path]:
         yield from named_copies(cache / "bun", "*", files)
         yield from named_copies(cache / "bun", "@*/*", files)
-        # Listings and tarballs from addresses go by hashes, and bunx keeps whole projects.
-        for pattern in ("bun/*.npm", "bun/@T@*", "bun/links", "bun/.bunx*", "bunx/bunx-*"):
+        # Listings and tarballs from addresses go by hashes.
+        for pattern in ("bun/*.npm", "bun/@T@*", "bun/links", "bunx/bunx-*"):
             yield from cache.glob(pattern)
+        tools = (it for at in ("[!@]*", "@*/*") for it in cache.glob(f"bun/.bunx*/{at}"))
+        yield from tools_with(files, tools, "bun.lock", "bun.lock")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         ours = r'--backend=\w+|"--cafile=[^"]*/checkpoint-bundle/[^"]*"'
@@ -88,7 +92,8 @@ class Bun(JsInstaller):
             return True
         if _read(call)[0] in (*_ADDS, *_CHANGES, *_LINKS) or self.may_keep_cache(call):
             return True
-        return _may_run_cached(call)
+        command, words = _read(call)
+        return _may_run_cached(call) or (command == "x" and bool(_on_the_path(call, words)))
 
     def may_keep_cache(self, call: Invocation) -> bool:
         """For a tool or a script, it is judged by what that cache holds."""
@@ -126,6 +131,7 @@ class Bun(JsInstaller):
                 plan.cached = partial(_contents, cache / "bun")
             if command == "x":
                 _erase_stopped_tools(plan, call)
+                plan.check += _on_the_path(call, words)
             return plan
         plan.arguments = words.rewritten(without=_OURS)
         if command in _ADDS:
@@ -177,6 +183,15 @@ def _may_run_cached(call: Invocation) -> bool:
     tool = "".join(words.plain[-1:])
     here = (it / "node_modules/.bin" / tool for it in (call.cwd, *call.cwd.parents))
     return words.has("--package", "-p") or not any(map(os.path.isfile, here))
+
+
+def _on_the_path(call: Invocation, words: Words) -> list[Holding]:
+    """For a name without a version, bunx prefers a command that is there to a download."""
+    tool, specs = "".join(words.plain[-1:]), words.values("--package")
+    if any(versions for _, versions in wanted(specs or [tool])) or already_here(call.cwd, [tool]):
+        return []
+    command = shutil.which(tool.rpartition("/")[2], path=call.env.get("PATH"))
+    return installed_tool(Path(command)) if command else []
 
 
 def _contents(cache: Path) -> CacheContents:

@@ -5,7 +5,7 @@ import os
 import re
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -15,6 +15,7 @@ from keelmirror.ecosystems.installer import (
     LAUNCHER,
     NO_HOST,
     AgentAccess,
+    CachedFile,
     Changes,
     Installer,
     Invocation,
@@ -28,7 +29,7 @@ from keelmirror.ecosystems.npm.installers import trees
 from keelmirror.ecosystems.npm.lockfiles import Lock
 from keelmirror.ecosystems.npm.project import MANIFESTS, PNPM_WORKSPACE, NpmProject
 from keelmirror.ecosystems.npm.specs import local_tarball, release_in_url
-from keelmirror.ecosystems.pins import GIT_ARCHIVE, Holding, Pin, read_text
+from keelmirror.ecosystems.pins import GIT_ARCHIVE, READ_ERRORS, Holding, Pin, read_text
 from keelmirror.ecosystems.targets import Target
 
 PRELOAD = Path(__file__).with_name("preload.cjs")
@@ -143,11 +144,37 @@ def before_program(arguments: Sequence[str], end: int) -> Sequence[str]:
     return arguments if may_take_it else arguments[:end]
 
 
-def own_folders(call: Invocation, access: AgentAccess, names: Iterable[str | Path]) -> list[Path]:
-    """Those of a paused call's folders that no stop reaches. It expands `~` itself."""
+def folders_named(call: Invocation, names: Iterable[str | Path]) -> list[Path]:
+    """An installer expands `~` itself."""
     home = call.env.get("HOME", "/")
-    folders = (call.cwd / re.sub(r"^~(?=/)", lambda _: home, str(it)) for it in names)
-    return [it for it in folders if not it.is_relative_to(access.folder)]
+    return [call.cwd / re.sub(r"^~(?=/)", lambda _: home, str(it)) for it in names]
+
+
+def own_folders(call: Invocation, access: AgentAccess, names: Iterable[str | Path]) -> list[Path]:
+    """Those of a paused call's folders that no stop reaches."""
+    return [it for it in folders_named(call, names) if not it.is_relative_to(access.folder)]
+
+
+def tools_with(
+    files: Sequence[CachedFile], tools: Iterable[Path], lockfile: str, kind: str
+) -> Iterator[Path]:
+    """Of the projects that npx and its like have made, those that may hold one of these files.
+
+    The others must stay, since programs run from there. `kind` is the lockfile's usual name.
+    """
+    stopped = {Target("npm", it.project, it.version or None).prefix for it in files}
+    for tool in tools:
+        try:
+            holding, lock = holdings.locked(tool / lockfile, kind)
+            pins = (pin for it in (holding, *trees.installed([tool])) for pin in it.pins)
+            releases = (
+                it for pin in pins if pin.release for it in (pin.release, pin.release.whole)
+            )
+            may_hold = bool(lock.unknown) or any(it.prefix in stopped for it in releases)
+        except READ_ERRORS:  # as while it is being made
+            may_hold = True
+        if may_hold:
+            yield tool
 
 
 def variables(call: Invocation, name: str) -> list[str]:

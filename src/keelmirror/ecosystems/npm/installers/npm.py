@@ -40,10 +40,13 @@ from keelmirror.ecosystems.npm.installers.common import (
     named_release,
     own_folders,
     preloaded,
+    tools_with,
     variables,
+    wanted,
 )
 from keelmirror.ecosystems.npm.project import NpmProject
 from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.semver_ranges import satisfies
 from keelmirror.ecosystems.settings_files import configured
 from keelmirror.ecosystems.targets import Target
 
@@ -73,6 +76,7 @@ _KEEP_THE_LOCK = {  # options that have no bearing on what is resolved
     *("--ignore-scripts", "--no-audit", "--no-fund", "--no-progress", "--loglevel", "--silent"),
 }
 _REBUILDS = ("rebuild", "rebuil", "rebui", "rebu", "reb", "rb", "edit", "edi", "ed")
+_PACKAGE = re.compile(r".*/node_modules/((?:@[^/]+/)?[^/.][^/]*)")
 _INFORMS = ("view", "info", "show", "v", "outdated", "search", "cache", "pack", "diff", "version")
 
 
@@ -110,10 +114,8 @@ class NpmCli(JsInstaller):
                 yield bucket
         contents = cache.glob("_cacache/content-v2/*/*/*/*")
         yield from (it for it in contents if it.stat().st_size in sizes)
-        for tool in cache.glob("_npx/*"):
-            lock = tool / "node_modules/.package-lock.json"
-            if not lock.exists() or any(it.named_in(lock.read_text()) for it in files):
-                yield tool
+        lockfile = "node_modules/.package-lock.json"
+        yield from tools_with(files, cache.glob("_npx/*"), lockfile, "package-lock.json")
         yield from all_but(cache / "_cacache", "index-v5", "content-v2", "tmp")
         yield from all_but(cache, "_cacache", "_npx", "_logs")
 
@@ -171,6 +173,9 @@ class NpmCli(JsInstaller):
         if command in ("exec", "x", "init", "create"):
             specs = words.values("--package", "-p") or specs[:1]
             plan.check += [*named(call.cwd, specs), *already_here(call.cwd / prefix, specs)]
+            if command in ("exec", "x") and not words.has("--package", "-p"):
+                prefixes = _global_prefixes(call, prefix, self.source_files)
+                plan.check += _global_tools(call.cwd / prefix, specs, prefixes)
             # `npm create NAME` runs another package, create-NAME.
             is_here = (_runs_what_is_here(call.cwd / prefix, it) for it in specs)
             if not all(it and command in ("exec", "x") for it in is_here):
@@ -244,6 +249,29 @@ def _global_prefixes(call: Invocation, prefix: str, files: Sequence[str]) -> lis
     if node := node or shutil.which("node", path=call.env.get("PATH")):
         found.append(Path(node).resolve().parent.parent)
     return found
+
+
+def _global_tools(folder: Path, specs: list[str], prefixes: Sequence[Path]) -> list[Holding]:
+    """npx prefers them to a download: a command of that name, or the package if it is in range."""
+    found = []
+    for name, versions in wanted([it for it in specs if not _runs_what_is_here(folder, it)]):
+        for prefix in prefixes:
+            package = prefix / "lib" / trees.MODULES / name
+            stated = (it.release.version or "" for it in read_package(package) if it.release)
+            if any(not versions or satisfies(it, versions) for it in stated):
+                found += installed_tool(package)
+            found += [] if versions else installed_tool(prefix / "bin" / name)
+    return found
+
+
+def installed_tool(path: Path) -> list[Holding]:
+    """The package that a path leads to or into, with those that it needs."""
+    if not (package := _PACKAGE.match(os.path.realpath(path))):
+        return []
+    folders = trees.with_needs(package[0])
+    pins = tuple(dict.fromkeys(pin for it in folders for pin in read_package(it)))
+    way_out = f"uninstall the global {package[1]}, or install it again without {{name}}"
+    return [Holding(Path(package[0]), pins, way_out)]
 
 
 def _uses_vetted_cache(call: Invocation, words: Words, access: AgentAccess) -> bool:

@@ -28,18 +28,21 @@ from keelmirror.ecosystems.npm.installers import builds, trees
 from keelmirror.ecosystems.npm.installers.common import (
     JsInstaller,
     before_program,
+    folders_named,
     is_node,
     judge_project,
     lacks_a_need,
     leaves_out,
     may_leave_out,
     named,
+    named_release,
     own_folders,
     project_at,
+    tools_with,
     variables,
 )
 from keelmirror.ecosystems.npm.installers.pnpm_policies import exclude_unlisted
-from keelmirror.ecosystems.npm.project import PNPM_WORKSPACE
+from keelmirror.ecosystems.npm.project import PNPM_WORKSPACE, config_dependencies, settings
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.settings_files import configured, stated, texts
 from keelmirror.ecosystems.targets import Target
@@ -58,8 +61,10 @@ _OURS = tuple(
     )
 )
 _MODULES_OPTIONS = ("--modules-dir", "--config.modules-dir", "--config.modulesDir")
+_GLOBAL_OPTIONS = ("--global-dir", "--config.global-dir", "--config.globalDir")
 _VALUED = (
     *_OURS,
+    *_GLOBAL_OPTIONS,
     *_MODULES_OPTIONS,
     *("--dir", "-C", "--prefix", "--lockfile-dir", "--filter", "-F", "--package", "--registry"),
     *("--reporter", "--loglevel", "--allow-build", "--node-linker", "--filter-prod"),
@@ -119,18 +124,46 @@ class Pnpm(JsInstaller):
             yield from store.glob("files/*/*.*")  # where pnpm 9 has its index
             # Programs that an earlier keel has let it install run from `links`.
             yield from all_but(store, "files", "links", "projects", "tmp")
-        yield cache / "pnpm-cache"
+        yield from all_but(cache / "pnpm-cache", "dlx")
+        tools = cache.glob("pnpm-cache/dlx/*/*")
+        yield from tools_with(files, tools, "node_modules/.pnpm/lock.yaml", "pnpm-lock.yaml")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
-        settings = {"https_proxy": access.url, "http_proxy": access.url, "no_proxy": NO_HOST}
-        settings |= {"cafile": env["SSL_CERT_FILE"], "package_import_method": _COPYING}
+        ours = {"https_proxy": access.url, "http_proxy": access.url, "no_proxy": NO_HOST}
+        ours |= {"cafile": env["SSL_CERT_FILE"], "package_import_method": _COPYING}
         # Or what is installed would run from the store, and an edit would reach other projects.
-        settings["enable_global_virtual_store"] = "false"
-        return spelled_once(env, {f"pnpm_config_{name}": it for name, it in settings.items()})
+        ours["enable_global_virtual_store"] = "false"
+        return spelled_once(env, {f"pnpm_config_{name}": it for name, it in ours.items()})
 
     def aside(self, call: Invocation) -> Changes:
         own = {"pnpm_config_cafile": own_value(call.env, "pnpm_config_cafile")}
         return super().aside(call) | own
+
+    def plugins(self, call: Invocation) -> list[Holding]:
+        """It fetches and loads them before it looks at its command, even one that replaces them."""
+        command, _, words = self._read(call)
+        if command in ("dlx", "create") or words.has("-g", "--global"):
+            return []
+        project = project_at(call, words.value("--dir", "-C", "--prefix"))
+        around = (
+            () if words.has("--ignore-workspace") else (project.package, *project.package.parents)
+        )
+        root = next((it for it in around if (it / PNPM_WORKSPACE).is_file()), project.package)
+        manifest, workspace, found = root / "package.json", root / PNPM_WORKSPACE, []
+        for path, table in (
+            (manifest, settings(manifest).get("pnpm")),
+            (workspace, settings(workspace)),
+        ):
+            releases = (
+                named_release(spec if "://" in spec else f"{name}@{spec}")
+                for name, spec in config_dependencies(table)
+            )
+            pins = [pin for it in releases if it for pin in _as_locked(it, root)]
+            way_out = (
+                f"take {{name}} out of configDependencies in {path.name}, and add another version"
+            )
+            found += [Holding(path, tuple(pins), way_out)] if pins else []
+        return found
 
     def options_to_drop(self, call: Invocation) -> Sequence[str]:
         """pnpm 10 takes any unambiguous start of a name, and names in camel case."""
@@ -145,9 +178,9 @@ class Pnpm(JsInstaller):
         start = call.cwd / Words(call.arguments, _VALUED).value("--dir", "-C", "--prefix")
         files = [*self.source_files, "package.json", ".pnpmfile.cjs", ".pnpmfile.mjs"]
         files += ("$npm_config_userconfig", "$NPM_CONFIG_USERCONFIG", "/etc/npmrc")
-        settings = (text for _, text in texts(files, call.env, start.resolve()))
+        contents = (text for _, text in texts(files, call.env, start.resolve()))
         names = (it for it in call.env if it.lower() != "npm_config_userconfig")
-        return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *settings)))
+        return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *contents)))
 
     def is_vetted_at_start(self, call: Invocation) -> bool:
         """With certificates of its own, or `strict-ssl` off, it opens no other leased file."""
@@ -225,6 +258,16 @@ class Pnpm(JsInstaller):
         )
         return names - {"", trees.MODULES}
 
+    def _global_folders(self, call: Invocation, words: Words) -> list[Path]:
+        """Its versions differ on which settings they read, so each that they name counts."""
+        data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
+        names: Sequence[str | Path] = words.values(*_GLOBAL_OPTIONS)[-1:] or [
+            *(it for at in ("npm", "pnpm") for it in variables(call, f"{at}_config_global_dir")),
+            *configured(self.source_files, "global-dir|globalDir", call.env, call.cwd),
+            Path(call.env.get("PNPM_HOME") or data / "pnpm", "global"),
+        ]
+        return folders_named(call, names)
+
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         ours, (command, specs, words) = self.options_to_drop(call), self._read(call)
         store = call.env["pnpm_config_store_dir"]
@@ -236,20 +279,24 @@ class Pnpm(JsInstaller):
         if command not in (*_INSTALLS, *_REPAIRS, "store"):
             plan.offline = dict.fromkeys(("pnpm_config_offline", "npm_config_offline"), "true")
             plan.offline["pnpm_config_verify_deps_before_run"] = "false"
+        plan.check += self.plugins(call)
         start = words.value("--dir", "-C", "--prefix")
         if command in ("dlx", "create", "add", "install", "i", "store"):
             plan.check += named(call.cwd / start, [*specs, *words.values("--package")])
         if command in ("dlx", "create", "add"):
             plan.check += self._in_own_caches(call, words, access)
         if words.has("-g", "--global"):
-            data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
-            home = Path(call.env.get("PNPM_HOME") or data / "pnpm")
-            for state in home.glob("global/*/node_modules/.modules.yaml"):
+            folders = self._global_folders(call, words)
+
+            def below(*patterns: str) -> list[Path]:
+                return [it for each in folders for pattern in patterns for it in each.glob(pattern)]
+
+            for state in below("[0-9]/node_modules/.modules.yaml"):
                 _name_store(call, state)
             if command in ("add", "install", "i", "update", "up", "upgrade"):
-                plan.left = lambda: trees.installed(home.glob("global/*"))
+                plan.left = lambda: trees.installed(below("[0-9]"))
             if command in _REBUILDS:
-                plan.check += trees.installed([*home.glob("global/*"), *home.glob("global/v*/*")])
+                plan.check += trees.installed(below("[0-9]", "v[0-9]*/*"))
         if command in ("dlx", "create", "store", "help", "") or words.has("-g", "--global"):
             return plan
         project = project_at(call, words.value("--lockfile-dir") or start)
@@ -309,6 +356,14 @@ class Pnpm(JsInstaller):
         elif call.paused and not frozen and lacks_a_need(project, project.root / lockfile[0]):
             plan.check += self._in_own_caches(call, words, access)
         return plan
+
+
+def _as_locked(release: Target, root: Path) -> list[Pin]:
+    """For a range, the lockfile has the version."""
+    if release.version or not (lockfile := root / "pnpm-lock.yaml").is_file():
+        return [Pin(release)]
+    pins = holdings.locked(lockfile, lockfile.name)[1].pins
+    return [it for it in pins if it.release and it.release.project == release.project]
 
 
 def _name_store(call: Invocation, state: Path) -> None:

@@ -1,0 +1,7 @@
+# run-pnpm-global-dir-keeps-revoked
+- **Found by:** an independent tester of the clients, as a lead.
+- **How it showed:** with a `global-dir` of the user's choice, pnpm 10's `install --global` kept a revoked dependency and exited 0.
+- **Cause:** keel judged the global packages only below `PNPM_HOME`.
+- **Fix:** it judges the folder that the option names, or else each that a variable or a setting names, and the usual one.
+- **Test:** tests/installers/test_js_tools.py::test_pnpms_global_packages_are_judged_in_a_folder_of_the_users_choice
+- **Cost:** a stopped package that was left in the usual folder also fails such an install, unless the option is used.

@@ -1,0 +1,97 @@
+"""Code that runs from outside a project's tree: pnpm's plug-ins, global tools and those of npx."""
+
+import pytest
+
+from tests.installers.test_js_leftovers import js, using
+from tests.support.paths import REASON
+
+__all__ = ["js"]
+
+
+def publish_tool(js, name, version="1.0.0", needs=None):
+    """It prints its folder."""
+    files = {"cli.js": "#!/usr/bin/env node\nconsole.log('ran in', __dirname)\n"}
+    js.publish(
+        name, version, files=files, fields={"bin": {name: "cli.js"}}, dependencies=needs or {}
+    )
+    return name
+
+
+@using("pnpm", "pnpm10")
+def test_no_command_of_pnpm_loads_a_stopped_plugin(js):
+    trial, plugin, mark = js.trial, f"pnpm-plugin-{js.name}", js.trial.folder / "ran"
+    hook = f"require('fs').writeFileSync('{mark}', ''); module.exports = {{hooks: {{}}}}"
+    js.publish(plugin, files={"pnpmfile.cjs": hook}), js.publish()
+    js.publish(plugin, "1.1.0", files={"pnpmfile.cjs": "module.exports = {hooks: {}}"})
+    js.manifest({js.name: "1.0.0"}, scripts={"hello": "true"})
+    trial.run(*js.add, "--config", f"{plugin}@1.0.0")
+    trial.run(*js.install)
+    mark.unlink()
+    trial.victim = f"pkg:npm/{plugin}@1.0.0"
+    trial.revoke()
+    for words in ("install", "update", "run hello", f"add --config {plugin}@1.1.0", "store path"):
+        assert REASON in trial.run("pnpm", *words.split(), code=3).stderr and not mark.exists()
+    assert REASON in trial.keel("install", code=3).stderr
+    js.clean()
+    trial.run("pnpm", "config", "get", "registry", code=3)  # which has the user's own network
+    js.write("pnpm-workspace.yaml", "strictPeerDependencies: false\n")
+    trial.run(*js.add, "--config", f"{plugin}@1.1.0")
+    trial.run(*js.install)
+    assert not mark.exists()
+
+
+@using("npm", "bun")
+@pytest.mark.parametrize("stopped", ["the tool", "its dependency"])
+def test_a_global_tool_is_judged_before_npx_or_bunx_runs_it(js, stopped):
+    trial, prefix = js.trial, js.trial.folder / "global"
+    trial.env |= dict.fromkeys(("npm_config_prefix", "BUN_INSTALL"), str(prefix))
+    trial.env["PATH"] += f":{prefix}/bin"
+    js.publish()
+    tool = publish_tool(js, f"{js.name}-tool", needs={js.name: "1.0.0"})
+    bystander = publish_tool(js, f"{js.name}-good")
+    trial.run(*js.add, "--global", tool, bystander)
+    publish_tool(js, tool, "2.0.0")
+    assert f"ran in {prefix}" in trial.run(*js.execute, tool).stdout
+    trial.victim = f"pkg:npm/{tool if stopped == 'the tool' else js.name}@1.0.0"
+    trial.revoke()
+    for spec in [tool, f"{tool}@1"][: 1 + (js.program == "npm")]:
+        result = trial.run(*js.execute, spec, code=3)
+        assert REASON in result.stderr and "ran in" not in result.stdout
+    for spec in (bystander, f"{tool}@2", f"{tool}@latest"):
+        assert "ran in" in trial.run(*js.execute, spec).stdout
+    trial.run(*js.add, f"{tool}@2")
+    assert f"ran in {js.project}" in trial.run(*js.execute, tool).stdout
+
+
+@using("pnpm10")
+@pytest.mark.parametrize("named_by", ["an option", "a variable", "the settings"])
+def test_pnpms_global_packages_are_judged_in_a_folder_of_the_users_choice(js, named_by):
+    trial, folder = js.trial, js.trial.folder / "global"
+    trial.env["PNPM_HOME"] = str(trial.user)
+    trial.env["PATH"] += f":{trial.user}"
+    command = [*js.install, "--global"]
+    if named_by == "an option":
+        command += ["--global-dir", folder]
+    elif named_by == "a variable":
+        trial.env["npm_config_global_dir"] = str(folder)
+    else:
+        js.write(trial.user / "config/pnpm/rc", f"global-dir={folder}\n")
+    tool = js.publish_with_parent()
+    trial.run(*command, tool)
+    assert list(folder.glob(f"*/node_modules/{tool}"))
+    trial.revoke()
+    assert REASON in trial.run(*command, code=3).stderr
+
+
+@using("npm", "pnpm", "pnpm10", "bun")
+def test_a_stop_erases_only_the_cached_tools_that_have_the_release(js):
+    js.publish(), js.publish(version="1.1.0")
+    needs = {"none": None, "valid": {js.name: "1.1.0"}, "stopped": {js.name: "1.0.0"}}
+    files = {}
+    for kind, each in needs.items():
+        said = js.trial.run(*js.execute, publish_tool(js, f"{js.name}-{kind}", needs=each)).stdout
+        files[kind] = js.project / said.rpartition("ran in ")[2].strip() / "cli.js"
+    assert all(it.exists() for it in files.values())
+    js.trial.revoke()
+    assert "ran in" not in js.trial.run(*js.execute, f"{js.name}-stopped", code=None).stdout
+    assert [kind for kind, it in files.items() if it.exists()] == ["none", "valid"]
