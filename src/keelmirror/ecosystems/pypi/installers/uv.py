@@ -53,7 +53,8 @@ _HARMLESS = frozenset(
         *(f"tool {each}" for each in ("", "uninstall", "list", "dir", "update-shell")),
     ]
 )
-_CHANGING = ("pip install", "pip sync", "sync", "add", "tool install")  # an environment
+# These change an environment.
+_CHANGING = ("pip install", "pip sync", "sync", "add", "tool install", "tool upgrade")
 _CONSTRAINING = {
     "UV_CONSTRAINT": ("--constraint", "--constraints", "-c"),
     "UV_BUILD_CONSTRAINT": ("--build-constraint", "--build-constraints", "-b"),
@@ -346,6 +347,7 @@ def _read(call: Invocation) -> tuple[str, Words]:
         command, length = "tool run", 0
     elif first[:1] in (["pip"], ["tool"]):
         command, length = f"{first[0]} {''.join(first[1:2])}".replace("uvx", "run"), 2
+        command = "tool upgrade" if command == "tool update" else command
     else:
         command, length = "".join(first[:1]), 1
     valued = _VALUED if command == "run" else _VALUED | {"--script"}
@@ -353,6 +355,8 @@ def _read(call: Invocation) -> tuple[str, Words]:
         valued |= {"--no-binary"}
     elif command == "add":
         valued -= {"--editable"}
+    elif command == "tool install":
+        valued -= {"-e", "--editable"}
     words = Words(call.arguments, valued, length + 1 if command.endswith("run") else None)
     del words.plain[:length]
     return command, words

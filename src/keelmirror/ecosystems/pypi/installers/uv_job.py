@@ -14,7 +14,7 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import uv_files
 from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.ecosystems.pypi.holdings import environment, sites_of
-from keelmirror.ecosystems.pypi.installers import common, sites, uv_settings
+from keelmirror.ecosystems.pypi.installers import common, sites, uv_settings, uv_tools
 from keelmirror.ecosystems.pypi.installers.uv_environment import ask_for_environment
 from keelmirror.ecosystems.pypi.requirements import WantedPackages, expanded, local_path
 from keelmirror.ecosystems.targets import Target
@@ -80,7 +80,7 @@ class UvJob:
         if self.command in ("pip sync", "pip compile"):
             files += words.plain
         elif self.command.startswith("tool"):
-            named += [_pinned(word) for word in words.plain[:1] if not words.has("--from")]
+            named += map(uv_tools.as_requirement, [] if words.has("--from") else words.plain[:1])
         elif self.command in ("pip install", "add"):
             named += words.plain
         elif self.command == "build":
@@ -122,9 +122,10 @@ class UvJob:
         wanted.add_places(filter(None, places), [cwd], indexes=True)
         wanted.add_places(_with_parts(words.values("-e", "--editable", "--with-editable")), [cwd])
         if self.command == "tool upgrade":  # which installs what it was told at first
-            for receipt in self._tools_folder().glob("*/uv-receipt.toml"):
-                if words.has("--all") or receipt.parent.name in self._named_tools():
-                    uv_settings.add_document(wanted, uv_files.table(receipt), cwd, env)
+            for receipt in (
+                self._tools_folder() / it / uv_tools.RECEIPT for it in self._named_tools()
+            ):
+                uv_settings.add_document(wanted, uv_files.table(receipt), cwd, env)
         self._add_project()
 
     def _add_project(self) -> None:
@@ -206,7 +207,10 @@ class UvJob:
         """The environments in which the command may leave or run what is there."""
         words, command = self.words, self.command
         if command.startswith("tool"):
-            return self._tools()
+            # The others may be the repair, and what they leave is judged. That cannot fail a
+            # paused uv.
+            is_first = command == "tool run" or (command == "tool install" and self._call.paused)
+            return self._tools() if is_first else []
         if command in ("pip install", "pip sync"):
             folder, way_out = self._pip_environment(), "run `uv pip uninstall {name}`"
         elif command in ("sync", "run", "add") and not self._script():
@@ -239,13 +243,12 @@ class UvJob:
         return self.cwd / (self.env.get("UV_TOOL_DIR") or data / "uv/tools")
 
     def _named_tools(self) -> list[str]:
-        named = WantedPackages()
-        named.add_words(map(_pinned, self.words.values("--from") or self.words.plain), self.cwd)
-        return list(named.versions)
+        words, folder = self.words, self._tools_folder()
+        if words.has("--all"):
+            return [it.parent.name for it in folder.glob(f"*/{uv_tools.RECEIPT}")]
+        return list(uv_tools.named(folder, words.values("--from") or words.plain, self.cwd))
 
     def _tools(self) -> list[Holding]:
-        if self.command == "tool upgrade":
-            return []
         return [
             # A plain upgrade keeps a stopped version if no newer one is allowed.
             environment(site, f"run `uv tool upgrade --reinstall {name}`, or uninstall the tool")
@@ -277,11 +280,3 @@ def _with_parts(values: list[str]) -> list[str]:
     """Some options take several values in one word, with commas or with spaces between."""
     parts = (it for value in values for it in (value, *value.split(","), *value.split()))
     return list(dict.fromkeys(filter(None, parts)))
-
-
-def _pinned(tool: str) -> str:
-    """`NAME@VERSION` as a requirement."""
-    name, _, version = tool.partition("@")
-    if version == "latest":
-        return name
-    return f"{name}=={version}" if version[:1].isdigit() else tool

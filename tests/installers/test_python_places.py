@@ -1,0 +1,71 @@
+"""The other places that pip, uv and Poetry install into, and run from, are judged too."""
+
+import shutil
+
+import pytest
+
+from tests.installers.test_python_leftovers import py
+from tests.support.cluster import run
+from tests.support.packages import wheel
+from tests.support.paths import REASON
+
+__all__ = ["py"]
+
+
+def two_versions(py, **options):
+    """Installers take 1.0.0, which is then revoked."""
+    py.publish(wheel(py.trial.dist, py.name, "0.9"))
+    py.bad_wheel(**options)
+
+
+def tool_source(py, name, *needs):
+    folder = py.source_tree(name, needs)
+    wheel(py.trial.folder / "built", name, "1.0.0", dependencies=needs, script=name)
+    return folder
+
+
+def commit(folder):
+    who = ["-c", "user.name=a", "-c", "user.email=a@example.com"]
+    for words in (["init", "-q"], ["add", "."], [*who, "commit", "-qma"], ["tag", "1.0"]):
+        run(["git", "-C", folder, *words])
+
+
+@pytest.mark.parametrize(
+    ("source", "later"),
+    [
+        ("./app", "uv tool install ./app"),
+        ("./app", "uv tool install -e -q app/"),
+        ("./app", "uvx --from ./app app"),
+        ("./app", "uv tool upgrade app"),
+        ("./app", "uv tool update --all"),
+        ("git+file://HERE/app", "uv tool install git+file://HERE/app@1.0"),
+        ("git+file://HERE/app@1.0", "uvx --from app@git+file://HERE/app@1.0 app"),
+        ("git+file://HERE#subdirectory=app", "uvx git+file://HERE#subdirectory=app"),
+    ],
+)
+def test_a_tool_from_a_source_tree_does_not_keep_a_stopped_dependency(py, source, later):
+    two_versions(py)
+    trial, app = py.trial, tool_source(py, "app", py.name)
+    tool_source(py, "sound")
+    shutil.rmtree(py.venv)
+    commit(trial.project if "#" in source else app)
+    source, later = (it.replace("HERE", str(trial.project)) for it in (source, later))
+    sound = source.replace("app", "sound") if "#" in source else "./sound"
+    for each in (source, sound):
+        trial.run("uv", "tool", "install", each)
+    trial.revoke()
+    result = trial.run(*later.split(), code=3)
+    assert REASON in result.stderr and "app 1.0.0" not in result.stdout
+    trial.run("uvx", "--from", sound, "sound")
+    trial.run("uv", "tool", "upgrade", "--reinstall", "app")
+    trial.run(*later.split())
+
+
+def test_installing_a_tool_again_may_be_its_repair(py):
+    two_versions(py)
+    py.publish(wheel(py.trial.dist, app := f"app{py.name}", dependencies=[py.name], script=app))
+    py.trial.run("uv", "tool", "install", app)
+    py.trial.revoke()
+    assert REASON in py.trial.run("uv", "tool", "install", app, code=3).stderr
+    py.trial.run("uv", "tool", "install", "--reinstall", app)
+    py.trial.run("uvx", app)
