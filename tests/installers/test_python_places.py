@@ -1,5 +1,7 @@
 """The other places that pip, uv and Poetry install into, and run from, are judged too."""
 
+import re
+import shlex
 import shutil
 
 import pytest
@@ -16,6 +18,10 @@ def two_versions(py, **options):
     """Installers take 1.0.0, which is then revoked."""
     py.publish(wheel(py.trial.dist, py.name, "0.9"))
     py.bad_wheel(**options)
+
+
+def next_step(result):
+    return shlex.split(re.search("next: run `(.+?)`", result.stderr)[1])
 
 
 def tool_source(py, name, *needs):
@@ -69,3 +75,18 @@ def test_installing_a_tool_again_may_be_its_repair(py):
     assert REASON in py.trial.run("uv", "tool", "install", app, code=3).stderr
     py.trial.run("uv", "tool", "install", "--reinstall", app)
     py.trial.run("uvx", app)
+
+
+@pytest.mark.parametrize("words", ["sync --active --script s.py", "run --active s.py"])
+def test_a_script_does_not_keep_a_stopped_package_in_the_active_environment(py, words):
+    two_versions(py)
+    py.write("s.py", py.script(py.name))
+    py.trial.env["VIRTUAL_ENV"] = str(py.venv)
+    py.trial.run("uv", *words.split())
+    py.trial.revoke()
+    result = py.trial.run("uv", *words.split(), code=3)
+    assert REASON in result.stderr and not py.printed(result)
+    assert f"{py.name} 0.9" in py.trial.run("uv", "run", "s.py").stdout
+    py.trial.run(*next_step(result))
+    py.trial.run("uv", *words.split())
+    assert py.version() == "0.9"

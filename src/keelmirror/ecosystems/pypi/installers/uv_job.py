@@ -211,12 +211,18 @@ class UvJob:
             # paused uv.
             is_first = command == "tool run" or (command == "tool install" and self._call.paused)
             return self._tools() if is_first else []
+        way_out = "run `uv pip uninstall {name}`"
         if command in ("pip install", "pip sync"):
-            folder, way_out = self._pip_environment(), "run `uv pip uninstall {name}`"
-        elif command in ("sync", "run", "add") and not self._script():
-            folder, way_out = self._project_environment(), "run `uv sync`, which removes it"
-        else:
+            folder = self._pip_environment()
+        elif command not in ("sync", "run", "add"):
             return []
+        elif self._script():  # whose own environment is in the vetted cache
+            folder = None if command == "add" else self._active_environment()
+        elif self._in_project() and (self.root / "pyproject.toml").is_file():
+            own = self.root / (self.env.get("UV_PROJECT_ENVIRONMENT") or ".venv")
+            folder, way_out = self._active_environment() or own, "run `uv sync`, which removes it"
+        else:
+            folder = self._pip_environment()
         found = [environment(site, way_out) for site in sites_of(folder)] if folder else []
         self.environment, self.present = folder, found
         if command == "add" or (command.endswith("sync") and not words.has("--inexact")):
@@ -256,12 +262,10 @@ class UvJob:
             for site in sites_of(self._tools_folder() / name)
         ]
 
-    def _project_environment(self) -> Path | None:
-        if not self._in_project() or not (self.root / "pyproject.toml").is_file():
-            return self._pip_environment()
-        if self.words.has("--active") and (active := self.env.get("VIRTUAL_ENV")):
-            return self.cwd / active
-        return self.root / (self.env.get("UV_PROJECT_ENVIRONMENT") or ".venv")
+    def _active_environment(self) -> Path | None:
+        """If it is told to prefer that."""
+        active = self.words.has("--active") and self.env.get("VIRTUAL_ENV")
+        return self.cwd / active if active else None
 
     def _pip_environment(self) -> Path | None:
         if folder := self.words.value("-t", "--target", "--prefix"):
