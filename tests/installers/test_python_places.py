@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from tests.installers.test_python_leftovers import py
+from tests.installers.test_python_leftovers import py, using
 from tests.support.cluster import run
 from tests.support.packages import wheel
 from tests.support.paths import REASON
@@ -90,3 +90,30 @@ def test_a_script_does_not_keep_a_stopped_package_in_the_active_environment(py, 
     py.trial.run(*next_step(result))
     py.trial.run("uv", *words.split())
     assert py.version() == "0.9"
+
+
+@using("pip")
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--prefix place",
+        "--root place",
+        "--root place --prefi /opt/app",
+        "-U --target place",
+        "-I",
+        "prefix = place",
+    ],
+)
+def test_pip_does_not_pass_with_a_stopped_release_beneath_the_one_that_it_lays(py, options):
+    two_versions(py, files={"hook.pth": ""})
+    if "=" in options:
+        (py.trial.user / "pip.conf").write_text(f"[install]\n{options}\n")
+    command = [*py.install, *([] if "=" in options else options.split()), py.name]
+    py.trial.run(*command)
+    py.trial.revoke()
+    assert REASON in py.trial.run(*command, code=3).stderr
+    py.trial.run(*py.install, "-I", "--prefix", "empty", py.name)
+    shutil.rmtree(py.trial.project / "place", ignore_errors=True)
+    py.reset()
+    py.trial.run(*command)
+    assert not list(py.trial.project.rglob("hook.pth"))

@@ -167,7 +167,9 @@ def test_a_lockfile_can_be_repaired(py, repair, version):
 
 
 @PIPS
-@pytest.mark.parametrize("repair", ["install NAME==0.9", "install -U NAME", "uninstall NAME"])
+@pytest.mark.parametrize(
+    "repair", ["install NAME==0.9", "install --pre NAME==0.9", "install -U NAME", "uninstall NAME"]
+)
 def test_an_environment_can_be_repaired(py, repair):
     two_versions(py)
     install(py, py.name)

@@ -23,6 +23,7 @@ from keelmirror.ecosystems.installer import (
     own_value,
     script,
 )
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
 from keelmirror.ecosystems.pypi.installers import common, pip_links, sites
 from keelmirror.ecosystems.pypi.installers.build_inputs import follow
@@ -48,7 +49,7 @@ _VALUED = frozenset(
     --use-feature --use-deprecated --resume-retries --wheel-dir --global-option
     --default-timeout --log-file --local-log""".split()  # noqa: SIM905
 )
-_FLAGS = ("--upgrade",)  # a whole name, though another starts with it
+_FLAGS = ("--upgrade", "--pre")  # whole names, though others start with them
 _INSTALLING = ("install", "download", "wheel", "lock")
 _COMMANDS = (
     *_INSTALLING,
@@ -56,6 +57,7 @@ _COMMANDS = (
     *("index", "hash", "completion", "debug", "help"),
 )
 _WAY_OUT = "run `pip uninstall {name}`, with the same pip as this command"
+_WAY_OUT_OF_OVERLAY = "install into an empty place, since pip leaves the old files of {name} there"
 _AGAIN = "keel-python"
 # With PIP_PYTHON set, a pip that the hook missed (under `python -I`, or with PYTHONPATH replaced)
 # starts itself again under this script, which gives it its own Python with the hook.
@@ -196,7 +198,7 @@ class Pip(Installer):
             plan.check += common.local_archives(wanted)
             plan.follow = partial(follow, wanted=wanted, cwd=call.cwd, env=call.env)
         if command == "install" and not words.has("--dry-run"):
-            plan.left = partial(sites.installed, _sites(call, words), _WAY_OUT)
+            plan.left = partial(_left, call, words, self.source_files)
         own = (it for it in searched(call) if it.name.endswith("-packages") and it.parents[2:])
         venv = next((it.parents[2] for it in own), None)
         plan.mend = partial(common.leaves_out, words, call.cwd, call.env, venv, wanted.holdings)
@@ -284,6 +286,26 @@ def _sites(call: Invocation, words: Words) -> list[Path]:
     if target := words.value("-t", "--target") or call.env.get("PIP_TARGET"):
         return [] if words.has("-U", "--upgrade") else [call.cwd / target]
     return [] if words.has("-I", "--ignore-installed") else searched(call)
+
+
+def _left(call: Invocation, words: Words, files: Sequence[str]) -> list[Holding]:
+    """Also where it only writes. There it lays a package over another version, whose files stay."""
+
+    def folder(*options: str) -> str:
+        spelled = {it for it in words.names() if it in options or _in_full(it) in options}
+        given = words.value(*spelled) or call.env.get(f"PIP_{options[-1][2:].upper()}")
+        return given or "".join(_named(words, call, files, *options)[-1:])
+
+    if target := folder("-t", "--target"):
+        written = [call.cwd / target]
+    else:
+        prefix, root = os.path.expanduser(folder("--prefix")), folder("--root")
+        written = [Path(prefix)] if prefix else searched(call)
+        written = [call.cwd / root / (it.relative_to(it.anchor) if root else it) for it in written]
+        written = sites_of(written[0]) if prefix else written
+    read = _sites(call, words)
+    others = sites.installed((it for it in written if it not in read), _WAY_OUT_OF_OVERLAY)
+    return [*sites.installed(read, _WAY_OUT), *others]
 
 
 def searched(call: Invocation) -> list[Path]:
