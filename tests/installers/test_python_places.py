@@ -117,3 +117,33 @@ def test_pip_does_not_pass_with_a_stopped_release_beneath_the_one_that_it_lays(p
     py.reset()
     py.trial.run(*command)
     assert not list(py.trial.project.rglob("hook.pth"))
+
+
+PLUGIN = """\
+from poetry.plugins.application_plugin import ApplicationPlugin as Plugin
+class Own(Plugin): pass
+print("the plugin ran")
+"""
+
+
+@using("poetry")
+def test_poetry_does_not_load_a_stopped_plugin_of_its_project(py):
+    """The folder is laid out as `poetry install` does it, which would need all of Poetry's own
+    dependencies in the catalog.
+    """
+    trial, points = py.trial, "[poetry.application.plugin]\nown = plug:Own\n"
+    files = {"plug.py": PLUGIN, f"{py.name}-1.0.0.dist-info/entry_points.txt": points}
+    py.publish(wheel(trial.dist, py.name, "1.0.0", files=files))
+    py.project(more=f'[tool.poetry.requires-plugins]\n{py.name} = "*"\n')
+    cache = trial.run("poetry", "config", "cache-dir").stdout
+    trial.run("uv", "pip", "install", "--target", ".poetry/plugins", py.name)
+    assert trial.run("poetry", "config", "cache-dir").stdout == f"the plugin ran\n{cache}"
+    assert "the plugin ran" in trial.run("poetry", "--version").stdout
+    assert "Python 3" in trial.run("poetry", "run", "python", "-V").stdout
+    trial.revoke()
+    for words in ("install", "lock", "run python -V", "check", "publish --build", "--version"):
+        result = trial.run("poetry", *words.split(), code=3)
+        assert REASON in result.stderr and "the plugin ran" not in result.output
+    assert "the plugin ran" not in trial.run("poetry", "--no-plugins", "run", "python", "-V").output
+    shutil.rmtree(trial.project / ".poetry/plugins")
+    trial.run("poetry", "run", "python", "-V")

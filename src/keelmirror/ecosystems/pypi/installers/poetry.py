@@ -49,6 +49,8 @@ _HARMLESS = re.compile(
     r"|about|cache|check|config|env|help|list|new|publish|python|run|shell|source"
 )
 _NOT_FROM_THE_LOCK = ("lock", "update", "remove", "self", "build", "show")
+_PLUGINS = ".poetry/plugins"  # where it installs a project's `requires-plugins`
+_WITHOUT_PLUGINS = f"delete the project's {_PLUGINS}, and run `poetry install`"
 _ENVIRONMENTS, _GIVEN = "POETRY_VIRTUALENVS_PATH", "KEEL_POETRY_VIRTUALENVS_PATH"
 # There are two, as a script may set one itself, or turn off the workers.
 _TRIPWIRE = common.Tripwire(
@@ -95,6 +97,9 @@ class Poetry(Installer):
         return _TRIPWIRE.armed(env)
 
     def installs(self, call: Invocation) -> bool:
+        return self.downloads_only_packages(call) or bool(_loaded_plugins(call))
+
+    def downloads_only_packages(self, call: Invocation) -> bool:
         return not _HARMLESS.fullmatch(_command(call)) or _builds_first(call)
 
     def manages(self, call: Invocation) -> bool:
@@ -121,12 +126,16 @@ class Poetry(Installer):
         return _TRIPWIRE.lifted(call.env) | _environments_setting(call)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+        plugins = [environment(it, _WITHOUT_PLUGINS) for it in _loaded_plugins(call)]
+        if not self.downloads_only_packages(call):
+            own = {it: own_value(call.env, it) for it in self.caches(cache) if self.manages(call)}
+            return Plan(self.aside(call) | own, check=plugins, offline={})
         words, wanted = Words(call.arguments, _VALUED), WantedPackages()
         command, *names = words.plain
         if command == "publish":  # which gets the user's own network, so the build goes first
             kept = [word for it in _PLACES for value in words.values(it) for word in (it, value)]
             first = ["build", *kept, *(f"--output={it}" for it in words.values("--dist-dir"))]
-            return Plan(self.aside(call), words.rewritten(["--build"]), first=first)
+            return Plan(self.aside(call), words.rewritten(["--build"]), plugins, first=first)
         project = _project(call)
         lock, environments = project / "poetry.lock", _environments_folder(call, project)
         if lock.is_file() and command not in _NOT_FROM_THE_LOCK:
@@ -152,7 +161,8 @@ class Poetry(Installer):
         def left() -> list[Holding]:
             folders = _environments(call, project, environments)
             way_out = "run `poetry run pip uninstall {name}`, and install again"
-            return [it for each in folders for it in sites.installed(sites_of(each), way_out)]
+            found = [it for each in folders for it in sites.installed(sites_of(each), way_out)]
+            return [*found, *sites.installed([project / _PLUGINS], _WITHOUT_PLUGINS)]
 
         changes = command in ("install", "sync", "add", "update")
         return Plan(
@@ -160,7 +170,7 @@ class Poetry(Installer):
             chooses_files=True,
             left=left if changes and not words.has("--lock", "--dry-run") else None,
             env=env,
-            check=[*locked, *installed, *archives],
+            check=[*locked, *installed, *archives, *plugins],
             prefetch=common.to_prefetch(locked, installed),
             watch=True,
         )
@@ -201,8 +211,17 @@ def _own_environments(call: Invocation) -> str | None:
     return own_value(call.env, _ENVIRONMENTS) if named == call.env.get(_GIVEN) else named
 
 
+def _own_words(call: Invocation) -> Words:
+    return Words(call.arguments, _VALUED, stop_at=2 if _command(call) == "run" else None)
+
+
+def _loaded_plugins(call: Invocation) -> list[Path]:
+    """It runs them before any command, even one that would replace them."""
+    return [] if _own_words(call).has("--no-plugins") else sites_of(_project(call) / _PLUGINS)
+
+
 def _project(call: Invocation) -> Path:
-    words = Words(call.arguments, _VALUED, stop_at=2 if _command(call) == "run" else None)
+    words = _own_words(call)
     start = (call.cwd / words.value("-C", "--directory") / words.value("-P", "--project")).resolve()
     projects = (it for it in (start, *start.parents) if os.path.isfile(it / "pyproject.toml"))
     return next(projects, start)
