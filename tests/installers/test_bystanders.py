@@ -140,6 +140,44 @@ def test_a_stopped_package_in_a_group_refuses_only_what_installs_that_group(tria
     assert (REASON in trial.run(*words.split(), code=code).stderr) == bool(code) and not py.has()
 
 
+@pytest.mark.parametrize(
+    ("where", "without", "taking"),
+    [
+        ("platform", ["install", "sync --all-extras"], []),
+        ("extra", ["install", "sync -E other"], ["install -E X_y", "install --all-extras"]),
+        ("group", ["install", "sync"], ["install --with docs", "sync --all-groups"]),
+        ("main", ["install --only-root"], ["install"]),
+    ],
+)
+def test_poetry_is_refused_only_for_a_stopped_package_that_it_takes(trial, where, without, taking):
+    py = Python(trial, "poetry")
+    py.bad_wheel()
+    needs = {"platform": [f"{py.name}; sys_platform == 'darwin'"], "main": [py.name]}
+    more = {
+        "extra": f'[project.optional-dependencies]\nx-y = ["{py.name}"]\nother = []\n',
+        "group": f'[tool.poetry.group.docs]\noptional = true\ndependencies.{py.name} = "*"\n',
+    }
+    py.project(*needs.get(where, ()), more=more.get(where, ""))
+    trial.run("poetry", "lock")
+    trial.revoke()
+    for words in without:
+        trial.run("poetry", *words.split())
+    for words in taking:
+        assert f"poetry update {py.name}" in trial.run("poetry", *words.split(), code=3).stderr
+    assert not py.has()
+
+
+def test_uv_syncs_one_group_without_the_projects_stopped_dependency(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    py.project(py.name, more=f'[dependency-groups]\nlint = []\nboth = ["{py.name}"]\n')
+    trial.run("uv", "lock")
+    trial.revoke()
+    trial.run("uv", "sync", "--locked", "--only-group", "lint")
+    assert REASON in trial.run("uv", "sync", "--locked", "--only-group", "both", code=3).stderr
+    assert not py.has()
+
+
 @pytest.mark.parametrize("helps", [True, False])
 def test_uv_syncs_after_an_edit_and_is_judged_by_what_it_leaves(trial, helps):
     py = Python(trial, "uv")

@@ -27,7 +27,6 @@ from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.ecosystems.pypi.holdings import archive, environment, is_archive, sites_of
 from keelmirror.ecosystems.pypi.installers import common, sites
 from keelmirror.ecosystems.pypi.installers.pip import HOOK
-from keelmirror.ecosystems.pypi.lockfiles import read_lock
 from keelmirror.ecosystems.pypi.requirements import WantedPackages
 from keelmirror.ecosystems.targets import Target
 
@@ -41,6 +40,7 @@ _VALUED = (
     "--source",
     "--dist-dir",
     "--only",
+    "--with",
     "--without",
 )
 # Poetry takes any unambiguous start of a command's name, and plugins add commands. So it is these
@@ -164,9 +164,16 @@ class Poetry(Installer):
             found = [it for each in folders for it in sites.installed(sites_of(each), way_out)]
             return [*found, *sites.installed([project / _PLUGINS], _WITHOUT_PLUGINS)]
 
+        def leaves_out(holding: Holding, stopped: list[Target]) -> bool:
+            from keelmirror.ecosystems.pypi.layout.left_out import poetry_leaves_out
+
+            folders = _environments(call, project, environments)
+            venv = folders[0] if len(folders) == 1 else None
+            return holding in locked and poetry_leaves_out(stopped, lock, words, venv)
+
         changes = command in ("install", "sync", "add", "update")
         return Plan(
-            mend=lambda holding, stopped: holding in locked and _leaves_out(words, lock, stopped),
+            mend=leaves_out,
             chooses_files=True,
             left=left if changes and not words.has("--lock", "--dry-run") else None,
             env=env,
@@ -178,20 +185,6 @@ class Poetry(Installer):
 
 def _command(call: Invocation) -> str:
     return "".join(Words(call.arguments, _VALUED, stop_at=1).plain[:1])
-
-
-def _leaves_out(words: Words, lock: Path, stopped: Sequence[Target]) -> bool:
-    """Whether these are only in groups that it is told to do without."""
-    only, without = (
-        {name.strip() for value in words.values(it) for name in value.split(",")}
-        for it in ("--only", "--without")
-    )
-    projects = {it.project for it in stopped}
-    packages = (
-        it for it in read_lock(lock).packages if release_of(it.name, "").project in projects
-    )
-    groups = {name for it in packages for name in it.fields.get("groups") or [None]}
-    return None not in groups and (groups.isdisjoint(only) if only else groups <= without)
 
 
 def _builds_first(call: Invocation) -> bool:

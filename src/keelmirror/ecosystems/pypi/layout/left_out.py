@@ -14,11 +14,12 @@ from keelmirror.ecosystems.command_line import Words
 from keelmirror.ecosystems.layout import InstallRequest, OutOfDate
 from keelmirror.ecosystems.pypi.filenames import file_target, filename_in
 from keelmirror.ecosystems.pypi.layout.environments import read_settings
-from keelmirror.ecosystems.pypi.layout.markers import MarkerValues, holds
+from keelmirror.ecosystems.pypi.layout.markers import MarkerValues, holds, normal_name
 from keelmirror.ecosystems.pypi.layout.uv_graph import Graph
 from keelmirror.ecosystems.pypi.layout.uv_project import UvProject
 from keelmirror.ecosystems.pypi.lockfiles import read_lock
 from keelmirror.ecosystems.pypi.requirements import holds_lock, parse_requirement, read_requirements
+from keelmirror.ecosystems.pypi.uv_files import table
 from keelmirror.ecosystems.targets import Target
 
 _WIDENING = (
@@ -37,6 +38,43 @@ def leaves_out(
         with suppress(ValueError, LookupError, TypeError, AttributeError, OutOfDate):
             needed = {it.prefix for it in _needed(file, words, request, _marker_values(venv))}
             return needed.isdisjoint(it.prefix for it in stopped)
+    return False
+
+
+def poetry_leaves_out(
+    stopped: Iterable[Target], file: Path, words: Words, venv: Path | None
+) -> bool:
+    """Only an install is known to go by markers and optional groups. An export, for one, is for
+    all platforms. A lockfile from before Poetry 2 has neither groups nor markers.
+    """
+
+    def listed(*options: str) -> set[str]:
+        names = " ".join(words.values(*options)).replace(",", " ").split()
+        return set(map(normal_name, names))
+
+    is_install = words.plain[0] in ("install", "sync")
+    only, without, values = listed("--only"), listed("--without"), _marker_values(venv)
+    if is_install and not words.has("--all-extras"):
+        values = {**values, "extra": listed("-E", "--extras")}
+
+    def takes(group: str, markers: str | Mapping[str, str]) -> bool:
+        marker = markers if isinstance(markers, str) else markers.get(group, "")
+        is_asked = normal_name(group) in only if only else normal_name(group) not in without
+        return is_asked and not words.has("--only-root") and holds(marker * is_install, values)
+
+    with suppress(ValueError, LookupError, TypeError, AttributeError):
+        if is_install and not words.has("--all-groups"):
+            groups = table(file.with_name("pyproject.toml"), "tool", "poetry", "group")
+            optional = {normal_name(name) for name, it in groups.items() if it.get("optional")}
+            without |= optional - listed("--with")
+        lock = read_lock(file)
+        needed = [
+            it
+            for it in lock.packages
+            if any(takes(group, it.fields.get("markers", "")) for group in it.fields["groups"])
+        ]
+        taken = {pin.release.prefix for pin in lock._replace(packages=needed).pins() if pin.release}
+        return taken.isdisjoint(it.prefix for it in stopped)
     return False
 
 
