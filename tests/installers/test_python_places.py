@@ -147,3 +147,14 @@ def test_poetry_does_not_load_a_stopped_plugin_of_its_project(py):
     assert "the plugin ran" not in trial.run("poetry", "--no-plugins", "run", "python", "-V").output
     shutil.rmtree(trial.project / ".poetry/plugins")
     trial.run("poetry", "run", "python", "-V")
+
+
+@pytest.mark.parametrize("words", ["install", "run -- uv sync", "run -- uv run own/s.py"])
+def test_the_next_step_repairs_uvs_lockfile(py, words):
+    two_versions(py)
+    py.project(py.name)
+    py.write("own/s.py", py.script(py.name))
+    py.trial.run("uv", "lock", *(["--script", "own/s.py"] if "s.py" in words else []))
+    py.trial.revoke()
+    py.trial.run(*next_step(py.trial.keel(*words.split(), code=3)))
+    py.trial.keel(*words.split())

@@ -219,6 +219,7 @@ class Layout(ABC):
     root: Path  # such as node_modules. It need not exist
     base: Path  # the root, or a folder above it
     archives: Sequence[LockedArchive]
+    way_out = ""  # as a holding's: the next step if one of these is stopped
 
     @abstractmethod
     def hand_over(self, reason: str) -> Unsupported:

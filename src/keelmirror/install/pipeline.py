@@ -160,7 +160,7 @@ async def _attempt(
             except Refused as refused:
                 store.to_erase += await _stopped_in(store, client, refused, stager.entries)
                 if not (absent := _absent_optionals(refused, trees) - request.absent):
-                    raise
+                    raise _with_ways_out(refused, layouts) from None
                 return Installed(
                     [], [], None, stager.downloaded_files, stager.downloaded_bytes, absent
                 )
@@ -195,6 +195,22 @@ async def _goes_first(instead: Sequence[InstallerCommand], require_clear: Requir
     except Refused:  # which the installer may not be, since it can leave that package out
         return True
     return False
+
+
+def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
+    """For a stopped package of a lockfile, the next step is the command that repairs that."""
+    steps = {
+        str(it.target.release): layout.way_out.replace("{name}", it.target.project)
+        for layout in layouts
+        for it in layout.archives
+    }
+    refusals = (
+        no._replace(next_step=steps.get(no.package) or no.next_step)
+        if no.cause is Cause.REVOKED
+        else no
+        for no in refused.refusals
+    )
+    return Refused(refusals, refused.version)
 
 
 def _absent_optionals(refused: Refused, trees: Sequence[Tree]) -> frozenset[str]:
@@ -284,7 +300,7 @@ def _without_unlisted(
 ) -> list[LockedArchive]:
     """What to ask for next. If there is nothing, the install is refused or handed over."""
     if any(no.cause is not Cause.UNLISTED for no in refused.refusals):
-        raise refused
+        raise _with_ways_out(refused, [layout])
     names = {no.package for no in refused.refusals}
     unlisted = [it for it in archives if str(it.target) in names]
     if any(it.if_unlisted for it in unlisted):

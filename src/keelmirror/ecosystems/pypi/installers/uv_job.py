@@ -1,5 +1,6 @@
 """What one uv command will read, and where it will install."""
 
+import shlex
 from contextlib import suppress
 from pathlib import Path
 
@@ -176,7 +177,8 @@ class UvJob:
         upgraded = WantedPackages()
         upgraded.add_words(words.values("-P", "--upgrade-package"), self.cwd)
         lock = common.staying(common.without(lock, upgraded.versions), self._named)
-        return [*result, lock._replace(way_out="run `uv lock --upgrade-package {name}`")]
+        own = f" --script {shlex.quote(str(script))}" if (script := self._script()) else ""
+        return [*result, lock._replace(way_out=f"run `uv lock{own} --upgrade-package {{name}}`")]
 
     def leaves_out(self, lists: list[Holding], holding: Holding, stopped: list[Target]) -> bool:
         """Or may do so. What a sync then leaves is judged, and the agent refuses what it needs."""

@@ -96,6 +96,8 @@ def _file(package: Table, interpreter: Interpreter) -> Table | None:
 
 
 class UvLayout(PythonLayout):
+    way_out = "run `uv lock --upgrade-package {name}`"
+
     def __init__(self, request: InstallRequest, lockfile: Path, fallback: Fallback) -> None:
         project, content = UvProject(request, lockfile.parent), read_bytes(lockfile)
         request.lock(project.environment_root)
