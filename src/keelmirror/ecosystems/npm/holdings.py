@@ -17,33 +17,26 @@ from keelmirror.ecosystems.npm.lockfiles import (
     read_yarn_lock,
 )
 from keelmirror.ecosystems.npm.specs import local_tarball
+from keelmirror.ecosystems.npm.ways_out import way_out_of
 from keelmirror.ecosystems.pins import Holding, Pin, Unreadable, by_identity, digest_of
 from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import KeelError
 
-# `npm update NAME` never goes back to an older version, and Yarn 1 upgrades only direct names.
-_NPM = (
-    "run `npm update {name}` if there is a newer version, else `npm install {name}@OLDER`"
-    " or `npm update`, or uninstall what needs it"
-)
-_PNPM = "run `pnpm update {name}` or `pnpm add {name}@ANOTHER`, or remove what needs it"
-_YARN = "run `yarn upgrade` (Yarn 1) or `yarn up -R {name}`, or remove what needs it"
 TARBALLS = (".tgz", ".tar.gz", ".tar")
-LOCKFILES: dict[str, tuple[Callable[[Path], Lock], str]] = {
-    "npm-shrinkwrap.json": (read_package_lock, _NPM),
-    "package-lock.json": (read_package_lock, _NPM),
-    "pnpm-lock.yaml": (read_pnpm_lock, _PNPM),
-    "yarn.lock": (read_yarn_lock, _YARN),
-    "bun.lock": (read_bun_lock, "run `bun update {name}`, or remove what needs it"),
+LOCKFILES: dict[str, Callable[[Path], Lock]] = {
+    "npm-shrinkwrap.json": read_package_lock,
+    "package-lock.json": read_package_lock,
+    "pnpm-lock.yaml": read_pnpm_lock,
+    "yarn.lock": read_yarn_lock,
+    "bun.lock": read_bun_lock,
 }
 
 
 def locked(path: Path, kind: str) -> tuple[Holding, Lock]:
     """`kind` is the usual name of such a lockfile."""
-    read, way_out = LOCKFILES[kind]
-    lock = read(path)
+    lock = LOCKFILES[kind](path)
     files = tuple(pin for each in lock.files for pin in _locked_file(path.parent, each))
-    return Holding(path, lock.pins + files, way_out), lock
+    return Holding(path, lock.pins + files, way_out_of(path, kind)), lock
 
 
 def installed(folder: Path) -> Holding:

@@ -268,6 +268,8 @@ def read_bun_lock(found: PinCollector, text: str) -> None:
         elif semver.clean(named[2]):
             address = next((it for it in entry[1:2] if isinstance(it, str)), "")
             integrity = next((it for it in entry[3:4] if isinstance(it, str)), "")
-            found.add(named[1], named[2], address, checksum=integrity)
+            fields = next((it for it in entry[2:3] if isinstance(it, dict)), {})
+            suits = suits_this_machine(fields.get("os"), fields.get("cpu"))
+            found.add(named[1], named[2], address, checksum=integrity, download=suits)
         elif named[2] != "root:":
             found.add(named[1], named[2], named[2])

@@ -148,7 +148,12 @@ class Bun(JsInstaller):
             repairs=repairs,
             adds=specs,
             frozen=frozen,
-            is_left_out=partial(may_leave_out, words.has(*_NARROWING), project),
+            is_left_out=partial(
+                may_leave_out,
+                words.has(*_NARROWING),
+                project,
+                by_platform=not words.has("--os", "--cpu"),
+            ),
         )
         if words.has("--lockfile-only"):
             plan.left = None

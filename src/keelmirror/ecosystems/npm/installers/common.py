@@ -344,18 +344,35 @@ def leaves_out(
     stopped: Sequence[Target],
 ) -> bool:
     """Whether npm or pnpm omits all these, and none is in the projects whose trees it keeps."""
-    from keelmirror.ecosystems.npm.layout.left_out import left_out
+    from keelmirror.ecosystems.npm.layout.left_out import FILTERS, left_out
 
     omitted = left_out(lock.path, words, call.env)
     is_omitted = all((it.project, it.version) in omitted for it in stopped)
+    if is_omitted and words.has(*FILTERS):  # it may take more, and would build what it has kept
+        kept = holdings.installed(lock.path.parent / trees.MODULES)
+        is_omitted = not any(pin.release in stopped for pin in kept.pins)
     return is_omitted and not _has_any(staying, stopped)
 
 
 def may_leave_out(
-    narrows: bool, project: NpmProject, _lock: Holding, stopped: Sequence[Target]
+    narrows: bool,
+    project: NpmProject,
+    lock: Holding,
+    stopped: Sequence[Target],
+    by_platform: bool = False,
 ) -> bool:
-    """For a command that `narrows` the install. If it does need one, the agent refuses that."""
-    return narrows and not _has_any(project.members, stopped)
+    """For a command that `narrows` the install, or takes only this platform's packages.
+
+    If it does need one, the agent refuses that.
+    """
+    may = narrows or (by_platform and _are_for_other_platforms(lock, stopped))
+    return may and not _has_any(project.members, stopped)
+
+
+def _are_for_other_platforms(lock: Holding, stopped: Sequence[Target]) -> bool:
+    """By the word of Bun's lockfile or Yarn 4's. Yarn 1's has none."""
+    read = holdings.LOCKFILES[lock.path.name](lock.path)
+    return ({it.release for it in read.pins} - {*read.downloads}).issuperset(stopped)
 
 
 def _has_any(projects: Sequence[Path], releases: Sequence[Target]) -> bool:

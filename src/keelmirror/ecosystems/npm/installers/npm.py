@@ -45,6 +45,7 @@ from keelmirror.ecosystems.npm.installers.common import (
     wanted,
 )
 from keelmirror.ecosystems.npm.project import NpmProject
+from keelmirror.ecosystems.npm.ways_out import WAYS_OUT
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.semver_ranges import satisfies
 from keelmirror.ecosystems.settings_files import configured
@@ -53,7 +54,7 @@ from keelmirror.ecosystems.targets import Target
 _VALUED = (
     *("--cache", "--prefix", "-C", "--workspace", "-w", "--package", "--call", "-c", "--tag"),
     *("--registry", "--userconfig", "--loglevel", "--omit", "--include", "--location", "--before"),
-    *("--install-strategy", "--script-shell", "--shell", *PROXY_OPTIONS),
+    *("--install-strategy", "--script-shell", "--shell", "--only", *PROXY_OPTIONS),
 )
 _CLEAN = ("ci", "clean-install", "ic", "install-clean", "isntall-clean", "install-ci-test", "cit")
 _ADDS = ("install", "i", "add", "install-test", "it")
@@ -347,5 +348,5 @@ def already_here(folder: Path, specs: list[str], lock: str = "package-lock.json"
             command = (modules / ".bin" / release.project).resolve()
             for package in (modules / release.project, *command.parents):
                 if package.is_relative_to(modules.resolve()) and (pins := read_package(package)):
-                    found.append(Holding(modules, pins, holdings.LOCKFILES[lock][1]))
+                    found.append(Holding(modules, pins, WAYS_OUT[lock]))
     return found

@@ -156,6 +156,28 @@ class NpmGraph:
             place = place.rpartition("/")[0] if parent is None else parent
         yield self._children[""]
 
+    def chosen(self, members: list[str]) -> list[str]:
+        """The folders that `-w` names, by name or path. None at all if one is not found."""
+        found = [
+            [
+                folder
+                for name, folder in self.workspaces.items()
+                if it == name or f"{folder}/".startswith(f"{os.path.normpath(it)}/")
+            ]
+            for it in members
+        ]
+        return [it for each in found for it in each] if all(found) else []
+
+    def reached(self, folders: list[str], with_root: bool) -> set[str]:
+        """The places that these need, and perhaps the root but for its members."""
+        own = (it.to for it in self.edges[""] if with_root and it.name not in self.workspaces)
+        found = set(pending := [*folders, *filter(None, own)])
+        for place in pending:
+            new = {it.to for it in self.edges.get(place, ()) if it.to is not None} - found
+            pending += new
+            found |= new
+        return found
+
     def bundler(self, place: str) -> str | None:
         """The package whose tarball holds this one."""
         if not self.packages[place].in_bundle:

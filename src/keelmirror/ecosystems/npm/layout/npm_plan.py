@@ -116,10 +116,12 @@ class NpmPlanner:
         plan.hidden = self._hidden([it for it in self._packages if it and it in units])
         return plan
 
-    def left_out(self) -> set[tuple[str, str]]:
-        """The names and versions that are locked, and go nowhere."""
-        release = self._graph.release
-        return {*map(release, self._packages)} - {*map(release, self._select())}
+    def left_out(self, members: list[str], with_root: bool) -> set[tuple[str, str]]:
+        """The names and versions that are locked, and go nowhere. `members` are as for `-w`."""
+        release, places = self._graph.release, set(self._select())
+        if folders := self._graph.chosen(members):
+            places &= self._graph.reached(folders, with_root)
+        return {*map(release, self._packages)} - {*map(release, places)}
 
     def _select(self) -> dict[str, str]:
         """The places to fill, parents first. Links and the project's folders are in no unit."""

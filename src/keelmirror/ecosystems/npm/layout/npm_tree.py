@@ -43,6 +43,7 @@ from keelmirror.ecosystems.npm.layout.project import (
     whole_install,
     why_installer_runs,
 )
+from keelmirror.ecosystems.npm.ways_out import way_out_of
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.errors import KeelError
 
@@ -66,6 +67,7 @@ class NpmLayout(Layout):
 
     def __init__(self, project: JsProject, lockfile: Path) -> None:
         self.lockfile, self.base, self.root = lockfile, project.root, project.root / "node_modules"
+        self.way_out = way_out_of(lockfile, lockfile.name)
         self._project, request, settings = project, project.request, project.npm_settings()
         check_defaults(settings, _DEFAULTS)
         _check_project(project)

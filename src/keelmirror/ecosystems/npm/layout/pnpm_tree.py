@@ -57,6 +57,7 @@ from keelmirror.ecosystems.npm.layout.project import (
 )
 from keelmirror.ecosystems.npm.layout.shims import PackageCommand, read_commands, shim
 from keelmirror.ecosystems.npm.pnpm_lock import NEEDS
+from keelmirror.ecosystems.npm.ways_out import way_out_of
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Entry
@@ -77,6 +78,7 @@ class PnpmLayout(Layout):
 
     def __init__(self, project: JsProject, lockfile: Path) -> None:
         self.lockfile, self.base, self.root = lockfile, project.root, project.root / "node_modules"
+        self.way_out = way_out_of(lockfile, lockfile.name)
         self._project, self._lock, request = project, read_bytes(lockfile), project.request
         self._pnpm = pnpm = PnpmProject(project)
         self._runs_scripts = not (request.ignore_scripts or pnpm.settings.get("ignore-scripts"))

@@ -1,0 +1,76 @@
+"""A stopped package in a JavaScript lockfile: who may go ahead, and the way off it."""
+
+import re
+
+import pytest
+
+from tests.installers.test_js_leftovers import js, using, workspace
+from tests.support.paths import REASON
+
+__all__ = ["js"]
+
+
+@using("npm", "pnpm", "pnpm10")
+@pytest.mark.parametrize("kind", ["dependencies", "optionalDependencies"])
+def test_an_install_of_some_members_is_refused_only_for_what_those_need(js, kind):
+    js.publish(), js.publish(good := f"{js.name}-good")
+    is_npm = js.program == "npm"
+    workspace(js, "apps/*", {good: "1.0.0"})
+    linked = {"docs": "*" if is_npm else "workspace:*"}
+    for name, needs in ("docs", {kind: {js.name: "1.0.0"}}), ("site", {"dependencies": linked}):
+        js.write(f"apps/{name}/package.json", {"name": name, "version": "1.0.0", **needs})
+    js.trial.run(*js.install, "--package-lock-only" if is_npm else "--lockfile-only")
+    js.trial.revoke()
+    option = "-w" if is_npm else "--filter"
+    for member in ("docs", "site", "apps" if is_npm else "*"):
+        assert REASON in js.trial.run(*js.frozen, option, member, code=3).stderr
+        assert not js.versions(good)
+    js.trial.run(*js.frozen, option, "web")
+    assert js.versions(good) and not js.versions()
+
+
+@using("npm")
+def test_npms_older_way_to_omit_development_dependencies_goes_ahead(js):
+    js.publish()
+    js.manifest(devDependencies={js.name: "1.0.0"})
+    js.trial.run(*js.install)
+    js.trial.revoke()
+    js.trial.run(*js.frozen, "--only=production")
+    assert not js.versions()
+
+
+def lock_one_for_another_platform(js):
+    js.publish(fields={"os": ["darwin"]}), js.publish(good := f"{js.name}-good")
+    js.manifest({good: "1.0.0"}, optionalDependencies={js.name: "1.0.0"})
+    js.trial.run(*js.install)
+    assert js.name in js.lockfile.read_text() and not js.versions()
+    js.clean()
+    js.trial.revoke()
+    return good
+
+
+@using("yarn4", "bun")
+def test_a_stopped_package_for_another_platform_refuses_only_an_install_for_that(js):
+    good = lock_one_for_another_platform(js)
+    js.trial.run(*js.frozen)
+    assert js.versions(good)
+    js.write(".yarnrc.yml", "supportedArchitectures:\n  os: [darwin]\n")
+    result = js.trial.run(*js.frozen, *["--os=darwin"] * (js.program == "bun"), code=3)
+    assert REASON in result.stderr and not js.versions()
+
+
+@pytest.mark.parametrize(
+    ("js", "case"),
+    [("pnpm10", "workspace"), ("pnpm", "workspace"), ("pnpm10", "keel"), ("npm", "keel")],
+    indirect=["js"],
+)
+def test_the_next_step_repairs_the_lockfile(js, case):
+    needs = {js.publish_with_parent(): "1.0.0"}
+    workspace(js, "apps/*", needs)
+    js.trial.run(*js.install)
+    js.publish(version="1.1.0")
+    js.trial.revoke()
+    install = ["install"] if case == "keel" else ["run", "--", *js.frozen]
+    step = re.search("next: run `(.*?)`", js.trial.keel(*install, code=3).stderr)
+    js.trial.run(*step[1].split())
+    js.trial.keel(*install)
