@@ -166,11 +166,7 @@ async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:
             if not any(it[4][0] in ("127.0.0.1", "::1") for it in found):
                 return await asyncio.open_connection(host, port)
         host = "localhost"
-    if (
-        (namespace := NAMESPACE.get())
-        and host in ("localhost", "127.0.0.1", "::1")
-        and (inside := await namespace.connect(host, port))
-    ):
+    if (namespace := NAMESPACE.get()) and (inside := await namespace.connect(host, port)):
         return await asyncio.open_connection(sock=inside)
     if proxy is None:
         return await asyncio.open_connection(host, port)

@@ -5,6 +5,7 @@ import socket
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from contextvars import ContextVar
+from ipaddress import ip_address
 
 from keelmirror.agent.access import KERNEL
 
@@ -40,18 +41,29 @@ class Namespace:
 
     async def connect(self, host: str, port: int) -> socket.socket | None:
         """To a server on the namespace's own loopback, if one listens there."""
-        for address in ("127.0.0.1", "::1") if host == "localhost" else (host,):
-            async with self._asking:
-                self._connection.send(
-                    bytes([socket.AF_INET6 if ":" in address else socket.AF_INET])
-                )
-                (new,) = await self.sockets()
+        for address in _own_addresses(host):
+            # If the caller hangs up, the answer must not be left for the next.
+            new = await asyncio.shield(self._socket(address))
             new.setblocking(False)
             with suppress(OSError):
                 await asyncio.get_running_loop().sock_connect(new, (address, port))
                 return new
             new.close()
         return None
+
+    async def _socket(self, address: str) -> socket.socket:
+        async with self._asking:
+            self._connection.send(bytes([socket.AF_INET6 if ":" in address else socket.AF_INET]))
+            (new,) = await self.sockets()
+        return new
+
+
+def _own_addresses(host: str) -> tuple[str, ...]:
+    """None, unless a connection to it stays within the namespace."""
+    with suppress(ValueError):
+        address = ip_address(host)
+        return (host,) if address.is_loopback or address.is_unspecified else ()
+    return ("127.0.0.1", "::1") if f".{host}".endswith(".localhost") else ()
 
 
 NAMESPACE: ContextVar[Namespace | None] = ContextVar("namespace", default=None)

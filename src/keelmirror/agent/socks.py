@@ -13,6 +13,7 @@ from aiohttp.tracing import Trace
 from yarl import URL
 
 from keelmirror.agent.callers import ProxyCaller
+from keelmirror.agent.namespaces import NAMESPACE
 
 SCHEMES = ("socks5", "socks5h")  # the proxy resolves names for both
 _PORT = 1080
@@ -22,7 +23,7 @@ _IPV4, _NAME, _IPV6 = 1, 3, 4
 
 
 class Connector(aiohttp.TCPConnector):
-    """Uses a caller's SOCKS proxy by itself. aiohttp takes any other with each request."""
+    """Uses a caller's namespace or SOCKS proxy. aiohttp takes other proxies with each request."""
 
     def __init__(self, caller: ProxyCaller | None) -> None:
         super().__init__()
@@ -39,12 +40,17 @@ class Connector(aiohttp.TCPConnector):
     async def _create_connection(
         self, req: aiohttp.ClientRequest, traces: list[Trace], timeout: aiohttp.ClientTimeout
     ) -> ResponseHandler:
-        if (proxy := urlsplit(self._proxy(req.url))).scheme not in SCHEMES:
+        host, port, connection = req.url.raw_host or "", req.url.port or 0, None
+        if (proxy := urlsplit(self._proxy(req.url))).scheme in SCHEMES:
+            connection = await connect(proxy, host, port)
+        elif not proxy.scheme and (namespace := NAMESPACE.get()):
+            connection = await namespace.connect(host, port)
+        if not connection:
             return await super()._create_connection(req, traces, timeout)
-        host, context = req.url.raw_host or "", self._get_ssl_context(req)
+        context = self._get_ssl_context(req)
         _, protocol = await self._wrap_existing_connection(
             self._factory,
-            sock=await connect(proxy, host, req.url.port or 0),
+            sock=connection,
             ssl=context,
             server_hostname=host if context else None,
             req=req,
