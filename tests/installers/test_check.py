@@ -210,3 +210,15 @@ def test_a_repacked_copy_is_stopped_with_the_file_that_it_was_made_from(trial):
     trial.keel("check", ".")
     trial.cluster.revoke(*(f"sha256:{sha256(each)}" for each in originals))
     assert len(trial.keel("check", "--json", ".", code=3).json["refusals"]) == 2
+
+
+@pytest.mark.parametrize("name", ["dep", "@scope/dep"])
+def test_an_installed_packages_manifest_stands_for_that_package(tmp_path, name):
+    def found(folder):
+        folder.mkdir(parents=True)
+        (folder / "package.json").write_text(json.dumps({"name": name, "version": "1.1.0"}))
+        holdings = search([folder / "package.json"]).holdings
+        return [(pin.release.project, pin.release.version) for it in holdings for pin in it.pins]
+
+    assert found(tmp_path / "node_modules" / name) == [(name, "1.1.0")]
+    assert found(tmp_path / "source") == []

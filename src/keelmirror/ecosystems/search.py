@@ -44,6 +44,7 @@ def search(paths: Sequence[Path]) -> SearchResult:
     for path in paths:
         if path not in folders:
             found.add_file(path, named=True)
+            found.add_package_of(path)
     # The deepest first, since a folder that the user names is no mere data of a package around it.
     for folder in sorted(folders, key=lambda it: -len(it.resolve().parts)):
         found.add_folder(folder)
@@ -132,6 +133,13 @@ class _Search:
             read = sbom.read_sbom if sbom.may_be_sbom(start) else next(filter(None, others), None)
             if not (read and self._read(path, read)) and named:
                 self._note([Unread(path, "it is no lockfile, archive or list that keel knows")])
+
+    def add_package_of(self, file: Path) -> None:
+        """The manifest of an installed package stands for that package too."""
+        real = Path(os.path.realpath(file.parent))
+        for finder in self._finders:
+            if file.name in finder.manifests and (read := finder.package(real)):
+                self._note(guarded(file.parent, read))
 
     def add_folder(self, root: Path) -> None:
         real = root.resolve()
