@@ -1,6 +1,7 @@
 """Publishing, intake and stops of Go modules, as the real go command meets them."""
 
 import json
+import re
 import shutil
 from hashlib import sha256
 
@@ -93,6 +94,20 @@ def test_a_revoked_version_still_lends_its_go_mod_to_the_graph(site, source):
     # What is left for the graph does not keep an upstream's name from being taken over.
     cluster.revoke(new)
     cluster.publish(module_zip(site.trial.user, lib, "v1.3.0"))
+
+
+def test_a_refusal_advises_a_step_that_keeps_what_needs_the_newest_version(site):
+    lib = f"{HOST}/lib"
+    site.proxy.add(lib)
+    top = site.proxy.add(f"{HOST}/top", requires=[bad := site.proxy.add(lib, "v1.1.0")])
+    golang.project(site.project, [top])
+    site.go("mod", "tidy")
+    site.cluster.revoke(f"pkg:golang/{bad}", reason=REASON)
+    steps = re.findall("`go (.+?)`", site.go("build", code=3).replace("OLDER", "v1.0.0"))
+    for step in steps[-2:]:
+        site.go(*step.split())
+    assert f"<{HOST}/top v1.0.0><{lib} v1.0.0>" in site.go("run", ".")
+    site.check(".", 0)
 
 
 def test_private_names_reach_neither_upstream_nor_the_checksum_database(site):

@@ -15,7 +15,7 @@ from keelmirror.ecosystems.golang.paths import (
     release_of,
     unescape,
 )
-from keelmirror.ecosystems.golang.projects import Workspace, holding, pin_of
+from keelmirror.ecosystems.golang.projects import UPGRADE, Workspace, holding, pin_of
 from keelmirror.ecosystems.pins import Holding, Pin, Reader, Reading, digest_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry
@@ -38,13 +38,11 @@ def _read_sums(path: Path) -> Reading:
     kinds: dict[Target, list[str]] = {}
     for file in read_sums(path):
         kinds.setdefault(file.release, []).append(Path(file.filename or "").suffix)
-    way_out = "run `go get {name}@latest`, or name another version, and then `go mod tidy`"
-    yield Holding(path, tuple(pin_of(*each) for each in kinds.items()), way_out)
+    yield Holding(path, tuple(pin_of(*each) for each in kinds.items()), UPGRADE)
 
 
 def vendored(path: Path) -> Holding:
-    way_out = "run `go get {name}@latest`, or name another version, and then `go mod vendor`"
-    return holding(path, read_vendored(path), way_out)
+    return holding(path, read_vendored(path), f"{UPGRADE} and `go mod vendor`")
 
 
 def _read_vendor(path: Path) -> Reading:

@@ -10,7 +10,11 @@ from keelmirror.ecosystems.golang.paths import file_of, release_of
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 
-UPGRADE = "run `go get {name}@latest`, or name another version"
+# `go get` of an older version takes out, or takes back, every module that needs the newer one.
+UPGRADE = (
+    "run `go get {name}@latest`, or if no newer version is allowed,"
+    " `go mod edit -replace {name}={name}@OLDER`; then run `go mod tidy`"
+)
 _PRUNING = 1, 17  # from which a go.mod lists every module that provides a package
 
 
