@@ -6,6 +6,7 @@ With an agent, this file and Python's start are all that an install waits for, s
 from __future__ import annotations
 
 import os
+import stat
 import sys
 import time
 
@@ -46,6 +47,33 @@ def usual_options(arguments: list[str]) -> Options | None:
 
 
 def install(options: Options) -> int:
+    paths = [*options.get("requirements", ())]
+    if not any(map(_is_stream, paths)):
+        return _install(options)
+    import shutil
+    import tempfile
+
+    with tempfile.TemporaryDirectory(prefix="keel-") as scratch:
+        for at, path in enumerate(paths):
+            if _is_stream(path):
+                os.mkdir(folder := f"{scratch}/{at}")
+                paths[at] = f"{folder}/{os.path.basename(path)}"
+                with open(path, "rb") as stream, open(paths[at], "wb") as copy:
+                    shutil.copyfileobj(stream, copy)
+        return _install(options | {"requirements": paths})
+
+
+def _is_stream(path: str) -> bool:
+    """Whether it can be read only once, or only by this process and not by the agent or pip."""
+    try:
+        mode = os.stat(path).st_mode
+    except OSError:
+        return False
+    is_own = os.path.abspath(path).startswith(("/dev/stdin", "/dev/fd/", "/proc/self/fd/"))
+    return stat.S_ISFIFO(mode) or (is_own and stat.S_ISREG(mode))
+
+
+def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
