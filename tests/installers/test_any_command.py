@@ -7,12 +7,14 @@ import signal
 import subprocess
 import time
 from contextlib import contextmanager
+from hashlib import sha256
 from http.server import BaseHTTPRequestHandler
 
 import pytest
 
 from keelmirror.agent import control
 from keelmirror.agent.caches import cache_units
+from keelmirror.install.store import Store
 from tests.support.cluster import eventually
 from tests.support.folders import files_under, looked_at
 from tests.support.nodes import Js
@@ -359,6 +361,36 @@ def test_without_fresh_metadata_what_is_installed_runs_unless_known_to_be_stoppe
         assert REASON in trial.run("uv", "run", py.name, cwd=trial.project / py.name, code=3).stderr
 
 
+def test_without_fresh_metadata_a_stop_is_known_however_the_machine_has_met_it(
+    make_cluster, tmp_path
+):
+    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    with trial.stack:
+        py, names = Python(trial, "uv"), ["erased", "refused", "found", "relaid", "rechecked"]
+        py.publish(*(wheel(trial.dist, it, script=it) for it in names))
+        for name in names:
+            (trial.project / name).mkdir()
+            py.project(name).rename(trial.project / name / "pyproject.toml")
+            elsewhere = {"KEEL_HOME": str(tmp_path / "elsewhere")}
+            trial.run("uv", "lock", cwd=trial.project / name, env=elsewhere)
+            trial.keel("install", "--no-agent", name, env=None if name == "erased" else elsewhere)
+        trial.keel("agent", "--stop", env=elsewhere)
+        trial.start_agent()
+        trial.cluster.revoke(*(f"pkg:pypi/{it}@1.0" for it in names[:3]), reason=REASON)
+        eventually(lambda: not Store(trial.home).digests())
+        trial.keel("install", "--no-agent", "refused", code=3)
+        trial.keel("check", "found", code=3)
+        for name, *command in (["relaid", "install", "--no-agent"], ["rechecked", "check"]):
+            trial.keel("hold", f"pkg:pypi/{name}@1.0", "--reason", "suspect")
+            trial.keel("check", name, code=3)
+            trial.keel("release", f"pkg:pypi/{name}@1.0")
+            trial.keel(*command, name)
+        trial.go_stale()
+        ran = {it: trial.run("uv", "run", it, cwd=trial.project / it, code=None) for it in names}
+        assert [it.returncode for it in ran.values()] == [3, 3, 3, 0, 0]
+        assert all(REASON in ran[it].stderr for it in names[:3])
+
+
 def test_a_failure_says_so_if_the_catalog_could_not_be_confirmed(make_cluster, tmp_path):
     trial = Trial(make_cluster(mirrors=1, workers=1), tmp_path)
     with trial.stack:
@@ -368,6 +400,24 @@ def test_a_failure_says_so_if_the_catalog_could_not_be_confirmed(make_cluster, t
         said = trial.run(*py.install, py.name, code=2).stderr  # uv's code for an index that fails
         assert f"refused pkg:pypi/{py.name}: stale" in said
         assert said.count(f"may be stale. It is as of {time.gmtime().tm_year}") == 1
+
+
+@pytest.mark.mounts
+def test_an_isolated_command_gets_archives_from_its_own_server_unless_they_are_stopped(py):
+    trial = py.trial
+    py.write("backup.tgz", "my own\n")
+    (trial.project / "bad.tgz").write_bytes(content := os.urandom(32))
+    trial.cluster.revoke(f"sha256:{sha256(content).hexdigest()}", reason=REASON)
+    with shell(trial, "--isolate") as run:
+        assert run("python -m http.server 8123 >/dev/null 2>&1 & server=$!")[0] == 0
+        try:
+            eventually(lambda: run(curl("http://localhost:8123/"))[0] == 0)
+            for host in ("localhost", "127.0.0.1", "0.0.0.0"):
+                assert run(curl(f"http://{host}:8123/backup.tgz"))[1].startswith("my own\n")
+                assert "backup.tgz" in run(curl(f"http://{host}:8123/"))[1]
+            assert REASON in run(curl("http://localhost:8123/bad.tgz"))[1]
+        finally:
+            run("kill $server")
 
 
 def test_node_still_starts_once_the_home_is_erased(trial):

@@ -5,6 +5,7 @@ import logging
 import random
 from pathlib import Path
 
+from keelmirror.agent.known_stops import KnownStops, known_stops
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
@@ -18,7 +19,7 @@ RETRY_SECONDS = 0.1
 
 async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
     """Until cancelled. A beat that doubts nothing in the store costs no request."""
-    store, beat = Store(home), asyncio.Event()
+    store, known, beat = Store(home), known_stops(home), asyncio.Event()
     client.listeners.append(lambda *_: beat.set())
     allowed: set[bytes] = set()
     bundled: dict[bytes, list[Target]] = {}  # what the stored packages carry, if anything
@@ -34,12 +35,12 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
             cleared = {
                 it for it in allowed if doubts is not None and it[:DOUBT_BYTES] not in doubts
             }
-            others = await _erase_stopped(client, store, stored - cleared)
+            others = await _erase_stopped(client, store, known, stored - cleared)
             for entry, inside in (await _bundled(client, others)).items():
                 bundled[entry.digest] = inside
             bundled = {it: bundled[it] for it in bundled.keys() & stored}
             if doubts is None or doubts or others:
-                await _erase_carriers(client, store, bundled)
+                await _erase_carriers(client, store, known, bundled)
             allowed, judged_at = stored, head.record
         except (KeelError, OSError) as error:
             logging.warning("cannot look for stopped packages in the store: %s", error)
@@ -47,12 +48,16 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
             await asyncio.sleep(max_age * random.uniform(0.1, 0.5))
 
 
-async def _erase_stopped(client: Client, store: Store, digests: set[bytes]) -> list[Target]:
+async def _erase_stopped(
+    client: Client, store: Store, known: KnownStops, digests: set[bytes]
+) -> list[Target]:
     """Gives those that are allowed."""
     if not (targets := await asyncio.to_thread(store.targets, digests)):
         return []
     refusals, places = await client.verdicts([*targets.values()]), [*targets]
-    await _erase(store, [places[it.position] for it in refusals if it.cause is Cause.REVOKED])
+    stopped = {places[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
+    known.update({targets[digest]: it for digest, it in stopped.items()})
+    await _erase(store, [*stopped])
     refused = {places[it.position] for it in refusals}
     return [target for digest, target in targets.items() if digest not in refused]
 
@@ -62,11 +67,14 @@ async def _bundled(client: Client, allowed: list[Target]) -> dict[Entry, list[Ta
     return await bundled_in(client, (entry for each in files for entry in each))
 
 
-async def _erase_carriers(client: Client, store: Store, bundled: dict[bytes, list[Target]]) -> None:
+async def _erase_carriers(
+    client: Client, store: Store, known: KnownStops, bundled: dict[bytes, list[Target]]
+) -> None:
     if inside := [*{it for each in bundled.values() for it in each}]:
         refusals = await client.verdicts(inside)
-        stopped = {inside[it.position] for it in refusals if it.cause is Cause.REVOKED}
-        await _erase(store, [it for it in bundled if not stopped.isdisjoint(bundled[it])])
+        stopped = {inside[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
+        known.update(stopped)
+        await _erase(store, [it for it in bundled if not stopped.keys().isdisjoint(bundled[it])])
 
 
 async def _erase(store: Store, digests: list[bytes]) -> None:

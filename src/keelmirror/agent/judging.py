@@ -83,6 +83,13 @@ class Judge:
                 result[holding.path, key] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
 
+    async def has_choice(self, pin: Pin) -> bool:
+        """Whether it is only locked, and one of its files is allowed."""
+        if not pin.release or pin.local or pin.installed or len(pin.digests) < 2:
+            return False
+        files = [pin.release.with_digest(it) for it in pin.digests]
+        return len({it.position for it in await self._client.verdicts(files)}) < len(files)
+
     async def with_listed_versions(
         self, holdings: Sequence[Holding], *, from_upstream: bool = True
     ) -> list[Holding]:

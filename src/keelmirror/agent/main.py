@@ -19,6 +19,7 @@ from keelmirror.agent.caches import Caches
 from keelmirror.agent.callers import CALLER
 from keelmirror.agent.control import Agent, Folder, encode_settings, fingerprint, listen
 from keelmirror.agent.erasure import keep_erasing
+from keelmirror.agent.known_stops import known_stops
 from keelmirror.agent.memory_trim import give_back_memory
 from keelmirror.agent.namespaces import serve_namespaces
 from keelmirror.agent.pruning import keep_pruning
@@ -190,7 +191,7 @@ class _Services:
         self._folder, self._agent = folder, agent
         self._withheld, self._settings = Withheld(), b""
         self.caches = Caches(folder.run / "caches")
-        self.guard = CacheWatcher(self.caches)
+        self.guard = CacheWatcher(self.caches, known_stops(folder.path.parent))
         self._replaced = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
 

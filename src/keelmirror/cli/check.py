@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import click
 import uvloop
 
 from keelmirror.agent.judging import Found, Judge
+from keelmirror.agent.known_stops import known_stops
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
@@ -57,6 +59,7 @@ def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
             found = await Judge(client).stopped(holdings, every_digest=True)
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
+            await _remember(client, holdings, found)
             return found, (client.head if found and client.head else oldest).version
 
     found, version = uvloop.run(judge(survey.holdings))
@@ -88,6 +91,17 @@ def check(paths: Sequence[Path], as_json: bool, timeout: float) -> None:
         skipped = count(len({each.path for each in survey.skipped}), "path")
         clear += f" That does not cover what was skipped, in {skipped}."
     finish(as_json, fields | {"refusals": []}, clear)
+
+
+async def _remember(client: Client, holdings: list[Holding], found: list[Found]) -> None:
+    """Not an archive, which may only claim a release's name. Only a hold can have ended."""
+    known, judge, stopped = known_stops(home_path()), Judge(client), {}
+    with suppress(Refused):  # the findings stand
+        for each in found:
+            if each.pin.release and not (each.pin.local or await judge.has_choice(each.pin)):
+                stopped[each.pin.release] = each.refusal
+    held = {key for key, it in known.among(holdings).items() if it.state == "held"}
+    known.update(stopped, held - {it.pin.release.release for it in found if it.pin.release})
 
 
 def _checked(survey: SearchResult) -> dict[str, int]:

@@ -4,58 +4,23 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
-
-import msgspec
 
 from keelmirror.agent.caches import IN_USE, Caches
+from keelmirror.agent.known_stops import KnownStops
 from keelmirror.agent.service import Service
 from keelmirror.client.client import Client
-from keelmirror.disk import replace_file
-from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.run.commands import Commands
 from keelmirror.verify.beats import Statement
 
-_REMEMBERED = 10_000
-
-
-class KnownStops:
-    """The stopped releases that this machine has met, for when it has no fresh metadata."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._refusals: dict[Target, Refusal] = {}
-        with suppress(FileNotFoundError, ValueError):
-            pairs = msgspec.json.decode(path.read_bytes(), type=list[tuple[Target, Refusal]])
-            self._refusals = dict(pairs)
-
-    def among(self, holdings: Iterable[Holding]) -> dict[Target, Refusal]:
-        pins = (pin for it in holdings for pin in it.pins) if self._refusals else ()
-        releases = (_key(pin.release) for pin in pins if pin.release)
-        return {it: self._refusals[it] for it in releases if it in self._refusals}
-
-    def update(self, stopped: dict[Target, Refusal], cleared: Iterable[Target] = ()) -> None:
-        gone = set(cleared)
-        refusals = {key: it for key, it in self._refusals.items() if key not in gone}
-        refusals |= {_key(key): it for key, it in stopped.items()}
-        if refusals != self._refusals:
-            self._refusals = dict([*refusals.items()][-_REMEMBERED:])
-            with suppress(OSError):  # a full disk must not hide the refusal
-                replace_file(self._path, msgspec.json.encode([*self._refusals.items()]), sync=False)
-
-
-def _key(target: Target) -> Target:
-    return Target(target.ecosystem, target.project, target.version)
-
 
 class CacheWatcher:
-    def __init__(self, caches: Caches) -> None:
+    def __init__(self, caches: Caches, known: KnownStops) -> None:
         self.caches, self.commands = caches, Commands(caches.root / IN_USE)
-        self.known = KnownStops(caches.root / "stopped.json")
+        self.known = known
         self._checking, self._beat = asyncio.Lock(), asyncio.Event()
         self._judged_at = b""
         self._vetted: Statement | None = None  # the beat of the last check

@@ -266,7 +266,8 @@ class CommandVetter:
     async def _require_clear(self, service: Service, plan: Plan) -> dict[Pin, Refusal]:
         """Gives the stopped packages that the command is about to replace."""
         found = await service.judge.stopped(await service.as_listed(plan.check), every_digest=False)
-        partly = [it for it in found if plan.chooses_files and await _has_choice(service, it.pin)]
+        has_choice = service.judge.has_choice
+        partly = [it for it in found if plan.chooses_files and await has_choice(it.pin)]
         found = [it for it in found if it not in partly]
         stopped = {it.pin.release: it.refusal for it in found if it.pin.release}
         self._guard.known.update(stopped, cleared=self._guard.known.among(plan.check))
@@ -303,14 +304,6 @@ class CommandVetter:
 
 def _is_full(folder: Path) -> bool:
     return shutil.disk_usage(folder).free < LEAST_ROOM
-
-
-async def _has_choice(service: Service, pin: Pin) -> bool:
-    """Whether it is only locked, and one of its files is allowed."""
-    if not pin.release or pin.local or pin.installed or len(pin.digests) < 2:
-        return False
-    files = [pin.release.with_digest(it) for it in pin.digests]
-    return len({it.position for it in await service.client.verdicts(files)}) < len(files)
 
 
 async def _prefetch(service: Service, toolchain: Toolchain, plan: Plan) -> None:
