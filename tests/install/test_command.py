@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
@@ -19,7 +20,8 @@ from tests.support.faults import SmallDisk
 from tests.support.folders import contents_under
 from tests.support.installing import installed, is_untouched, keel_install, lock
 from tests.support.liar import withholds_bytes
-from tests.support.packages import npm_tarball
+from tests.support.packages import npm_tarball, wheel
+from tests.support.paths import Trial
 from tests.support.slow_link import slow_link
 from tests.support.terminal import on_terminal
 from tests.support.tools import js_path
@@ -184,6 +186,39 @@ def test_a_folder_without_a_lockfile_is_wrong_usage(install, tmp_path):
     (empty := tmp_path / "empty").mkdir()
     assert "has no lockfile" in install(empty, code=2).stderr
     assert install(empty, "nowhere", "--json", code=2).json["error"] == "usage"
+
+
+def test_another_installers_lockfile_is_named(install, publish, tmp_path):
+    project = lock(tmp_path / "project", publish("js"))
+    (project / "poetry.lock").touch()
+    (project / "yarn.lock").touch()
+    said = install(project).stderr
+    assert "poetry.lock is not installed" in said and "`keel run -- poetry install`" in said
+    assert "yarn" not in said and installed(project)
+
+
+@pytest.mark.parametrize("manager", ["yarn", "bun"])
+def test_a_leftover_lockfile_is_not_installed(install, publish, tmp_path, manager):
+    project = lock(tmp_path / "project", publish("old"))
+    manifest = json.loads((project / "package.json").read_text())
+    manifest["packageManager"] = f"{manager}@1.2.3"
+    (project / "package.json").write_text(json.dumps(manifest))
+    (project / f"{manager}.lock").touch()
+    assert f"`keel run -- {manager} install`" in install(project, code=2).stderr
+    assert not installed(project)
+
+
+@pytest.mark.parametrize(
+    "script", ['"$@" -r <(cat list)', 'cat list | "$@" -r /dev/stdin', '"$@" -r /dev/stdin <list']
+)
+def test_requirements_may_come_from_a_pipe(cluster, tmp_path, script):
+    cluster.publish(wheel(tmp_path, name := f"piped{os.urandom(4).hex()}"))
+    with (trial := Trial(cluster, tmp_path)).stack:
+        (trial.project / "list").write_text(f"{name}==1.0\n")
+        trial.start_agent()
+        words = "install", "--python", os.path.realpath(sys.executable)
+        said = trial.plain("bash", "-c", script, "bash", *cluster.program, *words)
+    assert f" + {name}==1.0\n" in said.stdout
 
 
 @pytest.mark.option("install --timeout")

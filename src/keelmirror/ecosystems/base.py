@@ -46,6 +46,7 @@ class Ecosystem(ABC):
     index = ""  # what installers are pointed at, after the registry's own address
     resolves_by_files = False  # so its installers can do without the manifests
     lockfiles: tuple[str, ...] = ()  # the names of those that `keel install` reads
+    other_lockfiles: Mapping[str, str] = {}  # those that it does not, with the command for each
     has_tags = False  # names for versions, such as `latest`
     bundles = False  # whether one package may install others that lie inside its archive
 
@@ -183,6 +184,12 @@ class Ecosystem(ABC):
     def implied_tags(self, stated: Mapping[str, str], versions: Collection[str]) -> dict[str, str]:
         """The tags that installers are shown."""
         return {}
+
+    def passed_over(self, folder: Path) -> str | None:
+        """The project's lockfile, if that is one of `other_lockfiles`."""
+        if any((folder / it).exists() for it in self.lockfiles):
+            return None
+        return next((it for it in self.other_lockfiles if (folder / it).exists()), None)
 
     def plan_install(self, request: "InstallRequest") -> "Layout | None":
         """None if the project has no lockfile of this ecosystem. Raises Unsupported, OutOfDate."""

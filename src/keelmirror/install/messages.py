@@ -11,6 +11,7 @@ from keelmirror.ecosystems.layout import InstallRequest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import inert
 from keelmirror.install.pipeline import Installed
+from keelmirror.install.planning import passed_over
 from keelmirror.install.stager import Tree
 from keelmirror.install.store import spares
 from keelmirror.verify.leaves import Entry
@@ -31,6 +32,7 @@ def report_of(
     commands = [*(it for tree in trees for it in tree.changes.commands), *installed.instead]
     absent = () if installed.postponed else sorted(installed.absent)
     notes = [f"left out {it}: it is optional, and unlisted" for it in absent]
+    notes += () if earlier else passed_over(request)
     notes += (line for tree in trees for line in tree.changes.warnings)
     notes += (
         f"kept {it} as its build left it, since no script is to run: its files are not verified"

@@ -9,6 +9,7 @@ from contextlib import AsyncExitStack, ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from keelmirror.agent.known_stops import known_stops
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Beginning, Client
 from keelmirror.ecosystems import ECOSYSTEMS
@@ -21,9 +22,10 @@ from keelmirror.ecosystems.layout import (
     Unsupported,
 )
 from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
 from keelmirror.install.locks import Busy, TreeLocks
-from keelmirror.install.planning import plan
+from keelmirror.install.planning import passed_over, plan
 from keelmirror.install.stager import Stager, Tree
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
@@ -83,6 +85,9 @@ async def install(
             done = await _attempt(
                 client, request, locks, require_clear, show, begun, spares, unpackers, move_names
             )
+        except Refused as refused:
+            _remember(refused, request.home)
+            raise
         except CannotStay:
             if request.afresh:  # only what --ignore-scripts could not build again has stayed
                 raise KeelError(
@@ -164,6 +169,8 @@ async def _attempt(
                 return Installed(
                     [], [], None, stager.downloaded_files, stager.downloaded_bytes, absent
                 )
+            allowed = (it.target for tree in trees for it in tree.archives)
+            known_stops(request.home).update({}, cleared=allowed)
             if holdings := [it for tree in trees for it in tree.layout.inside_builds()]:
                 await require_clear(holdings)
             instead += (command for tree in trees for command in tree.instead)
@@ -211,6 +218,15 @@ def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
         for no in refused.refusals
     )
     return Refused(refusals, refused.version)
+
+
+def _remember(refused: Refused, home: Path) -> None:
+    stopped = {}
+    for no in refused.refusals:
+        if no.cause is Cause.REVOKED:
+            with suppress(UsageError):  # a local archive may state any name
+                stopped[parse_target(no.package)] = no
+    known_stops(home).update(stopped)
 
 
 def _absent_optionals(refused: Refused, trees: Sequence[Tree]) -> frozenset[str]:
@@ -272,6 +288,8 @@ async def _plan_alone(
             )
         await asyncio.sleep(random.uniform(0, _LOCK_SECONDS))  # two may have met each other
     if not (layouts or instead):
+        if lines := passed_over(request):
+            raise UsageError("\n".join(lines))
         names = ", ".join(name for each in ECOSYSTEMS.values() for name in each.lockfiles)
         raise UsageError(f"{request.folder} has no lockfile: expected one of {names}, or -r FILE")
     return layouts, instead

@@ -40,6 +40,16 @@ def plan(request: InstallRequest) -> tuple[list[Layout], list[InstallerCommand]]
     return layouts, instead
 
 
+def passed_over(request: InstallRequest) -> list[str]:
+    """A line for each ecosystem whose lockfile only its own installer reads."""
+    return [
+        f"{name} is not installed, since `keel install` does not read it:"
+        f" run `keel run -- {each.other_lockfiles[name]}`"
+        for each in ECOSYSTEMS.values()
+        if not request.requirements and (name := each.passed_over(request.folder))
+    ]
+
+
 def load_layouts() -> None:
     """They otherwise load on first use."""
     import pkgutil

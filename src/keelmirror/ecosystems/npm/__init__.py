@@ -52,6 +52,11 @@ class Npm(Ecosystem):
     suffixes = (".tgz", ".tar.gz")
     public_hosts = ("registry.npmjs.org", "registry.yarnpkg.com")
     lockfiles = ("package-lock.json", "npm-shrinkwrap.json", "pnpm-lock.yaml")
+    other_lockfiles = {
+        "yarn.lock": "yarn install",
+        "bun.lock": "bun install",
+        "bun.lockb": "bun install",
+    }
     has_tags = bundles = True
 
     def normalize(self, project: str) -> str:
@@ -113,6 +118,16 @@ class Npm(Ecosystem):
         from keelmirror.ecosystems.npm.finder import NpmFinder
 
         return NpmFinder()
+
+    def passed_over(self, folder: Path) -> str | None:
+        """Beside the lockfile of the installer in `packageManager`, others are leftovers."""
+        if not (found := [it for it in self.other_lockfiles if (folder / it).exists()]):
+            return None
+        from keelmirror.ecosystems.npm.project import settings
+
+        manager = str(settings(folder / "package.json").get("packageManager")).partition("@")[0]
+        own = (it for it in found if it.partition(".")[0] == manager)
+        return next(own, super().passed_over(folder))
 
     def plan_install(self, request: "InstallRequest") -> "Layout | None":
         if request.requirements or not (request.folder / "package.json").exists():

@@ -49,6 +49,11 @@ class PyPI(Ecosystem):
     index = "simple/"
     resolves_by_files = True
     lockfiles = ("uv.lock", "pylock.toml", "requirements.txt")
+    other_lockfiles = {
+        "poetry.lock": "poetry install",
+        "pdm.lock": "pdm sync",
+        "Pipfile.lock": "pipenv sync",
+    }
 
     def normalize(self, project: str) -> str:
         if not _NAME.fullmatch(project):

@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING
 
+from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.layout import InstallRequest, Layout
 from keelmirror.ecosystems.npm.layout.project import NPM_LOCKS, PNPM_LOCK, JsProject, NotUnderstood
 from keelmirror.ecosystems.npm.project import NpmProject
@@ -16,6 +17,8 @@ def plan_install(request: InstallRequest) -> Layout | None:
         if found := [name for name in (*NPM_LOCKS, PNPM_LOCK) if (root / name).exists()]:
             break
     else:
+        return None
+    if ECOSYSTEMS["npm"].passed_over(root):
         return None
     request.lock(root / "node_modules")
     project = JsProject(request, root)
