@@ -5,11 +5,11 @@ import logging
 import random
 from pathlib import Path
 
-from keelmirror.agent.known_stops import KnownStops, known_stops
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError
+from keelmirror.install.known_stops import KnownStops, known_stops
 from keelmirror.install.store import Store
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES

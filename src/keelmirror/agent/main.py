@@ -19,7 +19,6 @@ from keelmirror.agent.caches import Caches
 from keelmirror.agent.callers import CALLER
 from keelmirror.agent.control import Agent, Folder, encode_settings, fingerprint, listen
 from keelmirror.agent.erasure import keep_erasing
-from keelmirror.agent.known_stops import known_stops
 from keelmirror.agent.memory_trim import give_back_memory
 from keelmirror.agent.namespaces import serve_namespaces
 from keelmirror.agent.pruning import keep_pruning
@@ -28,6 +27,7 @@ from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.installer import AT_START, CHECKPOINT, AgentAccess
+from keelmirror.install.known_stops import known_stops
 from keelmirror.run.checkpoint import Checkpoint, LibraryCheckpoint
 from keelmirror.run.conversations import Conversations, OtherCluster
 from keelmirror.run.guard import CacheWatcher

@@ -9,7 +9,6 @@ import click
 import uvloop
 
 from keelmirror.agent.judging import Found, Judge
-from keelmirror.agent.known_stops import known_stops
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
@@ -17,6 +16,7 @@ from keelmirror.config import home_path, load_client_config
 from keelmirror.ecosystems.pins import Holding, Skipped, Unread
 from keelmirror.ecosystems.search import SearchResult, search
 from keelmirror.errors import Cause, Refused
+from keelmirror.install.known_stops import known_stops
 
 SHOWN = 5  # findings or causes for one path, and paths for one cause
 SHOWN_SKIPPED = 20  # causes

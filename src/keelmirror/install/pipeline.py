@@ -9,7 +9,6 @@ from contextlib import AsyncExitStack, ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from keelmirror.agent.known_stops import known_stops
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Beginning, Client
 from keelmirror.ecosystems import ECOSYSTEMS
@@ -24,6 +23,7 @@ from keelmirror.ecosystems.layout import (
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refused, UsageError
+from keelmirror.install.known_stops import known_stops
 from keelmirror.install.locks import Busy, TreeLocks
 from keelmirror.install.planning import passed_over, plan
 from keelmirror.install.stager import Stager, Tree

@@ -8,11 +8,11 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from keelmirror.agent.caches import IN_USE, Caches
-from keelmirror.agent.known_stops import KnownStops
 from keelmirror.agent.service import Service
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
+from keelmirror.install.known_stops import KnownStops
 from keelmirror.run.commands import Commands
 from keelmirror.verify.beats import Statement
 

@@ -12,7 +12,6 @@ from keelmirror.disk import locked, replace_file
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
-from keelmirror.run.launcher import FOLDER
 
 _REMEMBERED = 10_000
 _LOCK_SECONDS = 1
@@ -59,4 +58,4 @@ class KnownStops:
 
 @cache
 def known_stops(home: Path) -> KnownStops:
-    return KnownStops(home / FOLDER / "caches" / "stopped.json")
+    return KnownStops(home / "run/caches/stopped.json")
