@@ -7,5 +7,6 @@
 - **Fix:** It is judged before every command without `--no-plugins`, and after an install. Commands that install
   nothing, such as `poetry run`, start without fresh metadata unless this machine knows of a stop, as `uv run` does.
 - **Test:** tests/installers/test_python_places.py::test_poetry_does_not_load_a_stopped_plugin_of_its_project
+  and test_poetry_runs_with_a_sound_plugin_without_fresh_metadata
 - **Cost:** In a project with plug-ins, every Poetry command asks a mirror first. Changing `requires-plugins` is no
   repair by itself, since Poetry would load the old ones first: the folder must be deleted, as the refusal says.

@@ -9,7 +9,8 @@ import pytest
 from tests.installers.test_python_leftovers import py, using
 from tests.support.cluster import run
 from tests.support.packages import wheel
-from tests.support.paths import REASON
+from tests.support.paths import REASON, Trial
+from tests.support.pythons import Python
 
 __all__ = ["py"]
 
@@ -147,6 +148,18 @@ def test_poetry_does_not_load_a_stopped_plugin_of_its_project(py):
     assert "the plugin ran" not in trial.run("poetry", "--no-plugins", "run", "python", "-V").output
     shutil.rmtree(trial.project / ".poetry/plugins")
     trial.run("poetry", "run", "python", "-V")
+
+
+def test_poetry_runs_with_a_sound_plugin_without_fresh_metadata(make_cluster, tmp_path):
+    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    with trial.stack:
+        py = Python(trial, "poetry")
+        py.project()
+        trial.run("uv", "pip", "install", "--target", ".poetry/plugins", py.bad_wheel())
+        trial.go_stale()
+        assert "Python 3" in trial.run("poetry", "run", "python", "-V").stdout
+        trial.run("poetry", "run", "sh", "-c", "exit 7", code=7)
+        trial.run("poetry", "env", "info")
 
 
 @pytest.mark.parametrize("words", ["install", "run -- uv sync", "run -- uv run own/s.py"])
