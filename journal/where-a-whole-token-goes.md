@@ -92,6 +92,7 @@ An answer is good for a second. The check is in the replica's one caller, so it 
 | Two are down, and the only third is the new replica | Addresses that an answer names are asked too. They count only with a key that a later root has added, or the stolen machine would name a second port |
 | A third is further behind than the asker | Its list denies nothing |
 | The asker has just applied the move, and its caller has not followed yet | The check reads the catalog itself, before and after asking |
+| A follower reaches only the leader. At first it could then fetch no large entry, and writes stopped | After 0.25 s the peer itself is asked to fetch the others' signed answers. It could make them up, or ask the asker, so only other keys of one root count, one more than for direct answers. A mirror's proof was no option: it may be cut off too, and no beat is fresh in an outage |
 
 `python -m tests.faults.failover` has five replicas under load, and loses the leader ten times in each run. On a busy machine no install failed, and writes resumed after these seconds:
 

@@ -7,4 +7,4 @@
   Of three replicas none can be away as a replacement starts. What is left there is `access-one-of-three-misses-move-shows-its-token`, which is open.
 - **Test:** tests/cluster/test_write_tokens.py::test_a_replica_that_was_cut_off_during_a_move_shows_the_old_address_no_whole_token
 - **Cost:** With four or more replicas, a call to a peer waits for one more request, at most about once a second for each peer. The design has failover times. Such a replica opens no new link,
-  and copies no file from a peer, while it reaches no majority. That includes a follower that reaches only the leader.
+  and copies no file from a peer, while it reaches no majority. A peer may [pass its questions on](authority-followers-cut-from-each-other-stop-writes.md).

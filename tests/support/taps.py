@@ -56,8 +56,9 @@ def stranger_at(url, answers=None, status=503):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             tokens.add(self.headers.get("Authorization", "").removeprefix("Bearer "))
-            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            asked = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             body = answers.get(self.path, b"")
+            body = body(asked) if callable(body) else body
             self.send_response(200 if body else status)
             self.send_header("Content-Length", str(len(body)))
             self.send_header("Connection", "close")

@@ -12,7 +12,7 @@ import lmdb
 from aiohttp import web
 
 from keelmirror.authority import links, receipts
-from keelmirror.authority.addresses import AddressCheck
+from keelmirror.authority.addresses import RELAY, AddressCheck
 from keelmirror.authority.bundlers import serve_bundlers
 from keelmirror.authority.inventory import BlobInventory, GarbageCollector
 from keelmirror.authority.links import Links
@@ -63,7 +63,7 @@ async def main(config: NodeConfig) -> None:
     addresses = AddressCheck(catalog_writer, settings_of(config))
     caller = catalog_writer.caller().checking(addresses.confirm)
     try:
-        await Authority(catalog_writer, caller).run()
+        await Authority(catalog_writer, caller, addresses).run()
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from None
     finally:
@@ -72,11 +72,14 @@ async def main(config: NodeConfig) -> None:
 
 
 class Authority:
-    def __init__(self, catalog_writer: CatalogWriter, caller: Caller) -> None:
+    def __init__(
+        self, catalog_writer: CatalogWriter, caller: Caller, addresses: AddressCheck
+    ) -> None:
         config, settings = catalog_writer.config, settings_of(catalog_writer.config)
         self.catalog_writer, self.config = catalog_writer, config
         self.links = Links(catalog_writer, settings, caller)
         self.member = member = Member(catalog_writer, self.links, caller)
+        self.addresses, addresses.own_key = addresses, self._key
         self.guard = HistoryCheck(member, partial(self.links.broadcast, links.GUARD))
         self.origin = OriginStore(catalog_writer, Path(config.dir), config.stores)
         self.copier = Copier(self.origin, caller, settings, member.status)
@@ -124,6 +127,7 @@ class Authority:
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
         route("POST", ROSTER, None, self._roster, always=True)
+        route("POST", RELAY + "{replica:[0-9]{1,3}}", None, self.addresses.serve_relay, always=True)
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
         route("GET", writes.MISSING, "node", self.inventory.serve_missing)
         route("GET", writes.LEADER, None, self._leader, always=True, catch_up=self._apply_stored)
