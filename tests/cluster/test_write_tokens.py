@@ -321,7 +321,7 @@ def test_followers_that_reach_only_the_leader_make_a_majority(make_cluster):
 
 
 def test_an_old_address_that_passes_questions_on_is_shown_no_whole_token(make_cluster):
-    """It has its old key, and true answers: the asker's own, and one that names the move."""
+    """It has its old key, and true answers: the asker's own, and two that name the move."""
     cluster = make_cluster(authorities=5, mirrors=1)
     stale = cluster.node_config(late := "authority-4")
     [(_, key)] = stored_keys(Path(cluster.node_config("authority-0").keys))
@@ -347,7 +347,7 @@ def test_an_old_address_that_passes_questions_on_is_shown_no_whole_token(make_cl
         ROSTER: stolen,
         f"{RELAY}1": passed_to(late),
         f"{RELAY}2": passed_to("authority-2"),
-        f"{RELAY}3": stolen,
+        f"{RELAY}3": passed_to("authority-3"),
     }
     with stranger_at(url, answers) as shown, valve_to(url) as nowhere:
         nowhere.holds = "all"
