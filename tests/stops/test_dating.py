@@ -54,9 +54,9 @@ def test_a_release_that_waits_for_the_network_ends_no_hold_that_came_meanwhile(m
 
 
 def test_a_new_leader_knows_which_decisions_came_after_a_start(make_cluster):
-    async def version_at(started):
+    async def version_at(op, started):
         async with Writer(cluster.admin_config, 120) as writer:
-            return (await writer.dated([release(PROJECT)], started))[0].seen
+            return (await writer.dated([op], started))[0].seen
 
     cluster = make_cluster(authorities=3, mirrors=1)
     publish(cluster, [upload("lib")])
@@ -67,7 +67,9 @@ def test_a_new_leader_knows_which_decisions_came_after_a_start(make_cluster):
     second = write(cluster, Stop("hold", PROJECT, "malware")).version
     cluster.kill(old := leader(cluster))
     leader(cluster, others(cluster, old))
-    assert first <= asyncio.run(version_at(started)) < second <= asyncio.run(version_at(now()))
+    for op in (release(PROJECT), Stop("revoke", PROJECT, "worm", all_versions=True)):
+        before, after = (asyncio.run(version_at(op, it)) for it in (started, now()))
+        assert first <= before < second <= after
 
 
 @pytest.mark.parametrize("replicas", [1, 3])
