@@ -6,3 +6,4 @@
 - **Fix:** While any are pending, a write that changes nothing names the current version.
 - **Test:** `tests/stops/test_deferral.py::test_a_repeated_revocation_names_no_version_that_lacks_its_pending_entry`, which failed without the fix.
 - **Cost:** Meanwhile a resent write can name a later version than its first attempt made.
+- **Attempt to break it:** Another tester saw the test fail without the fix, and ran the finder's script: all three repeats named the list's own version. By reading, the change can only name a later version. Nothing was found.

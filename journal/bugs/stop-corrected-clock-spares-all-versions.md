@@ -6,3 +6,4 @@
 - **Fix:** The leader [corrects such dates](../dating-a-command.md#a-clock-that-is-put-back).
 - **Test:** `tests/stops/test_dating.py::test_a_clock_that_was_put_back_spares_no_version_after_an_election`
 - **Cost:** One more version after a clock is put back. Each entry reads the saved dates; not measured.
+- **Attempt to break it:** Another tester saw the test fail without the fix, with one replica and with three, and ran the finder's script, which passed. One leader's clock was then put back an hour, to make it backdate a later publish. It was deposed before it saved anything, and a waiting `--all-versions` spared just that publish. Nothing was found.

@@ -7,3 +7,5 @@
   ([design](../the-operators-folder.md#dropping-a-store)).
 - **Test:** tests/origin/test_operating.py::test_an_older_folder_drops_no_stores_while_the_replicas_are_down
 - **Cost:** Between `keel deploy` and the first start, `set-stores` needs that option.
+- **Attempt to break it:** Another tester ran `set-stores` against three replicas. An older copy dropped no store with one down, with two down, or with two down and `--replicas-down`. The newest copy added a store with one down, and with all down and the option.
+  A stopped cluster of `keel up` took more stores by either command. The test fails without the fix. Nothing was found.
