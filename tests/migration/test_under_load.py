@@ -114,7 +114,10 @@ def test_no_install_fails_and_no_write_is_lost(tmp_path_factory, releases, commi
         assert_states(new, load.states | {"pkg:pypi/public@1.0": "allowed"})
 
 
-def test_an_upgrade_from_0_3_0_fails_no_install_and_loses_no_write(tmp_path_factory, releases):
+@pytest.mark.parametrize("intake_first", [True, False])
+def test_an_upgrade_from_0_3_0_fails_no_install_and_loses_no_write(
+    tmp_path_factory, releases, intake_first
+):
     program = released_keel(releases, RELEASE_0_3_0)
     with old_cluster(tmp_path_factory, program, intake=True, authorities=3) as site:
         old, new = site.old, site.new
@@ -122,12 +125,15 @@ def test_an_upgrade_from_0_3_0_fails_no_install_and_loses_no_write(tmp_path_fact
         old.publish(wheel(site.dist, "steady"))
         load = Load(old)
         with load.running():
-            new.restart("intake-0")
-            load.carry_on()
+            if intake_first:  # as the changelog says
+                new.restart("intake-0")
+                load.carry_on()
             load.keel = new
             load.carry_on()
             for name in (*new.names("mirror"), *new.names("signer")):
                 new.restart(name)
+            if not intake_first:
+                new.restart("intake-0")
             load.carry_on()
             assert software(new, "authority") == {"0.3.0"}
             last = leader(new)
