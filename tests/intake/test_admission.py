@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support import packages
+from tests.support.cluster import eventually
 from tests.support.upstream import Said, gzipped, running_upstream
 
 
@@ -317,3 +318,24 @@ def test_what_nobody_has_asked_for_yet_can_be_revoked_or_held(site, upstream):
     site.keel("release", "pkg:npm/unasked")
     assert site.state("pkg:pypi/unasked@1.0") == site.state("pkg:npm/unasked@1.0.0") == "allowed"
     site.keel("revoke", "pkg:pypi/nowhere@1.0", "--reason", "a typo", "--yes", code=5)
+
+
+def test_a_new_hold_ends_the_exemption_of_a_file_that_is_off_the_listing(make_site):
+    site, project = make_site(min_age=3600), "pkg:pypi/lib"
+    site.upstream.add_python("lib", "1.0")
+    file = site.upstream.add_python("lib", "2.0")
+    name, uploaded = file["filename"], file["upload-time"]
+    assert name in site.listing("lib")
+    site.fetch(f"{project}@1.0")
+    site.keel("hold", project, "--reason", "first")
+    site.keel("release", exempt := f"{project}@2.0?file_name={name}")
+    site.keel("release", project)
+
+    file["upload-time"] = datetime.now(UTC).isoformat()
+    eventually(lambda: name not in site.listing("lib"))
+    site.keel("hold", project, "--reason", "second")
+    file["upload-time"] = uploaded
+    site.upstream.after("/simple/lib/", 3)
+    assert site.state(exempt) == "held"
+    site.keel("release", project)
+    site.fetch(exempt)

@@ -203,7 +203,11 @@ class Overlay:
 
     def within(self, target: Target) -> list[tuple[bytes, Leaf]]:
         """A target's own leaf, and those of its versions and files, in key order."""
-        prefix = target.prefix
+        found = self.under(target.prefix)
+        return [row for row in found if _is_plainly_in(target, row[1]) or target.includes(row[1])]
+
+    def under(self, prefix: bytes) -> list[tuple[bytes, Leaf]]:
+        """Whatever has a key with this prefix, in key order."""
         if self._proved[0] != prefix:
             self._proved = prefix, self.view.proved(prefix)
         found = self._proved[1]
@@ -216,7 +220,7 @@ class Overlay:
                 found += [(key, leaf) for key in keys for leaf in self.at(key)]
                 found.sort(key=itemgetter(0))
         self.files += len(found) // 8  # reading is cheap, but a project can be large
-        return [row for row in found if _is_plainly_in(target, row[1]) or target.includes(row[1])]
+        return found
 
     def new_leaves(self, project: Target) -> list[Leaf]:
         """Those at the keys of a project where the plan has added one."""

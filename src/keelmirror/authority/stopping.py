@@ -329,10 +329,17 @@ def own_leaf(
 
 
 def holders(plan: Overlay, target: Target) -> Holders:
-    """The leaves with holds: its own, and those within it."""
-    stop = target.digest and plan.stop_of(target.digest)
-    leaves = [(target.prefix, stop)] if target.digest else plan.within(target)
-    return [(k, it) for k, it in leaves if isinstance(it, _HOLDERS) and it.holds]
+    """The leaves with holds: its own, and those within it. A dropped file returns with its own."""
+    if target.digest:
+        stop = plan.stop_of(target.digest)
+        return [(target.prefix, stop)] if isinstance(stop, HeldBytes) and stop.holds else []
+    return [
+        (key, it)
+        for key, it in plan.under(target.prefix)
+        if isinstance(it, _HOLDERS)
+        and it.holds
+        and target.includes(replace(it, dropped=False) if isinstance(it, Entry) else it)
+    ]
 
 
 def _is_persons(hold: Hold) -> bool:
