@@ -7,9 +7,10 @@ import pytest
 from keelmirror.client.writer import Writer
 from keelmirror.config import load_client_config
 from keelmirror.errors import Forbidden, Rejected, UnknownFate
+from keelmirror.intake.saving import Saver
 from keelmirror.wire import frames
 from keelmirror.wire.messages import FETCH
-from keelmirror.wire.writes import OUTCOME, Stop
+from keelmirror.wire.writes import OUTCOME, Publish, Stop
 from tests.support import packages
 from tests.support.authority import publish, upload
 from tests.support.liar import lying_mirror
@@ -60,6 +61,35 @@ def test_a_publish_that_lost_its_answer_is_not_called_rejected(cluster):
     assert publish(cluster, files[1:]).changed == 0
     with pytest.raises(Rejected, match="were revoked"):
         publish(cluster, files)
+
+
+def test_an_import_that_lost_its_answer_says_that_it_may_have_been_saved(cluster):
+    class Unlucky(Writer):
+        async def _send(self, url, write, watchdog):
+            outcome = await super()._send(url, write, watchdog)
+            if outcome.changed:
+                await asyncio.to_thread(cluster.revoke, "pkg:pypi/lib@1", "pkg:pypi/lib@2")
+                raise ConnectionResetError
+            return outcome
+
+    async def send():
+        async with Unlucky(cluster.admin_config, 120) as writer:
+            saver = Saver(writer)
+            saves = [saver.save([Publish(it.entry)], {it.entry.blob: it.content}) for it in files]
+            results = asyncio.gather(*saves, return_exceptions=True)
+            running = asyncio.create_task(saver.run())
+            try:
+                return await results
+            finally:
+                running.cancel()
+
+    files = [upload("lib", version) for version in "123"]
+    for is_lost in (True, False):
+        *revoked, other = asyncio.run(send())
+        assert type(other) is int
+        for error in revoked:
+            assert type(error) is Rejected
+            assert ("may or may not have been saved" in str(error)) is is_lost
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

@@ -194,13 +194,20 @@ class Writer:
         return _joined(batches)
 
     async def store(self, ops: Sequence[AnyOp], contents: Mapping[Blob, Source]) -> Outcome:
-        """Upload blobs and save ops, with no preview. Problems are left in the outcome."""
+        """Upload blobs and save ops, with no preview. Problems are left in the outcome.
+
+        The first is `unknown` if an earlier attempt may have saved the ops all the same.
+        """
 
         async def attempt(url: str, watchdog: _Attempts) -> Outcome:
             await self._send_blobs(url, contents, watchdog.feed)
             is_current = watchdog.leader and watchdog.leader.takes_sent_at
             sent = list(ops if is_current else map(undated, ops))
-            return await self._send(url, Write(sent), watchdog)
+            outcome = await self._send(url, Write(sent), watchdog)
+            if outcome.problems and watchdog.unrefused > 1:
+                doubt = replace(outcome.problems[0], kind="unknown")
+                return replace(outcome, problems=[doubt, *outcome.problems])
+            return outcome
 
         return await self._on_leader(attempt)
 

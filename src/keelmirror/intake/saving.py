@@ -80,6 +80,7 @@ class Saver:
 
     async def _send(self, parts: list[_Part]) -> None:
         """A part with a problem fails alone: the others are sent again without it."""
+        doubt = ""  # a revocation may have come after an attempt that saved them all
         while parts := [part for part in parts if not part.saved.done()]:
             owners = [part for part in parts for _ in part.ops]
             contents = {blob: it for part in parts for blob, it in part.contents.items()}
@@ -90,9 +91,11 @@ class Saver:
                     part.end(error)
                 return
             self.batches += 1
+            if any(it.kind == "unknown" for it in outcome.problems):
+                doubt = "it may or may not have been saved: an attempt got no answer, and then: "
             for part, problem in {owners[it.position]: it for it in outcome.problems}.items():
                 part.attempts += 1
                 if problem.kind != "upload" or part.attempts == ATTEMPTS:
-                    part.end(Rejected(problem.message))
+                    part.end(Rejected(doubt + problem.message))
             for part in () if outcome.problems else parts:
                 part.end(outcome.index)
