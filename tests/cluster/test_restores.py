@@ -225,6 +225,43 @@ def test_a_restore_does_not_displace_a_rebooted_majority(backed_up, backup):
     fetch(cluster, "later")
 
 
+def restore_beside_an_unapplied_revocation(cluster, backup, log_ends_there):
+    """Whether the alarm is raised. Only the third replica's log still has the revocation."""
+    _, emptied, survivor = names = cluster.names("authority")
+    healthy(cluster, survivor, status(cluster, cluster.leader())["version"])
+    cluster.kill(survivor, M)
+    catalog = cluster.data(survivor) / "catalog"
+    earlier = shutil.copytree(catalog, cluster.base / "earlier", symlinks=True)
+    cluster.start(survivor)
+    revoked = write(cluster, revoke("pkg:pypi/bad@1.0")).index
+    later = write(cluster).index
+    eventually(lambda: status(cluster, survivor).get("index", 0) >= later)
+    cluster.kill(*names)
+    shutil.rmtree(catalog)
+    earlier.rename(catalog)
+    if log_ends_there:
+        config = cluster.node_config(survivor)
+        with closing(LogStore(log_path(config), marker_path(config))) as log:
+            header, entries = log.load(len(names))
+            [last] = (entry.position for entry in entries if entry.index == revoked)
+            log.write(Save(header, revoked + 1, [], last=last, intact=True))
+    cluster.wipe(A, emptied, M)
+    on_replica(cluster, "restore", backup, *(f"--without={it}" for it in (*names[1:], M)))
+    cluster.start(*names, wait=False)
+    eventually(lambda: status(cluster, A).get("serving") or "ALARM" in warnings(cluster, A))
+    return "ALARM" in warnings(cluster, A)
+
+
+def test_a_survivor_keeps_a_revocation_that_it_had_yet_to_apply(backed_up, backup):
+    cluster = backed_up(authorities=3)
+    assert restore_beside_an_unapplied_revocation(cluster, backup, log_ends_there=False)
+    alarmed(cluster)
+    cluster.stop(A)
+    on_replica(cluster, "repair", "--without", M)
+    cluster.up()
+    fetch(cluster, "bad", code=3)
+
+
 def test_a_lagging_replica_does_not_take_a_restore_that_the_majority_passes_over(backed_up, backup):
     cluster = backed_up(authorities=3)
     _, current, lagging = cluster.names("authority")

@@ -113,6 +113,7 @@ def test_a_restore_does_not_displace_a_majority_that_has_its_data():
     world.runners = others
     world.write()
     assert not a.operational
+    assert not a.replica.recovery.comparing  # which would make the others recover again
     assert all(node.state.log.last.index < start.index for node in others)
 
 
@@ -133,6 +134,44 @@ def test_empty_disks_that_are_vouched_for_do_not_go_on_without_the_restore(empti
     world.run(10_000)
     assert not gone.replica
     assert all(node.operational and node.state.log.last > start for node in (restored, *left))
+
+
+def restored_beside_a_slow_survivor(replicas, survivor_was):
+    world = Director(replicas, markers=True)
+    restored, *emptied, survivor = world.nodes
+    start = Position(10**6, 10**6)
+    world.promises.stepped = world.promises.applied = lambda *_: None
+    restored.start((Header(start.term, (0,) * replicas, start, start), (), start))
+    for node in emptied:
+        node.start(EMPTY)
+    survivor.snapshot_ms = 60_000
+    if survivor_was == "rebooted":
+        survivor.lose_power()
+    if survivor_was != "left running":
+        survivor.start()
+    return world, start
+
+
+@pytest.mark.parametrize("replicas", [3, 5])
+@pytest.mark.parametrize("survivor_was", ["stopped", "rebooted", "left running"])
+def test_a_restore_waits_until_a_survivor_has_copied_it(replicas, survivor_was):
+    """Only then does the survivor know whether the restore lacks one of its revocations."""
+    world, start = restored_beside_a_slow_survivor(replicas, survivor_was)
+    *others, survivor = world.nodes
+    world.wait(lambda: survivor.catalog == start or any(it.operational for it in others), 90_000)
+    assert survivor.catalog == start
+    assert world.run(5000, lambda: all(node.operational for node in world.nodes))
+
+
+def test_a_restore_goes_on_without_a_survivor_that_answered_and_is_gone():
+    world, start = restored_beside_a_slow_survivor(3, "stopped")
+    restored, emptied, survivor = world.nodes
+    world.wait(lambda: restored.replica.recovery.comparing == (survivor.me,))
+    survivor.crash()
+    world.wait(lambda: restored.replica.recovery.awaited == (survivor.me,))
+    restored.vouch()
+    emptied.vouch()
+    world.wait(lambda: all(node.state.log.last > start for node in (restored, emptied)))
 
 
 def test_a_power_cut_looks_the_same_as_disks_that_have_lost_a_write():

@@ -2,7 +2,14 @@
 
 import pytest
 
-from tests.cluster.test_restores import A, M, on_replica
+from tests.cluster.test_restores import (
+    A,
+    M,
+    backed_up,
+    backup,
+    on_replica,
+    restore_beside_an_unapplied_revocation,
+)
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
 from tests.support.authority import healthy, publish, status, upload
@@ -11,7 +18,7 @@ from tests.support.known_bugs import expect_fixed
 from tests.support.operating import admin
 from tests.support.packages import npm_tarball
 
-__all__ = ["make_site"]
+__all__ = ["backed_up", "backup", "make_site"]
 
 
 def restore(cluster, backup):
@@ -70,3 +77,11 @@ def test_the_restored_replica_is_replaced_although_its_restore_lost_a_file(make_
     result = admin(cluster, "replace-replica", A, "--timeout", "120", code=None)
     assert not result.returncode or "all their data" in result.stderr
     expect_fixed(not result.returncode, result.stderr)
+
+
+@pytest.mark.known_bug("authority-restore-drops-survivors-last-entry")
+def test_a_survivor_keeps_a_revocation_that_ends_its_log(backed_up, backup):
+    """It cannot tell that entry from one that was never confirmed."""
+    cluster = backed_up(authorities=3)
+    alarm = restore_beside_an_unapplied_revocation(cluster, backup, log_ends_there=True)
+    expect_fixed(alarm, "the replicas serve without the revocation")

@@ -311,6 +311,8 @@ class Authority:
                 "its data comes from a restore, but a majority of the replicas still had theirs"
                 f" and went on: stop it, empty {self.config.dir}, and start it"
             )
+        if names := ", ".join(self.config.authorities[peer].name for peer in state.comparing):
+            return f"it is waiting for {names} to copy the restored catalog and check it for losses"
         peers = [self.links.describe(peer) for peer in state.awaited]
         return f"it is waiting to hear from {', '.join(peers)}" if peers else None
 

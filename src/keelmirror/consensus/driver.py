@@ -63,6 +63,7 @@ class LogStatus(NamedTuple):
     awaited: tuple[int, ...] = ()
     ahead: bool = False
     finds_restore: bool = False
+    comparing: tuple[int, ...] = ()
 
 
 def system_clocks() -> Now:
@@ -146,6 +147,7 @@ class ReplicatedLog:
             recovery.awaited if recovery else (),
             bool(recovery and recovery.ahead),
             bool(recovery and recovery.restore),
+            recovery.comparing if recovery else (),
         )
 
     def warning(self) -> str | None:

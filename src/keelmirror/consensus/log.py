@@ -1,6 +1,7 @@
 """A replica's log in memory, and the changes to it that are still to be stored."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from keelmirror.consensus.messages import START, LogEntry, Position, Stretch
@@ -53,6 +54,12 @@ class Log:
         It is often below the base, as entries without writes leave no mark in a catalog.
         """
         return min(self.base.index, self.catalog.index)
+
+    @property
+    def surely_committed(self) -> int:
+        """After the first entry of its term, a leader appends only to a log that is committed."""
+        pairs = pairwise(reversed(self.entries))
+        return next((it.index for later, it in pairs if it.term == later.term), self.base.index)
 
     @property
     def changed(self) -> bool:

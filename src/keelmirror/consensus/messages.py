@@ -83,6 +83,7 @@ class RecoveryRequest(_Body, frozen=True, tag="Ask"):
     """A recovering replica announces its incarnation and asks what the others hold."""
 
     nonce: int
+    restore: Position = START  # the sender waits for the receiver to copy this one
 
 
 class RecoveryReply(_Body, frozen=True, tag="Answer"):

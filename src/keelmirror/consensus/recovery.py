@@ -4,6 +4,7 @@ from random import Random
 
 from keelmirror.consensus.clocks import Now
 from keelmirror.consensus.messages import (
+    START,
     Body,
     Fetched,
     FetchEntries,
@@ -42,6 +43,7 @@ class Recovery:
         self._random = random
         self._answers: dict[int, RecoveryReply] = {}
         self._target: Position | None = None  # the end of the best log, once enough have answered
+        self._behind: set[int] = set()  # peers whose answers show data, and less than the target
         self._awaited_restore: Position | None = None  # an empty disk is trusted once it has this
         self._source = self._after = self._resend_at = self._give_up_at = 0
         self._backoff = 1
@@ -73,6 +75,16 @@ class Recovery:
             if 0 < said.last.index == said.last.term and said.committed == [said.last] * 2
         )
         return max(restores, default=None)
+
+    @property
+    def comparing(self) -> tuple[int, ...]:
+        """The peers that answered with data from before the restore that this replica now has.
+
+        They may have a revocation that it lacks, and find that out only as they copy it.
+        """
+        log = self._state.log
+        restored = log.last == log.base == self._target and log.last.index == log.last.term
+        return tuple(sorted(self._behind)) if restored else ()
 
     def vouch(self) -> None:
         """An empty disk copies the restore first, or such disks would be a majority without it."""
@@ -109,17 +121,24 @@ class Recovery:
             self._target, self._source = max([(state.log.last, self._settings.me), *logs])
             self.unproven = self._target if too_few else None
             self.promised = max([state.promised, *(it.promised for it in self._answers.values())])
+            self._behind = {
+                peer for peer, said in self._answers.items() if START < said.last < self._target
+            }
             self._fetch_after(state.log.last.index, now)
         if self._target is not None and state.log.last >= self._target:
             state.wanted = 0
-            return state.synced and not state.catalog_needed
+            if not self.comparing:
+                return state.synced and not state.catalog_needed
         if self._target is not None and now.steady >= self._give_up_at:
             # The source may be well, behind a slow link or on a slow disk.
             self._backoff = min(2 * self._backoff, self._settings.max_backoff)
             self._begin_round(now)
         if now.steady >= self._resend_at:
             self._resend_at = now.steady + self._settings.resend_ms
-            if self._target is not None:
+            if self.comparing:
+                for peer in self.comparing:
+                    state.promise(peer, RecoveryRequest(self._nonce, state.log.last))
+            elif self._target is not None:
                 state.send(self._source, FetchEntries(self._after))
             else:
                 for peer in self._settings.peers:
@@ -148,6 +167,8 @@ class Recovery:
         for position in answer.committed:
             if state.log.has(position):
                 state.commit = max(state.commit, position.index)
+        if self._target is not None and answer.last >= self._target:
+            self._behind.discard(peer)
         if answer.nonce != self._nonce or self._target is not None:
             return
         # Only a minority of disks is bad at any one moment, but answers come from different

@@ -172,6 +172,8 @@ class Replica:
             promised = START if trusted else state.promised
             reply = RecoveryReply(body.nonce, trusted, state.log.last, committed, promised)
             state.promise(peer, reply)
+            if not self.recovery and state.log.last < body.restore:
+                self._recover(now)  # it was left running, and no leader will bring it the restore
             return
         if message.vector[peer] < state.vector[peer]:
             return

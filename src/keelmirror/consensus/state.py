@@ -101,6 +101,8 @@ class ReplicaState:
                 # Our entries may be part of some write's majority, so they stay until the
                 # catalog that replaces them is here.
                 self.wanted = stretch.floor
+                # That catalog may be a restore's, and is compared only with what is applied.
+                self.commit = max(self.commit, self.log.surely_committed)
                 return False
             self._skip_to(stretch.after)
         for entry in stretch.entries:
