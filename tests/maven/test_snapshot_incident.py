@@ -201,3 +201,19 @@ def test_a_review_never_revokes_a_snapshot_that_is_published_here(
         assert result.returncode and "is published here" in result.output
     site.keel("review", "--release", snapshot, "--yes")
     site.becomes(jar, 200)
+
+
+def test_a_review_spares_a_snapshot_whose_builds_are_all_revoked(
+    site, name, deploy, snapshot, tmp_path
+):
+    """Its next build needs the name."""
+    deploy(1)
+    site.agent.revoke(snapshot)
+    advise(site, name, tmp_path)
+    eventually(lambda: f"MAL-{name}" in site.keel("review", snapshot).stdout, 120)
+    for target in snapshot, snapshot.partition("@")[0]:
+        result = site.keel("review", "--revoke", target, "--yes", code=None)
+        assert result.returncode and "is published here" in result.output
+    site.keel("review", "--release", snapshot, "--yes")
+    fixed = deploy(2).rpartition("@")[2]
+    site.becomes(f"{name}/1-SNAPSHOT/{name}-{fixed}.jar", 200)

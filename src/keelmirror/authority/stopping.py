@@ -80,7 +80,9 @@ def stop(plan: Overlay, step: StopStep) -> None:
     if op.action == "revoke" and target.project:
         within = files = [(key, _undisputed(plan, key, entry)) for key, entry in files]
     builds = files_of_builds(plan, target.whole, {target} if op.advised or op.overrule else ())
-    if op.advised and any(is_published_here(plan, *row) for row in files + builds):
+    # A series whose builds are all revoked still needs its name for the next one.
+    own_series = builds and not ((project := plan.project(target, prefix)[1]) and project.upstream)
+    if op.advised and (own_series or any(is_published_here(plan, *row) for row in files)):
         raise Objection("rejected", f"{target} is published here: only `keel revoke` revokes it")
     if op.advised and op.seen and not _is_advised(plan, target, files):
         raise Objection("rejected", f"no advisory holds {target} any more: review it again")
