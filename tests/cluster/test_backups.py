@@ -191,7 +191,8 @@ def test_a_stand_in_of_a_later_history_is_said_to_be_one(make_cluster, backup, t
     cluster.up()
     healthy(cluster, M, status(cluster, A)["version"])
     cluster.wipe(A)
-    assert "Repeat the backup's revocations" in on_replica(cluster, "restore", backup).stderr
+    said = on_replica(cluster, "restore", backup).stderr
+    assert "Repeat the backup's revocations" in said and "\\n" not in said
 
 
 def test_a_backup_may_have_a_volume_to_itself(make_cluster, backup):

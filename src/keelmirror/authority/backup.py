@@ -222,7 +222,7 @@ def _stand_in(folder: Path, copies: list[CatalogWriter]) -> str:
     if any(repaired_at(it.view()) <= version <= it.view().version for it in copies):
         return said
     return (
-        f"{said}\nThat version follows a later restore or repair, which may not have had all that"
+        f"{said}. That version follows a later restore or repair, which may not have had all that"
         " this backup had. Repeat the backup's revocations and holds before you publish anything"
     )
 
