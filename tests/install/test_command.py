@@ -221,6 +221,21 @@ def test_requirements_may_come_from_a_pipe(cluster, tmp_path, script):
     assert f" + {name}==1.0\n" in said.stdout
 
 
+def test_a_named_pipe_includes_the_files_beside_it(cluster, tmp_path):
+    cluster.publish(wheel(tmp_path, name := f"piped{os.urandom(4).hex()}"))
+    with (trial := Trial(cluster, tmp_path)).stack:
+        (trial.project / "base").write_text(f"{name}==1.0\n")
+        os.mkfifo(trial.project / "list")
+        words = "install", "--python", os.path.realpath(sys.executable), "-r", "list"
+        script = 'echo -r base >list & exec "$@"'
+        trial.plain("sh", "-c", script, "sh", *cluster.program, *words)
+        trial.plain(trial.project / ".venv/bin/python", "-c", f"import {name}")
+        cluster.revoke(f"pkg:pypi/{name}@1.0")
+        trial.plain("rm", "-r", ".venv")
+        said = trial.plain("sh", "-c", script, "sh", *cluster.program, *words, code=None)
+    assert said.returncode and f"{name}@1.0: revoked" in said.stderr
+
+
 @pytest.mark.option("install --timeout")
 def test_missing_bytes_leave_nothing_in_place(cluster, liar, publish, tmp_path):
     first, second = publish("first"), publish("second")

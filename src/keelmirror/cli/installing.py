@@ -64,13 +64,13 @@ def install(options: Options) -> int:
 
 
 def _is_stream(path: str) -> bool:
-    """Whether it can be read only once, or only by this process and not by the agent or pip."""
+    """Whether only this process can open it. A named pipe stays, since includes start there."""
     try:
         mode = os.stat(path).st_mode
     except OSError:
         return False
     is_own = os.path.abspath(path).startswith(("/dev/stdin", "/dev/fd/", "/proc/self/fd/"))
-    return stat.S_ISFIFO(mode) or (is_own and stat.S_ISREG(mode))
+    return is_own and (stat.S_ISFIFO(mode) or stat.S_ISREG(mode))
 
 
 def _install(options: Options) -> int:
