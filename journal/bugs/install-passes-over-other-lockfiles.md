@@ -10,3 +10,7 @@
 - **Test:** tests/install/test_command.py::test_another_installers_lockfile_is_named, and
   ::test_a_leftover_lockfile_is_not_installed
 - **Cost:** A project that relied on the leftover is no longer installed from it.
+- **Attempt to break it:** It held for an independent tester in eight folders with `--json`. `package-lock.json` is
+  still installed beside another lockfile if `packageManager` is absent, a number, npm, or an installer whose lockfile
+  is missing. Yarn with a hash in `packageManager`, and `bun.lockb`, are passed over. Workspaces were only read. The
+  test fails with the source from before the fix, and passed three times on busy cores.

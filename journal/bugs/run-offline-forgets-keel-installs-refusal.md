@@ -13,3 +13,9 @@
 - **Cost:** A released hold is still refused offline, if none of the three commands has seen that release since. That
   now also applies to what `keel install` laid. The list is one home's, so an agent in `beside` does not read what a
   command wrote in the outer one.
+- **Attempt to break it:** An independent tester ran twelve `keel check` at once on four revoked packages, and all four
+  were refused offline. So was a project hold that `keel install` had met. On a full disk both commands still exited 3.
+  A released hold ran offline after an online `keel install` or `uv run`. Two allowed releases that ran offline before
+  the fix are now refused: see run-offline-refuses-allowed-release. The fix stays, since running revoked code is worse.
+  Not tried: a home of several users, or one that root cannot write. The test fails with the source from before the fix,
+  and passed three times on busy cores.

@@ -10,3 +10,4 @@
   version.
 - **Test:** None, since only the page changed. Each command was run once on a revoked version.
 - **Cost:** None.
+- **Attempt to break it:** An independent tester only read the page against this entry, and found no difference.
