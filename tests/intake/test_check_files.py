@@ -158,6 +158,30 @@ def test_an_npmrc_above_the_project_does_not_make_a_scope_private(site, tmp_path
     site.keel("check", write(tmp_path / "app", files), code=3)
 
 
+def pnpm_lock(name, integrity):
+    entry = f"  '{name}@1.0.1':\n    resolution: {{integrity: {integrity}}}\n"
+    return f"lockfileVersion: '9.0'\npackages:\n{entry}"
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {".npmrc": "@open:registry=https://npm.team.test\n"},
+        {".npmrc": "registry=https://npm.team.test\n"},
+        {"pnpm-workspace.yaml": "registries:\n  '@open': https://npm.team.test\n"},
+        {".yarnrc.yml": "npmScopes:\n  open:\n    npmRegistryServer: https://npm.team.test\n"},
+    ],
+)
+def test_another_installers_settings_do_not_make_a_scope_private(site, tmp_path, files):
+    name = f"@open/bad-{sha256(str(files).encode()).hexdigest()[:8]}"
+    site.cluster.revoke(f"sha256:{locked(site, tmp_path / 'other', name)}")
+    lock = {"yarn.lock": berry(name)}
+    if ".yarnrc.yml" in files:
+        packages = json.loads((tmp_path / "other/package-lock.json").read_text())["packages"]
+        lock = {"pnpm-lock.yaml": pnpm_lock(name, packages[f"node_modules/{name}"]["integrity"])}
+    site.keel("check", write(tmp_path / "app", files | lock), code=3)
+
+
 @pytest.mark.parametrize(
     "files",
     [
@@ -175,9 +199,14 @@ def test_a_name_that_the_project_takes_from_another_registry_is_not_sent_upstrea
 ):
     asked = []
     site.upstream.twists[".*own.*"] = lambda said: asked.append(said) or said
-    pnpm = "lockfileVersion: '9.0'\npackages:\n  '@team/own@1.0.1':\n"
-    pnpm += f"    resolution: {{integrity: sha512-{b64encode(bytes(64)).decode()}}}\n"
-    locks = {"yarn.lock": berry("@team/own"), "pnpm-lock.yaml": pnpm}
+    locks = {"pnpm-lock.yaml": pnpm_lock("@team/own", f"sha512-{b64encode(bytes(64)).decode()}")}
+    if ".yarnrc.yml" in min(files):
+        locks = {"yarn.lock": berry("@team/own")}
+    elif "npmrc" in min(files):  # Yarn 1 reads it too
+        locks["yarn.lock"] = '# yarn lockfile v1\n\n"@team/own@1.0.1":\n  version "1.0.1"\n\n'
+        locks["yarn.lock"] += (
+            'z@1.0.0:\n  version "1.0.0"\n  resolved "https://z.test/z/-/z-1.0.0.tgz"\n'
+        )
     env = {"TEAM_REGISTRY": "https://npm.team.test"}
     env["NPM_CONFIG_USERCONFIG"] = str(tmp_path / "job.npmrc")
     site.keel("check", write(tmp_path / "app", files | locks), env=env)

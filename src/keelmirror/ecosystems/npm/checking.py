@@ -24,6 +24,7 @@ from keelmirror.ecosystems.npm.project import (
 )
 from keelmirror.ecosystems.npm.specs import SOURCE_TREE, aliased, local_tarball
 from keelmirror.ecosystems.npm.workspaces import is_linked, workspace_versions
+from keelmirror.ecosystems.npm.yarn_lock import is_yaml
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     Holding,
@@ -63,7 +64,7 @@ LOCKFILES: dict[str, Reader] = {kind: partial(_lockfile, kind) for kind in holdi
 
 def _with_origins(holding: Holding, kind: str, lock: Lock) -> Iterator[Pin]:
     """Says where the entries without an address come from, and which have no hash of their file."""
-    registries, downloads = _registries(holding.path.parent), set(lock.downloads)
+    registries, downloads = _registries(holding.path, kind), set(lock.downloads)
     for at, pin in enumerate(holding.pins):
         if pin.release and at < len(lock.pins):  # the others are local files
             scope = pin.release.project.rpartition("/")[0]
@@ -75,26 +76,37 @@ def _with_origins(holding: Holding, kind: str, lock: Lock) -> Iterator[Pin]:
         yield pin
 
 
-def _registries(project: Path) -> dict[str, str]:
-    """By scope, and the project's own default under "". The user's default may be any proxy."""
+def _registries(lockfile: Path, kind: str) -> dict[str, str]:
+    """By scope, and the project's own default under "". The user's default may be any proxy.
+
+    Yarn reads no other installer's settings since version 2, and no other reads its own.
+    """
+    is_yarns = kind == "yarn.lock" and is_yaml(as_node_decodes(read_bytes(lockfile)))
     found: dict[str, object] = {}
     for name, path in os.environ.items():
-        if name.lower() == "npm_config_userconfig":
+        if name.lower() == "npm_config_userconfig" and not is_yarns:
             found |= _npmrc_registries(Path(os.path.expanduser(path)))
-    home, project = Path(os.path.expanduser("~")), Path(os.path.abspath(project))
+    home, project = Path(os.path.expanduser("~")), Path(os.path.abspath(lockfile.parent))
     for folder in (home, *reversed(project.parents), project):
         found.pop("", None)
-        if folder in (home, project) or os.path.isfile(folder / "pnpm-workspace.yaml"):
+        if is_yarns:
+            found |= _yarns_registries(settings(folder / ".yarnrc.yml"))
+        elif folder in (home, project) or os.path.isfile(folder / "pnpm-workspace.yaml"):
             found |= _npmrc_registries(folder / ".npmrc")  # npm and pnpm read no other
-        yarn, pnpm = settings(folder / ".yarnrc.yml"), settings(folder / "pnpm-workspace.yaml")
-        scopes = yarn.get("npmScopes")
-        tables = {f"@{k}": v for k, v in scopes.items()} if isinstance(scopes, dict) else {}
-        for scope, table in (tables | {"": yarn}).items():
-            if url := text_map(table).get("npmRegistryServer"):
-                found[scope] = _YARN_VARIABLE.sub(lambda it: os.getenv(it[1]) or it[2] or "", url)
-        for scope, url in text_map(pnpm.get("registries")).items():
-            found["" if scope == "default" else scope] = url
+            pnpm = settings(folder / "pnpm-workspace.yaml")
+            for scope, url in text_map(pnpm.get("registries")).items():
+                found["" if scope == "default" else scope] = url
     return {scope: url for scope, url in found.items() if isinstance(url, str)}
+
+
+def _yarns_registries(yarn: dict[str, Any]) -> dict[str, str]:
+    scopes = yarn.get("npmScopes")
+    tables = {f"@{k}": v for k, v in scopes.items()} if isinstance(scopes, dict) else {}
+    return {
+        scope: _YARN_VARIABLE.sub(lambda it: os.getenv(it[1]) or it[2] or "", url)
+        for scope, table in (tables | {"": yarn}).items()
+        if (url := text_map(table).get("npmRegistryServer"))
+    }
 
 
 def _npmrc_registries(path: Path) -> dict[str, object]:

@@ -11,9 +11,13 @@ _FIELD = re.compile(rf"""({_WORD}):?\s++("[^"]*+"|[^"]++)""")
 _YAML = re.compile(r"""^ ++["']?resolution["']?: |^["']?__metadata""", re.M)
 
 
+def is_yaml(text: str) -> bool:
+    return bool(_YAML.search(text))
+
+
 def parse_yarn_lock(text: str) -> dict[str, Table]:
     """Each entry's fields, under the requests that it meets, with commas between those."""
-    if _YAML.search(text):
+    if is_yaml(text):
         return {key: it for document in yaml_documents(text) for key, it in document.items()}
     entries: Table = {}
     tables = [(-1, entries)]  # those that are open, each with the indentation of its key
