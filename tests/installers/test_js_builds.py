@@ -171,6 +171,22 @@ def test_naming_a_package_is_an_excuse_only_in_the_member_that_needs_it(trial, i
     assert not js.mark.exists()
 
 
+@pytest.mark.parametrize("needer", [".", "member"])
+def test_pnpm_changes_only_the_root_if_a_member_tells_it_to(trial, needer):
+    js = Unbuilt(trial, "pnpm")
+    js.manifest()
+    js.write("member/package.json", {"name": "member"})
+    js.write(f"{needer}/package.json", {"name": "needer", "dependencies": js.needs})
+    js.write("pnpm-workspace.yaml", (members := "packages: [member]\n") + "strictDepBuilds: false")
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.write("pnpm-workspace.yaml", f"{members}allowBuilds:\n  {js.name}: true\n")
+    code = 0 if needer == "." else 3
+    trial.run(*js.add, "-w", f"{js.name}@1.0.1", cwd=js.project / "member", code=code)
+    assert not js.mark.exists()
+
+
 def test_an_update_by_bun_is_no_excuse_for_another_members_copy(trial):
     js = Unbuilt(trial, "bun")
     js.manifest(js.needs, workspaces=["member"])

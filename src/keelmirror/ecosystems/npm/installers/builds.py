@@ -116,8 +116,12 @@ def _leaving(
 
 def _changed(project: NpmProject, words: Words, command: str) -> list[Path]:
     """The members whose needs it is sure to change."""
-    if chosen := words.values("--filter", "-F"):
-        return [it for it in project.members if settings(it / "package.json").get("name") in chosen]
+    root = [project.root] if words.has("-w", "--workspace-root") else []
+    if (chosen := words.values("--filter", "-F")) or root:
+        named = (
+            it for it in project.members if settings(it / "package.json").get("name") in chosen
+        )
+        return [*root, *named]
     if words.has("-r", "--recursive") and project.members[1:]:
         return project.members[1:] if command == "add" else project.members
     return [project.package]
