@@ -164,6 +164,8 @@ def test_a_pip_with_neither_hook_nor_leased_list_is_refused_before_it_installs(t
         "-m pip.__main__",
         "-r fs",
         "-C dev --dns-result-order ipv4first",
+        "--debug-port 0",
+        "--experimental-config-file",
     ],
 )
 def test_an_interpreters_own_options_do_not_hide_the_installer(trial, start):
@@ -174,6 +176,7 @@ def test_an_interpreters_own_options_do_not_hide_the_installer(trial, start):
         command = [python, *start.split(), *rest]
     else:
         node, npm = by_path(js := javascript(trial, "npm"))
+        js.write(trial.user / "node.config.json", {})
         command = [node, *start.split(), npm, "install", "--prefix", target, js.publish()]
     assert "ended 0" in held(trial, "cleared", *command).stdout
     shutil.rmtree(target)

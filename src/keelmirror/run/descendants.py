@@ -30,8 +30,8 @@ _INTERPRETERS = ("node", "nodejs", "python", "pypy")
 _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
 # Options of those interpreters whose value is the next word, and Python's that have none.
 _VALUED_OPTIONS = """-C -r --allow-fs-read --allow-fs-write --check-hash-based-pycs --conditions
-    --cpu-prof-dir --cpu-prof-interval --cpu-prof-name --diagnostic-dir --disable-proto
-    --disable-warning --dns-result-order --env-file --env-file-if-exists --experimental-config-file
+    --cpu-prof-dir --cpu-prof-interval --cpu-prof-name --debug-port --diagnostic-dir --disable-proto
+    --disable-warning --dns-result-order --env-file --env-file-if-exists
     --experimental-loader --heap-prof-dir --heap-prof-interval --heap-prof-name
     --heapsnapshot-near-heap-limit --heapsnapshot-signal --icu-data-dir --import --inspect-port
     --inspect-publish-uid --loader --localstorage-file --max-http-header-size
