@@ -79,6 +79,12 @@ def test_a_here_document_is_left_as_it_is(trial):
     assert output.startswith(returning) and trial.agent in output
 
 
+def test_a_here_document_ends_only_at_its_whole_word(trial):
+    (trial.user / ".bashrc").write_text('echo "<<first>>"\nif [ -z "$PS1" ]; then\n  return\nfi\n')
+    trial.keel("setup", "--yes")
+    assert trial.agent in trial.plain("bash", "-c", ". ~/.bashrc; echo $KEEL_PROXY").stdout
+
+
 def test_links_and_later_lines_are_kept(trial):
     (real := trial.project / "bashrc").write_text("a=1")
     (trial.user / ".bashrc").symlink_to(real)
