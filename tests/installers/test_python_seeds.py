@@ -97,3 +97,15 @@ def test_an_environment_is_made_where_nothing_is_stopped_and_without_fresh_metad
 def test_a_projects_own_module_named_venv_is_left_alone(trial):
     (trial.project / "venv.py").write_text("class Session:\n    def run(self): print('ran')\n")
     assert trial.run(PYTHON, "-c", "import venv; venv.Session().run()").stdout == "ran\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "call"),
+    [
+        ("class EnvBuilder:\n    def create(self): print('ran')\n", "EnvBuilder().create()"),
+        ("def _bootstrap(*_): print('ran')\ndef bootstrap(): _bootstrap(1, 2, 3)\n", "bootstrap()"),
+    ],
+)
+def test_so_is_one_that_shares_a_name_with_the_standard_librarys(trial, text, call):
+    (trial.project / "venv.py").write_text(text)
+    assert trial.run(PYTHON, "-c", f"import venv; venv.{call}").stdout == "ran\n"

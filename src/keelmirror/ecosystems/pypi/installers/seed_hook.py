@@ -25,11 +25,12 @@ _REVOKED = 3
 
 
 def judge_seeds(module: Any) -> None:
-    if hasattr(module, "EnvBuilder"):
+    """A project's own `venv` comes here too."""
+    if hasattr(getattr(module, "EnvBuilder", None), "ensure_directories"):
         _judge_after(module.EnvBuilder, "create", _of_venv)
-    elif module.__name__ == "virtualenv.run.session":  # a project's own `venv` may have one too
+    elif module.__name__ == "virtualenv.run.session":
         _judge_after(module.Session, "run", lambda session: [session.creator.dest])
-    elif hasattr(module, "bootstrap"):
+    elif module.__name__ == "ensurepip":
         _judge_after(module, "_bootstrap", _of_ensurepip)
 
 
