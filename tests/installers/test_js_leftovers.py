@@ -174,10 +174,12 @@ def test_a_package_whose_folder_yarn_has_backdated_is_taken_out_only_if_it_is_ne
 
 
 @using("yarn4")
-def test_what_an_unseen_yarn_has_mapped_from_a_projects_cache_fails_its_script(js):
-    js.publish()
+@pytest.mark.parametrize("version", ["1.0.0", "1.0.0-npm-1"])
+def test_what_an_unseen_yarn_has_mapped_from_a_projects_cache_fails_its_script(js, version):
+    js.publish(version=version)
+    js.trial.victim = f"pkg:npm/{js.name}@{version}"
     js.write(".yarnrc.yml", "nodeLinker: pnp\nenableGlobalCache: false\n")
-    js.trial.run(*js.add, js.name)
+    js.trial.run(*js.add, f"{js.name}@{version}")
     script = ["sh", "-c", f"rm .pnp.cjs; NODE_OPTIONS= {js.trial.folder}/bin/yarn install"]
     js.trial.run(*script)
     js.trial.revoke()

@@ -23,7 +23,8 @@ _NEEDS = ("dependencies", "optionalDependencies", "peerDependencies")
 PNP_MAPS = (".pnp.cjs", ".pnp.data.json")
 _YARNS_DATE = 456_789_000  # of all in its archives, and of the folders that it copies from them
 _LOCATION = re.compile(
-    r'"packageLocation": "([^"]*-npm-(\d[^"/]*?)-[0-9a-f]{10}(?:-\w+\.zip)?)/node_modules/([^"]+)/"'
+    r'"packageLocation": "([^"]*-npm-(\d+\.\d+\.\d[^"/]*?)-[0-9a-f]{10}(?:-\w+\.zip)?)'
+    r'/node_modules/([^"]+)/"'
 )
 # By these an installer would take a tree for whole.
 _STATES = (
