@@ -6,3 +6,4 @@
 - **Fix:** Both are read as npm's `ini` reads them.
 - **Test:** `tests/install/test_js_trees.py::test_a_path_in_npms_settings_may_have_escaped_signs` and `test_npms_settings_count`
 - **Cost:** None known. Only npm was compared, and pnpm's settings have the same reader.
+- **Attempt to break it:** Held. An independent tester gave ten files with marks, escapes, quotes and sections to keel's reader and to `config get`. npm and pnpm 10 agreed with keel on all. pnpm 12 keeps escapes and comments in a registry's address and ignores sections. `keel install` takes none of pnpm 12's settings for the tree from that file. Its tests fail with the source change reverted, and passed three times on busy cores.

@@ -5,3 +5,4 @@
 - **Fix:** It goes by the module's name.
 - **Test:** tests/installers/test_python_seeds.py::test_a_projects_own_module_named_venv_is_left_alone
 - **Cost:** None.
+- **Attempt to break it:** It held for `Session`. An independent tester found [the same mistake for two other names](run-hook-breaks-own-venv-builder.md). Its tests fail with the source change reverted, and passed three times on busy cores.

@@ -5,3 +5,4 @@
 - **Fix:** Here-documents are passed over.
 - **Test:** tests/installers/test_setup.py::test_a_here_document_is_left_as_it_is
 - **Cost:** None known. A quoted text of several lines is still taken for code.
+- **Attempt to break it:** An independent tester ran `keel setup` and bash with seven uses of `<<` above an early return, before and after the fix. One [left the shell unprotected](run-setup-takes-text-for-here-document.md). Its tests fail with the source change reverted, and passed three times on busy cores.

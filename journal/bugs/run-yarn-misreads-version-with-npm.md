@@ -6,3 +6,4 @@
 - **Fix:** A version there starts with three numbers.
 - **Test:** `tests/installers/test_handed_on.py::test_a_version_may_look_like_the_start_of_one_in_yarns_file_names`
 - **Cost:** None known. A version that itself has `-npm-1.2.3` is still misread.
+- **Attempt to break it:** Held: an independent tester installed such a version twice with Plug'n'Play, which was refused before. [The map's reader had the same mistake](run-yarn-map-misreads-version-with-npm.md). Its tests fail with the source change reverted, and passed three times on busy cores.
