@@ -49,14 +49,33 @@ def lock_one_for_another_platform(js):
     return good
 
 
-@using("yarn4", "bun")
+@using("bun")
 def test_a_stopped_package_for_another_platform_refuses_only_an_install_for_that(js):
     good = lock_one_for_another_platform(js)
     js.trial.run(*js.frozen)
     assert js.versions(good)
-    js.write(".yarnrc.yml", "supportedArchitectures:\n  os: [darwin]\n")
-    result = js.trial.run(*js.frozen, *["--os=darwin"] * (js.program == "bun"), code=3)
+    result = js.trial.run(*js.frozen, "--os=darwin", code=3)
     assert REASON in result.stderr and not js.versions()
+
+
+@using("yarn4")
+def test_yarn_4_is_refused_for_a_stopped_package_of_a_platform_that_it_supports(js):
+    lock_one_for_another_platform(js)
+    js.write(".yarnrc.yml", "supportedArchitectures:\n  os: [darwin]\n")
+    assert REASON in js.trial.run(*js.frozen, code=3).stderr and not js.versions()
+
+
+@using("yarn4")
+def test_yarn_4_runs_no_script_of_a_stopped_package_that_excludes_another_platform(js):
+    mark = js.trial.folder / "ran"
+    js.publish(fields={"os": ["!win32"], "scripts": {"postinstall": f"touch {mark}"}})
+    js.write(".yarnrc.yml", "enableGlobalCache: false\nenableScripts: true\nnodeLinker: pnp\n")
+    js.manifest(optionalDependencies={js.name: "1.0.0"})
+    js.trial.run(*js.install, "--mode=skip-build")
+    js.delete(".pnp.cjs")
+    js.trial.revoke()
+    assert REASON in js.trial.run(*js.install, code=3).stderr
+    assert not mark.exists()
 
 
 @pytest.mark.parametrize(

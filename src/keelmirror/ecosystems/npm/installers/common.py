@@ -370,7 +370,7 @@ def may_leave_out(
 
 
 def _are_for_other_platforms(lock: Holding, stopped: Sequence[Target]) -> bool:
-    """By the word of Bun's lockfile or Yarn 4's. Yarn 1's has none."""
+    """By the word of Bun's lockfile."""
     read = holdings.LOCKFILES[lock.path.name](lock.path)
     return ({it.release for it in read.pins} - {*read.downloads}).issuperset(stopped)
 

@@ -187,7 +187,6 @@ class Yarn(JsInstaller):
                 and _is_production(call, words)
             )
             narrows = hides or command == "workspaces"
-            by_platform = not any("supportedArchitectures" in rc for _, rc in modern)
             judge_project(
                 plan,
                 call,
@@ -198,7 +197,7 @@ class Yarn(JsInstaller):
                 adds=specs,
                 frozen=frozen,
                 rebuilds=command == "rebuild",
-                is_left_out=partial(may_leave_out, narrows, project, by_platform=by_platform),
+                is_left_out=partial(may_leave_out, narrows, project),
                 past_stop={"KEEL_JS_WITHOUT_DEV": "1"} if hides and not repairs else None,
             )
             if command == "set" or words.value("--mode") == "update-lockfile":
