@@ -5,3 +5,4 @@
 - **Fix:** beside a pnpm-workspace.yaml the step has `-r`. The layouts of npm and pnpm give the same steps as `keel run`.
 - **Test:** tests/installers/test_js_left_out.py::test_the_next_step_repairs_the_lockfile
 - **Cost:** none known.
+- **Attempt to break it:** held. An independent tester read the change and ran its test, and tried no other case.

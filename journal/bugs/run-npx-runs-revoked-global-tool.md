@@ -7,3 +7,6 @@
 - **Test:** tests/installers/test_js_tools.py::test_a_global_tool_is_judged_before_npx_or_bunx_runs_it
 - **Cost:** every prefix that npm's settings name counts, also one that another outranks. A command on the PATH that is a script and no link, as pnpm
   makes them, is not traced to its package: bunx runs it as a shell would.
+- **Attempt to break it:** held for npx and bunx with linked commands. An independent tester tried a scoped tool, a command with another name, `--package`,
+  arguments, `@*`, `npm exec`, `npm create`, `bun x`, `--bun`, and starts by path: the stopped tool never ran. Two ways still run one, and are open:
+  [`bun create`](run-bun-create-runs-revoked-global-tool.md) and [a command that is a script](run-bunx-runs-revoked-tool-behind-script.md).
