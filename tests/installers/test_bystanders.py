@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.cluster import eventually
 from tests.support.nodes import Js
-from tests.support.packages import wheel
+from tests.support.packages import sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python, sha256
 
@@ -167,15 +167,23 @@ def test_poetry_is_refused_only_for_a_stopped_package_that_it_takes(trial, where
     assert not py.has()
 
 
-def test_uv_syncs_one_group_without_the_projects_stopped_dependency(trial):
+def cleared_sync_of_an_sdist(py):
+    py.publish(sdist(py.trial.dist, py.name, "1.0.0"))
+    index = f'[[tool.uv.index]]\nurl = "{py.index()}"\ndefault = true\n'
+    py.project(more=f'[dependency-groups]\ndev = ["{py.name}"]\n{index}')
+    py.trial.plain("uv", "lock")
+    return "env", "-i", f"HOME={py.trial.user}", BIN / "uv", "sync", "--no-cache"
+
+
+def test_uv_does_not_build_a_stopped_package_of_its_only_group_below_env_i(trial):
+    """There it downloads from its own index, so nothing but its lockfile can stop it in time."""
     py = Python(trial, "uv")
-    py.bad_wheel()
-    py.project(py.name, more=f'[dependency-groups]\nlint = []\nboth = ["{py.name}"]\n')
-    trial.run("uv", "lock")
+    command = [*cleared_sync_of_an_sdist(py), "--only-group", "dev"]
+    assert "Building" in trial.run(*command).stderr
+    py.reset()
     trial.revoke()
-    trial.run("uv", "sync", "--locked", "--only-group", "lint")
-    assert REASON in trial.run("uv", "sync", "--locked", "--only-group", "both", code=3).stderr
-    assert not py.has()
+    result = trial.run(*command, code=3)
+    assert REASON in result.stderr and "Building" not in result.stderr and not py.has()
 
 
 @pytest.mark.parametrize("helps", [True, False])

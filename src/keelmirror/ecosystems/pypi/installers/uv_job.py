@@ -24,7 +24,7 @@ _RELOCKING = ("lock", "remove", "tree", "export", "audit", "version")
 # With these, `left_out` cannot say what is installed.
 _NARROWING = (
     *("--dev", "--only-dev", "--package", "--all-packages", "--python-platform"),
-    *("--no-install-package", "--only-group"),
+    "--no-install-package",
 )
 _REQUIREMENT_FILES = ("-r", "--requirements", "--requirement", "--with-requirements")
 _OTHER_FILES = (
