@@ -10,3 +10,6 @@
   `--script`.
 - **Test:** tests/installers/test_python_places.py::test_the_next_step_repairs_uvs_lockfile
 - **Cost:** None known. No command repairs a requirement file, so that refusal still says to use another release.
+- **Attempt to break it:** An independent tester followed the step for `keel install`, and for a locked script in a
+  folder with a space that `--directory` names. Both repaired the lockfile, and the command then passed. The test fails
+  without the fix for `keel install` and for the script.

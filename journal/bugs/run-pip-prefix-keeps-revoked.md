@@ -11,3 +11,7 @@
 - **Test:**
   tests/installers/test_python_places.py::test_pip_does_not_pass_with_a_stopped_release_beneath_the_one_that_it_lays
 - **Cost:** `pip install -I` is now refused for any stopped package in its environment, as a plain `pip install` is.
+- **Attempt to break it:** An independent tester installed another package into a prefix, a root, both, and a target
+  (also `.`) that held a revoked one. Each exited 3 and removed no file, and empty places worked. `PIP_PREFIX` is
+  judged, even under `--isolated`, where pip ignores it. `--user --root` and `--prefix=~/DIR` still exit 0
+  (run-pip-user-root-keeps-revoked). The test fails without the fix.

@@ -10,3 +10,8 @@
   and test_poetry_runs_with_a_sound_plugin_without_fresh_metadata
 - **Cost:** In a project with plug-ins, every Poetry command asks a mirror first. Changing `requires-plugins` is no
   repair by itself, since Poetry would load the old ones first: the folder must be deleted, as the refusal says.
+- **Attempt to break it:** An independent tester compared twelve commands with and without a sound plug-in, among them
+  `poetry run` with input, a signal and a nested pip or uv. The exit codes and the program's environment were the same.
+  A revoked plug-in did not run by Poetry's path, from a subfolder, or with `-C` or `--project`, and no file was
+  removed. `poetry --no-plugins install` exits 3 once it has ended. The folder was laid out by uv, not by Poetry. The
+  first test fails without the fix.

@@ -10,3 +10,6 @@
 - **Test:**
   tests/installers/test_python_places.py::test_a_script_does_not_keep_a_stopped_package_in_the_active_environment
 - **Cost:** None known.
+- **Attempt to break it:** An independent tester ran `--script`, a script from standard input, and a sound script with
+  and without `--active`. Nothing stopped ran, a refusal removed no file, and `uv sync --active` of the sound script
+  repaired the environment. `--active` also counts where `--no-active` follows it. The test fails without the fix.

@@ -11,3 +11,8 @@
   and test_installing_a_tool_again_may_be_its_repair
 - **Cost:** A `uv tool install` that keeps a stopped package is refused when it ends, no longer before it starts. `uvx`
   of another revision is refused for the installed tool's stopped package, as is `uvx` of another version.
+- **Attempt to break it:** An independent tester installed, upgraded and ran sound tools from a name, a folder and a
+  wheel, and all worked, also beside a stopped one. With no allowed version left, `--reinstall`, `--force` and `--with`
+  exited 3 and removed no file. One regression: `uv tool install NAME` now runs a revoked `.pth` file of the installed
+  tool before it is refused (run-uv-tool-install-runs-revoked-pth). The fix stays, since before it `uvx` ran the package
+  and exited 0. The tests fail without the fix.

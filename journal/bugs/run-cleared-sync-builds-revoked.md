@@ -1,0 +1,13 @@
+# run-cleared-sync-builds-revoked
+
+- **Found by:** an independent tester of the fixes for Python's installers.
+- **How it showed:** Below `env -i`, `uv sync --only-dev` downloaded a revoked sdist from the project's own index, ran
+  its build and installed it. `keel run` then took it out and exited 3. In a `keel setup` shell it stayed, with exit
+  code 0. Poetry also ran such a build, with `installer.re-resolve` and a lockfile whose marker was edited to name
+  another platform.
+- **Cause:** A sync whose selection keel cannot work out may start, since the agent refuses what it downloads. Below
+  `env -i` it does not ask the agent. By the code, the same holds for `--dev`, `--package`, `--all-packages`,
+  `--python-platform`, `--no-install-package` and a `pyproject.toml` that is newer than the lockfile.
+- **Fix:** None: it is open. No repair was tried. `UvJob.leaves_out` could stop guessing when the environment was
+  cleared.
+- **Test:** `make known-bugs BUG=run-cleared-sync-builds-revoked`. It covers uv only.
