@@ -18,7 +18,7 @@
   request has one more field, which earlier releases ignore.
 - **Attempt to break it:** An independent tester ran restores and repairs on real clusters. With five replicas and a
   slow survivor nothing was delivered before the alarm, unless a majority was vouched for:
-  [that case is open](authority-vouched-restore-outruns-survivor.md). Repairs beside one survivor of three and of five
+  [that case needed another fix](authority-vouched-restore-outruns-survivor.md). Repairs beside one survivor of three and of five
   served within 5 s. A survivor with a full disk held the restore up and was named, and stopping it and vouching ended
   that. A replica of 0.3.0 ignores the new field. Stopped first, as the runbook says, it followed the restore. Left
   running, it held the restore up until it was restarted on this release. The first test fails without the change in

@@ -9,7 +9,6 @@
 - **Cause:** Each round of a recovery makes a new list of the peers to wait for, as soon as a trusted majority has
   answered. The three are such a majority, so the next round drops a survivor whose answer merely comes last. In the
   simulator they went on about 3 s after the vouching, while the survivor was still copying.
-- **Fix:** None. It is open.
-- **Attempt:** None: it was found too late for a change to the consensus code to be tested. What is left to try is to
-  carry the list into the next round, and drop only a peer that has been silent for a whole round.
-- **Test:** tests/known_bugs/test_restore.py::test_a_vouched_restore_waits_for_a_survivor_whose_answers_come_last
+- **Fix:** The list is carried into the next round, and only a peer that was silent for a whole round drops out.
+- **Test:** tests/consensus/test_markers.py::test_a_vouched_restore_waits_for_a_survivor_whose_answers_come_last, which was an expected failure.
+- **Cost:** A vouched majority waits a round longer for a survivor that has died.

@@ -174,6 +174,26 @@ def test_a_restore_goes_on_without_a_survivor_that_answered_and_is_gone():
     world.wait(lambda: all(node.state.log.last > start for node in (restored, emptied)))
 
 
+@pytest.mark.parametrize("survivor_dies", [False, True])
+def test_a_vouched_restore_waits_for_a_survivor_whose_answers_come_last(survivor_dies):
+    world, start = restored_beside_a_slow_survivor(5, "stopped")
+    *vouched, gone, survivor = world.nodes
+    gone.crash()
+    world.route = lambda sender, *_: [200 if sender == survivor.me else 1]
+    world.wait(lambda: all(it.replica.recovery.awaited == (gone.me,) for it in vouched))
+    for node in vouched:
+        node.vouch()
+    world.wait(lambda: vouched[0].replica.recovery.comparing == (survivor.me,))
+    if survivor_dies:
+        survivor.crash()
+    else:
+        world.wait(
+            lambda: survivor.catalog == start or any(it.operational for it in vouched), 90_000
+        )
+        assert survivor.catalog == start
+    world.wait(lambda: all(it.state.log.last > start for it in vouched), 90_000)
+
+
 def test_a_power_cut_looks_the_same_as_disks_that_have_lost_a_write():
     """So no rule can go on without the last replica in the one case, and wait in the other."""
 

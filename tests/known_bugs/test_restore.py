@@ -12,7 +12,6 @@ from tests.cluster.test_restores import (
     restore_without_mirrors,
     revoke_bad,
 )
-from tests.consensus.test_markers import restored_beside_a_slow_survivor
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
 from tests.support.authority import healthy, publish, status, upload, warnings
@@ -88,20 +87,6 @@ def test_a_survivor_keeps_a_revocation_that_ends_its_log(backed_up, backup):
     cluster = backed_up(authorities=3)
     alarm = restore_beside_an_unapplied_revocation(cluster, backup, log_ends_there=True)
     expect_fixed(alarm, "the replicas serve without the revocation")
-
-
-@pytest.mark.known_bug("authority-vouched-restore-outruns-survivor")
-def test_a_vouched_restore_waits_for_a_survivor_whose_answers_come_last():
-    world, start = restored_beside_a_slow_survivor(5, "stopped")
-    *vouched, gone, survivor = world.nodes
-    gone.crash()
-    world.route = lambda sender, *_: [200 if sender == survivor.me else 1]
-    world.wait(lambda: all(it.replica.recovery.awaited == (gone.me,) for it in vouched))
-    for node in vouched:
-        node.vouch()
-    world.wait(lambda: vouched[0].replica.recovery.comparing == (survivor.me,))
-    world.wait(lambda: survivor.catalog == start or any(it.operational for it in vouched), 90_000)
-    expect_fixed(survivor.catalog == start, "the others go on before the survivor has compared")
 
 
 @pytest.mark.known_bug("authority-repair-for-mirror-is-passed-over")

@@ -44,6 +44,7 @@ class Recovery:
         self._answers: dict[int, RecoveryReply] = {}
         self._target: Position | None = None  # the end of the best log, once enough have answered
         self._behind: set[int] = set()  # peers whose answers show data, and less than the target
+        self._answering: set[int] = set()  # peers that have answered since the target was chosen
         self._awaited_restore: Position | None = None  # an empty disk is trusted once it has this
         self._source = self._after = self._resend_at = self._give_up_at = 0
         self._backoff = 1
@@ -121,9 +122,11 @@ class Recovery:
             self._target, self._source = max([(state.log.last, self._settings.me), *logs])
             self.unproven = self._target if too_few else None
             self.promised = max([state.promised, *(it.promised for it in self._answers.values())])
-            self._behind = {
+            # One whose answer to this round is merely late is still waited for.
+            self._behind = (self._behind & self._answering - self._answers.keys()) | {
                 peer for peer, said in self._answers.items() if START < said.last < self._target
             }
+            self._answering = set()
             self._fetch_after(state.log.last.index, now)
         if self._target is not None and state.log.last >= self._target:
             state.wanted = 0
@@ -167,6 +170,7 @@ class Recovery:
         for position in answer.committed:
             if state.log.has(position):
                 state.commit = max(state.commit, position.index)
+        self._answering.add(peer)
         if self._target is not None and answer.last >= self._target:
             self._behind.discard(peer)
         if answer.nonce != self._nonce or self._target is not None:
