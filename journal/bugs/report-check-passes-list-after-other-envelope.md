@@ -6,4 +6,4 @@
 - **Fix:** Any `payloadType` counts if `signatures` or a long base64 payload follows.
 - **Test:** `tests/ecosystems/test_sbom.py::test_sound_files_about_attestations_are_not_unread`
 - **Cost:** A log that starts with such an envelope makes the check incomplete again.
-- **Attempt to break it:** Held, at a wider cost than stated. An independent tester checked eight files with `payloadType`, before and after the fix. Valid JSON passed as before, such as a schema and envelopes of binary data. A template, JSON with comments and a mixed log that have both that key and `signatures` now make the check incomplete. That was left, since a passed revocation is worse. Its tests fail with the source change reverted, and passed three times on busy cores.
+- **Attempt to break it:** Held, at a wider cost than stated. An independent tester checked eight files with `payloadType`, before and after the fix. Valid JSON passed as before, such as a schema and envelopes of binary data. A template, JSON with comments and a mixed log that have both that key and `signatures` now make the check incomplete. That is [an open bug](report-check-fails-on-envelope-template.md). The fix stays, since a passed revocation is worse. Its tests fail with the source change reverted, and passed three times on busy cores.

@@ -6,3 +6,4 @@
 - **Fix:** With `-w` it changes the root, and the members that a filter names.
 - **Test:** `tests/installers/test_js_builds.py::test_pnpm_changes_only_the_root_if_a_member_tells_it_to`
 - **Cost:** None known.
+- **Attempt to break it:** Held for `-w`, with one regression. An independent tester ran ten commands of pnpm 12 and Bun in a member, before and after the fix. `-Dw`, `-w` with a filter or `-r`, and `remove -w` ran no revoked script, and those that repair the project went through. [`--workspace-root=false` now runs one](run-negated-root-option-runs-revoked-script.md). Its test fails with the source change reverted, and passed three times on busy cores.

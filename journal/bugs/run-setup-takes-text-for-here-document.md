@@ -6,3 +6,4 @@
 - **Fix:** Only the whole word does.
 - **Test:** `tests/installers/test_setup.py::test_a_here_document_ends_only_at_its_whole_word`
 - **Cost:** Quoted text with `<<WORD` still counts as one, if a later line is just that word.
+- **Attempt to break it:** Held. An independent tester ran `keel setup` and bash on quoted, escaped and indented words, a here-document with a pipe, one with a line that is the start of its word, and a shift in arithmetic. [A word with a hyphen](run-setup-edits-hyphenated-here-document.md) is not recognised. Its test fails with the source change reverted, and passed three times on busy cores.
