@@ -2,6 +2,6 @@
 - **Found by:** an independent tester of the fix for global tools.
 - **How it showed:** `bun create NAME` ran a revoked, globally installed create-NAME and exited 0, while `bunx create-NAME` was refused.
 - **Cause:** `bun create` also prefers a command on the PATH, and keel looks there only for `bunx` and `bun x`.
-- **Attempt:** none, since it came too late for a fix to be tested by someone else.
-- **Status:** open. Uninstall the global tool.
-- **Test:** tests/known_bugs/test_run_js.py::test_bun_create_does_not_run_a_stopped_global_tool
+- **Fix:** It looks there for `create-NAME` too.
+- **Test:** tests/installers/test_js_tools.py::test_bun_create_does_not_run_a_stopped_global_tool, which was an expected failure.
+- **Cost:** None known.

@@ -95,3 +95,37 @@ def test_a_stop_erases_only_the_cached_tools_that_have_the_release(js):
     js.trial.revoke()
     assert "ran in" not in js.trial.run(*js.execute, f"{js.name}-stopped", code=None).stdout
     assert [kind for kind, it in files.items() if it.exists()] == ["none", "valid"]
+
+
+def install_and_revoke_plugin(js):
+    """Gives the file that it writes when it is loaded."""
+    trial, plugin, mark = js.trial, f"pnpm-plugin-{js.name}", js.trial.folder / "ran"
+    hook = f"require('fs').writeFileSync('{mark}', ''); module.exports = {{hooks: {{}}}}"
+    js.publish(plugin, files={"pnpmfile.cjs": hook})
+    trial.run(*js.add, "--config", f"{plugin}@1.0.0")
+    trial.run(*js.install)
+    mark.unlink()
+    trial.victim = f"pkg:npm/{plugin}@1.0.0"
+    trial.revoke()
+    return mark
+
+
+@using("bun")
+def test_bun_create_does_not_run_a_stopped_global_tool(js):
+    trial, prefix = js.trial, js.trial.folder / "global"
+    trial.env["BUN_INSTALL"] = str(prefix)
+    trial.env["PATH"] += f":{prefix}/bin"
+    trial.run(*js.add, "--global", tool := publish_tool(js, f"create-{js.name}"))
+    assert f"ran in {prefix}" in trial.run("bun", "create", js.name).stdout
+    trial.victim = f"pkg:npm/{tool}@1.0.0"
+    trial.revoke()
+    trial.run(*js.execute, tool, code=3)
+    assert "ran in" not in trial.run("bun", "create", js.name, code=3).stdout
+
+
+@using("pnpm10")
+def test_an_install_that_says_it_is_not_global_loads_no_stopped_plugin(js):
+    mark = install_and_revoke_plugin(js)
+    for words in ("--global=false", "--global false", "-g --no-global"):
+        js.trial.run(*js.install, *words.split(), code=3)
+    assert not mark.exists()

@@ -6,7 +6,7 @@ from tests.installers.conftest import trial
 from tests.installers.test_js_builds import Unbuilt
 from tests.installers.test_js_left_out import lock_one_for_another_platform
 from tests.installers.test_js_leftovers import js, using
-from tests.installers.test_js_tools import publish_tool
+from tests.installers.test_js_tools import install_and_revoke_plugin, publish_tool
 from tests.installers.test_lost_variables import by_path, javascript
 from tests.support.known_bugs import expect_fixed
 from tests.support.paths import REASON
@@ -35,19 +35,6 @@ def test_yarn_4_installs_beside_a_stopped_package_for_another_platform(js):
     expect_fixed(result.returncode == 0, result.output)
 
 
-def install_and_revoke_plugin(js):
-    """Gives the file that it writes when it is loaded."""
-    trial, plugin, mark = js.trial, f"pnpm-plugin-{js.name}", js.trial.folder / "ran"
-    hook = f"require('fs').writeFileSync('{mark}', ''); module.exports = {{hooks: {{}}}}"
-    js.publish(plugin, files={"pnpmfile.cjs": hook})
-    trial.run(*js.add, "--config", f"{plugin}@1.0.0")
-    trial.run(*js.install)
-    mark.unlink()
-    trial.victim = f"pkg:npm/{plugin}@1.0.0"
-    trial.revoke()
-    return mark
-
-
 @pytest.mark.known_bug("run-pnpm-by-path-loads-revoked-plugin")
 @pytest.mark.parametrize(
     ("js", "words"),
@@ -73,29 +60,6 @@ def test_bunx_does_not_run_a_stopped_tool_that_pnpm_has_put_on_the_path(js):
     trial.revoke()
     result = trial.run(*js.execute, js.name, code=None)
     expect_fixed("ran in" not in result.stdout, result.output)
-
-
-@pytest.mark.known_bug("run-bun-create-runs-revoked-global-tool")
-@using("bun")
-def test_bun_create_does_not_run_a_stopped_global_tool(js):
-    trial, prefix = js.trial, js.trial.folder / "global"
-    trial.env["BUN_INSTALL"] = str(prefix)
-    trial.env["PATH"] += f":{prefix}/bin"
-    trial.run(*js.add, "--global", tool := publish_tool(js, f"create-{js.name}"))
-    assert f"ran in {prefix}" in trial.run("bun", "create", js.name).stdout
-    trial.victim = f"pkg:npm/{tool}@1.0.0"
-    trial.revoke()
-    trial.run(*js.execute, tool, code=3)
-    result = trial.run("bun", "create", js.name, code=None)
-    expect_fixed("ran in" not in result.stdout, result.output)
-
-
-@pytest.mark.known_bug("run-pnpm-global-false-loads-revoked-plugin")
-@using("pnpm10")
-def test_an_install_that_says_it_is_not_global_loads_no_stopped_plugin(js):
-    mark = install_and_revoke_plugin(js)
-    result = js.trial.run(*js.install, "--global=false", code=None)
-    expect_fixed(not mark.exists(), result.output)
 
 
 @pytest.mark.known_bug("run-negated-root-option-runs-revoked-script")

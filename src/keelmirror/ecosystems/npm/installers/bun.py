@@ -92,8 +92,7 @@ class Bun(JsInstaller):
             return True
         if _read(call)[0] in (*_ADDS, *_CHANGES, *_LINKS) or self.may_keep_cache(call):
             return True
-        command, words = _read(call)
-        return _may_run_cached(call) or (command == "x" and bool(_on_the_path(call, words)))
+        return _may_run_cached(call) or bool(_on_the_path(call))
 
     def may_keep_cache(self, call: Invocation) -> bool:
         """For a tool or a script, it is judged by what that cache holds."""
@@ -131,7 +130,7 @@ class Bun(JsInstaller):
                 plan.cached = partial(_contents, cache / "bun")
             if command == "x":
                 _erase_stopped_tools(plan, call)
-                plan.check += _on_the_path(call, words)
+            plan.check += _on_the_path(call)
             return plan
         plan.arguments = words.rewritten(without=_OURS)
         if command in _ADDS:
@@ -190,9 +189,15 @@ def _may_run_cached(call: Invocation) -> bool:
     return words.has("--package", "-p") or not any(map(os.path.isfile, here))
 
 
-def _on_the_path(call: Invocation, words: Words) -> list[Holding]:
+def _on_the_path(call: Invocation) -> list[Holding]:
     """For a name without a version, bunx prefers a command that is there to a download."""
+    kind, words = _read(call)
     tool, specs = "".join(words.plain[-1:]), words.values("--package")
+    if kind in ("create", "c"):
+        scope, slash, name = tool.rpartition("/")
+        tool = f"{name}/create" if name.startswith("@") else f"{scope}{slash}create-{name}"
+    elif kind != "x":
+        return []
     if any(versions for _, versions in wanted(specs or [tool])) or already_here(call.cwd, [tool]):
         return []
     command = shutil.which(tool.rpartition("/")[2], path=call.env.get("PATH"))
