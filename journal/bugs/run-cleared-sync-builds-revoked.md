@@ -8,6 +8,6 @@
 - **Cause:** A sync whose selection keel cannot work out may start, since the agent refuses what it downloads. Below
   `env -i` it does not ask the agent. By the code, the same holds for `--dev`, `--package`, `--all-packages`,
   `--python-platform`, `--no-install-package` and a `pyproject.toml` that is newer than the lockfile.
-- **Fix:** None: it is open. No repair was tried. `UvJob.leaves_out` could stop guessing when the environment was
-  cleared.
-- **Test:** `make known-bugs BUG=run-cleared-sync-builds-revoked`. It covers uv only.
+- **Fix:** With its variables cleared, such a sync is refused first. The test covers uv only.
+- **Test:** `tests/installers/test_bystanders.py::test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package`, which failed before.
+- **Cost:** Below `env -i`, those commands are refused for a stopped package that they would leave out.

@@ -5,6 +5,6 @@
   revoked `.pth` file stayed. So it did with `--prefix=~/DIR`, where the shell leaves the tilde.
 - **Cause:** The places below a root are derived from those that Python searches, which lack a user site that does not
   exist. keel expands a tilde in a prefix, and pip does not.
-- **Fix:** None: it is open. No repair was tried. Install into an empty place.
-- **Test:** `make known-bugs BUG=run-pip-user-root-keeps-revoked`. Once the real user site exists, the first command is
-  refused.
+- **Fix:** Below a root, the user's base counts as the prefix. A prefix is judged with its tilde expanded, and as it is.
+- **Test:** `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_a_prefix_with_a_tilde`, `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_a_user_site_below_a_root`, which failed before.
+- **Cost:** None known.

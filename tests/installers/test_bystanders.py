@@ -264,3 +264,12 @@ def test_a_pip_that_tox_starts_under_isolation_finds_the_agent(trial):
     command = [sys.executable, py.write("tox", call), *py.install, py.name]
     trial.keel("run", "--isolate", "--", *command)
     assert py.has()
+
+
+def test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package(trial):
+    py = Python(trial, "uv")
+    command = cleared_sync_of_an_sdist(py)
+    trial.revoke()
+    assert "Building" not in trial.run(*command, code=3).stderr
+    result = trial.run(*command, "--only-dev", code=3)
+    assert "Building" not in result.stderr, result.output

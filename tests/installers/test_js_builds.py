@@ -230,3 +230,16 @@ def test_bun_is_told_to_repair_with_bun(trial):
     trial.run(*js.install)
     trial.revoke()
     assert f"`bun update {js.name}`" in trial.run("bun", "patch", js.name, code=3).stderr
+
+
+def test_pnpm_runs_no_revoked_script_if_a_member_tells_it_not_to_change_the_root(trial):
+    js = Unbuilt(trial, "pnpm")
+    js.write("member/package.json", {"name": "member"})
+    js.write("pnpm-workspace.yaml", (members := "packages: [member]\n") + "strictDepBuilds: false")
+    trial.run(*js.install)
+    js.publish(version="1.0.1")
+    trial.revoke()
+    js.write("pnpm-workspace.yaml", f"{members}allowBuilds:\n  {js.name}: true\n")
+    words = *js.add, "--workspace-root=false", f"{js.name}@1.0.1"
+    result = trial.run(*words, cwd=js.project / "member", code=3)
+    assert not js.mark.exists(), result.output

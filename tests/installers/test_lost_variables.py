@@ -264,3 +264,15 @@ def test_a_shell_is_still_watched_once_its_agent_is_gone(trial, how):
 def _link(path):
     with suppress(FileNotFoundError):
         return os.readlink(path)
+
+
+@pytest.mark.parametrize("option", ["--input-type commonjs", "--test-timeout 5"])
+def test_an_option_without_effect_on_a_script_does_not_hide_npm(trial, option):
+    node, npm = by_path(js := javascript(trial, "npm"))
+    target = trial.folder / "layer"
+    command = node, *option.split(), npm, "install", "--prefix", target, js.publish()
+    trial.revoke()
+    kept = (f"{it}={trial.env[it]}" for it in ("HOME", "PATH"))
+    result = trial.run("env", "-i", *kept, *command, cwd=trial.user, code=None)
+    assert result.returncode == 0 or REASON in result.stderr, result.output
+    assert result.returncode != 0 and not target.exists(), result.output

@@ -3,6 +3,7 @@
 import re
 import shlex
 import shutil
+import sys
 
 import pytest
 
@@ -171,3 +172,26 @@ def test_the_next_step_repairs_uvs_lockfile(py, words):
     py.trial.revoke()
     py.trial.run(*next_step(py.trial.keel(*words.split(), code=3)))
     py.trial.keel(*words.split())
+
+
+def test_pip_does_not_pass_over_a_stopped_release_in_a_prefix_with_a_tilde(trial):
+    py = Python(trial, "pip")
+    two_versions(py, files={"hook.pth": ""})
+    trial.run(*py.install, "--prefix=~/place", py.name)
+    trial.revoke()
+    result = trial.run(*py.install, "--prefix=~/place", py.name, code=None)
+    assert result.returncode == 3, result.output
+
+
+def test_pip_does_not_pass_over_a_stopped_release_in_a_user_site_below_a_root(trial):
+    py = Python(trial, "pip")
+    two_versions(py, files={"hook.pth": ""})
+    trial.plain(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", py.venv)
+    command = *py.install, "--user", "--root", "place", py.name
+    trial.run(*command)
+    trial.revoke()
+    result = trial.run(*command, code=None)
+    is_left = any(trial.project.rglob("hook.pth"))
+    (trial.user / ".local" / py.site.relative_to(py.venv)).mkdir(parents=True)
+    assert REASON in trial.run(*command, code=3).stderr
+    assert result.returncode == 3 or not is_left, result.output

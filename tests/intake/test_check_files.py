@@ -223,3 +223,15 @@ def test_a_locked_tarball_below_the_minimum_age_is_not_called_clean(make_site, t
     assert "the minimum age keeps intake from fetching pkg:npm/young@1.0.1" in said
     locked(site, tmp_path / "old", "old")
     site.keel("check", tmp_path / "old")
+
+
+def test_pnpms_settings_do_not_make_a_scope_private_in_npms_lockfile(site, tmp_path):
+    site.cluster.revoke(f"sha256:{locked(site, folder := tmp_path / 'app', '@open/bad')}")
+    lock = json.loads((folder / "package-lock.json").read_text())
+    del lock["packages"]["node_modules/@open/bad"]["resolved"]
+    files = {"pnpm-workspace.yaml": "registries:\n  '@open': https://npm.team.test\n"}
+    write(folder, files | {"package-lock.json": json.dumps(lock)})
+    result = site.keel("check", folder, code=None)
+    (folder / "pnpm-workspace.yaml").unlink()
+    site.keel("check", folder, code=3)
+    assert result.returncode == 3, result.stderr

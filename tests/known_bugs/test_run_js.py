@@ -3,13 +3,10 @@
 import pytest
 
 from tests.installers.conftest import trial
-from tests.installers.test_js_builds import Unbuilt
 from tests.installers.test_js_left_out import lock_one_for_another_platform
 from tests.installers.test_js_leftovers import js, using
 from tests.installers.test_js_tools import install_and_revoke_plugin, publish_tool
-from tests.installers.test_lost_variables import by_path, javascript
 from tests.support.known_bugs import expect_fixed
-from tests.support.paths import REASON
 from tests.support.tools import js_path
 
 __all__ = ["js", "trial"]
@@ -60,33 +57,6 @@ def test_bunx_does_not_run_a_stopped_tool_that_pnpm_has_put_on_the_path(js):
     trial.revoke()
     result = trial.run(*js.execute, js.name, code=None)
     expect_fixed("ran in" not in result.stdout, result.output)
-
-
-@pytest.mark.known_bug("run-negated-root-option-runs-revoked-script")
-def test_pnpm_runs_no_revoked_script_if_a_member_tells_it_not_to_change_the_root(trial):
-    js = Unbuilt(trial, "pnpm")
-    js.write("member/package.json", {"name": "member"})
-    js.write("pnpm-workspace.yaml", (members := "packages: [member]\n") + "strictDepBuilds: false")
-    trial.run(*js.install)
-    js.publish(version="1.0.1")
-    trial.revoke()
-    js.write("pnpm-workspace.yaml", f"{members}allowBuilds:\n  {js.name}: true\n")
-    words = *js.add, "--workspace-root=false", f"{js.name}@1.0.1"
-    result = trial.run(*words, cwd=js.project / "member", code=3)
-    expect_fixed(not js.mark.exists(), result.output)
-
-
-@pytest.mark.known_bug("run-idle-node-option-hides-installer")
-@pytest.mark.parametrize("option", ["--input-type commonjs", "--test-timeout 5"])
-def test_an_option_without_effect_on_a_script_does_not_hide_npm(trial, option):
-    node, npm = by_path(js := javascript(trial, "npm"))
-    target = trial.folder / "layer"
-    command = node, *option.split(), npm, "install", "--prefix", target, js.publish()
-    trial.revoke()
-    kept = (f"{it}={trial.env[it]}" for it in ("HOME", "PATH"))
-    result = trial.run("env", "-i", *kept, *command, cwd=trial.user, code=None)
-    assert result.returncode == 0 or REASON in result.stderr, result.output
-    expect_fixed(result.returncode != 0 and not target.exists(), result.output)
 
 
 @pytest.mark.known_bug("run-yarn-map-misreads-version-within-version")

@@ -8,7 +8,6 @@ import pytest
 
 from keelmirror.agent import control
 from tests.installers.conftest import trial
-from tests.installers.test_bystanders import cleared_sync_of_an_sdist
 from tests.installers.test_lost_variables import SETUP
 from tests.installers.test_python_places import two_versions
 from tests.support.known_bugs import expect_fixed
@@ -46,33 +45,6 @@ def test_a_pip_without_its_hook_reads_its_list_from_a_pipe(trial):
     expect_fixed(result.returncode == 0 and py.has(), result.output)
 
 
-@pytest.mark.known_bug("run-pip-user-root-keeps-revoked")
-def test_pip_does_not_pass_over_a_stopped_release_in_a_prefix_with_a_tilde(trial):
-    """It writes to a folder named `~`, while keel judges the home folder."""
-    py = Python(trial, "pip")
-    two_versions(py, files={"hook.pth": ""})
-    trial.run(*py.install, "--prefix=~/place", py.name)
-    trial.revoke()
-    result = trial.run(*py.install, "--prefix=~/place", py.name, code=None)
-    expect_fixed(result.returncode == 3, result.output)
-
-
-@pytest.mark.known_bug("run-pip-user-root-keeps-revoked")
-def test_pip_does_not_pass_over_a_stopped_release_in_a_user_site_below_a_root(trial):
-    """It exits 0, and the revoked release's files stay, unless the real user site exists."""
-    py = Python(trial, "pip")
-    two_versions(py, files={"hook.pth": ""})
-    trial.plain(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", py.venv)
-    command = *py.install, "--user", "--root", "place", py.name
-    trial.run(*command)
-    trial.revoke()
-    result = trial.run(*command, code=None)
-    is_left = any(trial.project.rglob("hook.pth"))
-    (trial.user / ".local" / py.site.relative_to(py.venv)).mkdir(parents=True)
-    assert REASON in trial.run(*command, code=3).stderr
-    expect_fixed(result.returncode == 3 or not is_left, result.output)
-
-
 @pytest.mark.known_bug("run-old-poetry-lock-refuses-left-out")
 def test_poetry_leaves_out_a_stopped_package_of_an_older_lockfile(trial):
     """It is refused for an optional group's package, since that lockfile names no groups."""
@@ -102,17 +74,6 @@ def test_uv_takes_one_group_without_the_projects_stopped_dependency(trial, words
     result = trial.run("uv", *words.split(), code=None)
     assert not py.has()
     expect_fixed(result.returncode == 0, result.output)
-
-
-@pytest.mark.known_bug("run-cleared-sync-builds-revoked")
-def test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package(trial):
-    """It is refused only when it has built and installed the package."""
-    py = Python(trial, "uv")
-    command = cleared_sync_of_an_sdist(py)
-    trial.revoke()
-    assert "Building" not in trial.run(*command, code=3).stderr
-    result = trial.run(*command, "--only-dev", code=3)
-    expect_fixed("Building" not in result.stderr, result.output)
 
 
 @pytest.mark.known_bug("run-uv-tool-install-runs-revoked-pth")

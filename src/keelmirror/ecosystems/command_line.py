@@ -42,6 +42,11 @@ class Words:
     def has(self, *names: str) -> bool:
         return any(name in names for name, _, _ in self._options)
 
+    def is_on(self, short: str, long: str) -> bool:
+        """Whether a switch is surely on. npm and pnpm read a `false` after one as its value."""
+        is_off = self.has(f"--no-{long[2:]}") or "false" in self.plain
+        return self.values(short, long)[-1:] in ([""], ["true"]) and not is_off
+
     def names(self) -> list[str]:
         return [name for name, _, _ in self._options]
 

@@ -29,15 +29,20 @@ _INTERPRETERS = ("node", "nodejs", "python", "pypy")
 # These take no notice when a child stops. Others, such as su and sudo, would then stop themselves.
 _PATIENT = (*_INTERPRETERS, "sh", "ash", "bash", "dash", "zsh", "make", "timeout", "xargs")
 # Options of those interpreters whose value is the next word, and Python's that have none.
-_VALUED_OPTIONS = """-C -r --allow-fs-read --allow-fs-write --check-hash-based-pycs --conditions
-    --cpu-prof-dir --cpu-prof-interval --cpu-prof-name --debug-port --diagnostic-dir --disable-proto
-    --disable-warning --dns-result-order --env-file --env-file-if-exists
-    --experimental-loader --heap-prof-dir --heap-prof-interval --heap-prof-name
-    --heapsnapshot-near-heap-limit --heapsnapshot-signal --icu-data-dir --import --inspect-port
-    --inspect-publish-uid --loader --localstorage-file --max-http-header-size
+_VALUED_OPTIONS = """-C -r --allow-fs-read --allow-fs-write --build-snapshot-config
+    --check-hash-based-pycs --conditions --cpu-prof-dir --cpu-prof-interval --cpu-prof-name
+    --debug-port --diagnostic-dir --disable-proto --disable-warning --dns-result-order --env-file
+    --env-file-if-exists --experimental-loader --experimental-sea-config
+    --experimental-test-tag-filter --heap-prof-dir --heap-prof-interval --heap-prof-name
+    --heapsnapshot-near-heap-limit --heapsnapshot-signal --icu-data-dir --import --input-type
+    --inspect-port --inspect-publish-uid --loader --localstorage-file --max-http-header-size
     --max-old-space-size-percentage --network-family-autoselection-attempt-timeout --openssl-config
     --redirect-warnings --report-dir --report-directory --report-filename --report-signal --require
-    --secure-heap --secure-heap-min --title --tls-cipher-list --tls-keylog --trace-event-categories
+    --secure-heap --secure-heap-min --snapshot-blob --test-concurrency --test-coverage-branches
+    --test-coverage-exclude --test-coverage-functions --test-coverage-include --test-coverage-lines
+    --test-global-setup --test-isolation --test-name-pattern --test-random-seed --test-reporter
+    --test-reporter-destination --test-rerun-failures --test-shard --test-skip-pattern
+    --test-timeout --title --tls-cipher-list --tls-keylog --trace-event-categories
     --trace-event-file-pattern --trace-require-module --unhandled-rejections --use-largepages
     --v8-pool-size --watch-kill-signal --watch-path"""
 _VALUED = _VALUED_OPTIONS.split()

@@ -93,7 +93,7 @@ def _registries(lockfile: Path, kind: str) -> dict[str, str]:
             found |= _yarns_registries(settings(folder / ".yarnrc.yml"))
         elif folder in (home, project) or os.path.isfile(folder / "pnpm-workspace.yaml"):
             found |= _npmrc_registries(folder / ".npmrc")  # npm and pnpm read no other
-            pnpm = settings(folder / "pnpm-workspace.yaml")
+            pnpm = settings(folder / "pnpm-workspace.yaml") if kind == "pnpm-lock.yaml" else {}
             for scope, url in text_map(pnpm.get("registries")).items():
                 found["" if scope == "default" else scope] = url
     return {scope: url for scope, url in found.items() if isinstance(url, str)}

@@ -116,7 +116,7 @@ def _leaving(
 
 def _changed(project: NpmProject, words: Words, command: str) -> list[Path]:
     """The members whose needs it is sure to change."""
-    root = [project.root] if words.has("-w", "--workspace-root") else []
+    root = [project.root] if words.is_on("-w", "--workspace-root") else []
     if (chosen := words.values("--filter", "-F")) or root:
         named = (
             it for it in project.members if settings(it / "package.json").get("name") in chosen

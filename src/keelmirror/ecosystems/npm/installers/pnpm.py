@@ -142,7 +142,7 @@ class Pnpm(JsInstaller):
     def plugins(self, call: Invocation) -> list[Holding]:
         """It fetches and loads them before it looks at its command, even one that replaces them."""
         command, _, words = self._read(call)
-        if command in ("dlx", "create") or _is_global(words):
+        if command in ("dlx", "create") or words.is_on("-g", "--global"):
             return []
         project = project_at(call, words.value("--dir", "-C", "--prefix"))
         around = (
@@ -285,7 +285,7 @@ class Pnpm(JsInstaller):
             plan.check += named(call.cwd / start, [*specs, *words.values("--package")])
         if command in ("dlx", "create", "add"):
             plan.check += self._in_own_caches(call, words, access)
-        if _is_global(words):
+        if words.is_on("-g", "--global"):
             folders = self._global_folders(call, words)
 
             def below(*patterns: str) -> list[Path]:
@@ -297,7 +297,7 @@ class Pnpm(JsInstaller):
                 plan.left = lambda: trees.installed(below("[0-9]"))
             if command in _REBUILDS:
                 plan.check += trees.installed(below("[0-9]", "v[0-9]*/*"))
-        if command in ("dlx", "create", "store", "help", "") or _is_global(words):
+        if command in ("dlx", "create", "store", "help", "") or words.is_on("-g", "--global"):
             return plan
         project = project_at(call, words.value("--lockfile-dir") or start)
         for member in project.members:
@@ -385,9 +385,3 @@ def name_store(state: Path, store: str) -> None:
         if store not in text:
             named = _STORE_LINE.sub(lambda it: it[1] + json.dumps(f"{store}/{it[2]}") + it[3], text)
             replace_file(state, named.encode(), sync=False, mode=state.stat().st_mode & 0o777)
-
-
-def _is_global(words: Words) -> bool:
-    """pnpm reads a `false` after a switch as its value."""
-    is_on = words.values("-g", "--global")[-1:] in ([""], ["true"])
-    return is_on and not words.has("--no-global") and "false" not in words.plain

@@ -299,10 +299,13 @@ def _left(call: Invocation, words: Words, files: Sequence[str]) -> list[Holding]
     if target := folder("-t", "--target"):
         written = [call.cwd / target]
     else:
-        prefix, root = os.path.expanduser(folder("--prefix")), folder("--root")
-        written = [Path(prefix)] if prefix else searched(call)
+        prefix, root = folder("--prefix"), folder("--root")
+        if root and not prefix and words.has("--user"):  # the real user site need not exist
+            prefix = call.env.get("PYTHONUSERBASE") or f"{call.env.get('HOME', '~')}/.local"
+        spellings = {prefix, os.path.expanduser(prefix)}  # not every pip expands a tilde
+        written = [*map(Path, spellings)] if prefix else searched(call)
         written = [call.cwd / root / (it.relative_to(it.anchor) if root else it) for it in written]
-        written = sites_of(written[0]) if prefix else written
+        written = [site for it in written for site in sites_of(it)] if prefix else written
     read = _sites(call, words)
     others = sites.installed((it for it in written if it not in read), _WAY_OUT_OF_OVERLAY)
     return [*sites.installed(read, _WAY_OUT), *others]

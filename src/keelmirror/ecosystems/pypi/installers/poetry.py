@@ -169,7 +169,10 @@ class Poetry(Installer):
 
             folders = _environments(call, project, environments)
             venv = folders[0] if len(folders) == 1 else None
-            return holding in locked and poetry_leaves_out(stopped, lock, words, venv)
+            asks_agent = not call.cleared  # for what it takes after all
+            return (
+                asks_agent and holding in locked and poetry_leaves_out(stopped, lock, words, venv)
+            )
 
         changes = command in ("install", "sync", "add", "update")
         return Plan(

@@ -186,7 +186,8 @@ class UvJob:
             is_in_place = any(pin.release in stopped for it in self.present for pin in it.pins)
             may_do_without = self.words.has(*_NARROWING) or self._was_edited()
             # Nothing can fail a paused uv that finds its environment up to date.
-            if may_do_without and not (self._call.paused and is_in_place):
+            # One whose variables were cleared does not ask the agent.
+            if may_do_without and not (self._call.cleared or (self._call.paused and is_in_place)):
                 return True
         # If it may lock again, it might keep any that is in place.
         kept = [] if self.words.has("--frozen", "--locked") else self.replaced
