@@ -8,3 +8,8 @@
 - **Fix:** Below a root, the user's base counts as the prefix. A prefix is judged with its tilde expanded, and as it is.
 - **Test:** `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_a_prefix_with_a_tilde`, `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_a_user_site_below_a_root`, which failed before.
 - **Cost:** None known.
+- **Attempt to break it:** Held for `--user` and the tilde. An independent tester ran `--user --root`, also with
+  `PYTHONUSERBASE` and with `/` as the root, and `--prefix=~/DIR` with and without a root, before and after the fix. Valid
+  installs passed. Once the place held a revoked release, installing another package exited 3 and removed no file.
+  Installing an allowed version over it exited 3, and could take out the module that pip had just written. Nothing else
+  was removed. [A user site that pip takes without `--user`](run-pip-implied-user-root-keeps-revoked.md) is still missed.

@@ -8,12 +8,14 @@ import pytest
 
 from keelmirror.agent import control
 from tests.installers.conftest import trial
+from tests.installers.test_bystanders import cleared_sync_of_an_sdist
 from tests.installers.test_lost_variables import SETUP
 from tests.installers.test_python_places import two_versions
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python
+from tests.support.tools import POETRY
 
 __all__ = ["trial"]
 
@@ -88,3 +90,46 @@ def test_uv_does_not_start_the_python_of_a_tool_with_a_stopped_package(trial, co
     mark.unlink(missing_ok=True)
     result = trial.run("uv", "tool", command, app, code=3)
     expect_fixed(not mark.exists(), result.output)
+
+
+@pytest.mark.known_bug("run-pip-implied-user-root-keeps-revoked")
+@pytest.mark.parametrize("setting", [{"PIP_USER": "1"}, {}], ids=["variable", "fallback"])
+def test_pip_does_not_pass_over_a_stopped_release_in_an_implied_user_site(trial, setting):
+    """Without a setting, pip takes the user site because the root does not exist yet."""
+    py = Python(trial, "pip")
+    two_versions(py, files={"hook.pth": ""})
+    trial.plain(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", py.venv)
+    trial.env |= setting
+    command = *py.install, "--root", "place", py.name
+    trial.run(*command)
+    trial.revoke()
+    result = trial.run(*command, code=None)
+    assert result.returncode == 0 or REASON in result.stderr, result.output
+    is_left = any(trial.project.rglob("hook.pth"))
+    expect_fixed(result.returncode == 3 or not is_left, result.output)
+
+
+@pytest.mark.known_bug("run-cleared-sync-refuses-left-out")
+def test_a_narrowed_uv_sync_below_env_i_leaves_out_a_stopped_package(trial):
+    py = Python(trial, "uv")
+    command = *cleared_sync_of_an_sdist(py), "--no-dev"
+    trial.revoke()
+    trial.run(*command)
+    result = trial.run(*command, "--package", "app", code=None)
+    assert not py.has() and (result.returncode == 0 or REASON in result.stderr), result.output
+    expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("run-cleared-sync-refuses-left-out")
+def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
+    py = Python(trial, "poetry")
+    py.bad_wheel()
+    source = f'[[tool.poetry.source]]\nname = "other"\nurl = "{py.index()}"\n'
+    py.project(more=f'[dependency-groups]\ndev = ["{py.name}"]\n{source}')
+    trial.plain("poetry", "lock")
+    trial.revoke()
+    kept = (f"{it}={trial.env[it]}" for it in ("HOME", "POETRY_KEYRING_ENABLED"))
+    command = "env", "-i", "PATH=/usr/bin:/bin", *kept, POETRY, "install", "--only", "main"
+    result = trial.run(*command, code=None)
+    assert not py.has() and (result.returncode == 0 or REASON in result.stderr), result.output
+    expect_fixed(result.returncode == 0, result.output)
