@@ -195,3 +195,16 @@ def test_pip_does_not_pass_over_a_stopped_release_in_a_user_site_below_a_root(tr
     (trial.user / ".local" / py.site.relative_to(py.venv)).mkdir(parents=True)
     assert REASON in trial.run(*command, code=3).stderr
     assert result.returncode == 3 or not is_left, result.output
+
+
+@pytest.mark.parametrize("setting", [{"PIP_USER": "1"}, {}], ids=["variable", "fallback"])
+def test_pip_does_not_pass_over_a_stopped_release_in_an_implied_user_site(trial, setting):
+    """Without a setting, pip takes the user site because the root does not exist yet."""
+    py = Python(trial, "pip")
+    two_versions(py, files={"hook.pth": ""})
+    trial.plain(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", py.venv)
+    trial.env |= setting
+    command = *py.install, "--root", "place", py.name
+    trial.run(*command)
+    trial.revoke()
+    assert REASON in trial.run(*command, code=3).stderr

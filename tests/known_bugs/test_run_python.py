@@ -92,23 +92,6 @@ def test_uv_does_not_start_the_python_of_a_tool_with_a_stopped_package(trial, co
     expect_fixed(not mark.exists(), result.output)
 
 
-@pytest.mark.known_bug("run-pip-implied-user-root-keeps-revoked")
-@pytest.mark.parametrize("setting", [{"PIP_USER": "1"}, {}], ids=["variable", "fallback"])
-def test_pip_does_not_pass_over_a_stopped_release_in_an_implied_user_site(trial, setting):
-    """Without a setting, pip takes the user site because the root does not exist yet."""
-    py = Python(trial, "pip")
-    two_versions(py, files={"hook.pth": ""})
-    trial.plain(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", py.venv)
-    trial.env |= setting
-    command = *py.install, "--root", "place", py.name
-    trial.run(*command)
-    trial.revoke()
-    result = trial.run(*command, code=None)
-    assert result.returncode == 0 or REASON in result.stderr, result.output
-    is_left = any(trial.project.rglob("hook.pth"))
-    expect_fixed(result.returncode == 3 or not is_left, result.output)
-
-
 @pytest.mark.known_bug("run-cleared-sync-refuses-left-out")
 def test_a_narrowed_uv_sync_below_env_i_leaves_out_a_stopped_package(trial):
     py = Python(trial, "uv")

@@ -300,12 +300,15 @@ def _left(call: Invocation, words: Words, files: Sequence[str]) -> list[Holding]
         written = [call.cwd / target]
     else:
         prefix, root = folder("--prefix"), folder("--root")
-        if root and not prefix and words.has("--user"):  # the real user site need not exist
+
+        def rooted(it: Path) -> Path:
+            return call.cwd / root / (it.relative_to(it.anchor) if root else it)
+
+        written = [] if prefix else [*map(rooted, searched(call))]
+        if root and not prefix:  # pip may choose the user site, which need not exist outside it
             prefix = call.env.get("PYTHONUSERBASE") or f"{call.env.get('HOME', '~')}/.local"
-        spellings = {prefix, os.path.expanduser(prefix)}  # not every pip expands a tilde
-        written = [*map(Path, spellings)] if prefix else searched(call)
-        written = [call.cwd / root / (it.relative_to(it.anchor) if root else it) for it in written]
-        written = [site for it in written for site in sites_of(it)] if prefix else written
+        for spelling in {prefix, os.path.expanduser(prefix)} - {""}:  # not every pip expands it
+            written += (it for it in sites_of(rooted(Path(spelling))) if it not in written)
     read = _sites(call, words)
     others = sites.installed((it for it in written if it not in read), _WAY_OUT_OF_OVERLAY)
     return [*sites.installed(read, _WAY_OUT), *others]
