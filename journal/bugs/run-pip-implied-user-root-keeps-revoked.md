@@ -6,6 +6,6 @@
   environment with system site packages: pip had taken the user site by itself while `DIR` did not exist.
 - **Cause:** The fix of [run-pip-user-root-keeps-revoked](run-pip-user-root-keeps-revoked.md) looks only for `--user` on
   the command line. All three cases showed before it too.
-- **Fix:** Below a root, the user site is always judged beside the others.
+- **Fix:** Below a root, the user site is always judged beside the others, and a namesake in one of those does not hide it.
 - **Test:** `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_an_implied_user_site`, which failed before.
 - **Cost:** A stopped release in that site also refuses an install that writes elsewhere below the root.

@@ -310,7 +310,8 @@ def _left(call: Invocation, words: Words, files: Sequence[str]) -> list[Holding]
         for spelling in {prefix, os.path.expanduser(prefix)} - {""}:  # not every pip expands it
             written += (it for it in sites_of(rooted(Path(spelling))) if it not in written)
     read = _sites(call, words)
-    others = sites.installed((it for it in written if it not in read), _WAY_OUT_OF_OVERLAY)
+    # Each by itself, since a namesake in another site hides no `.pth` file.
+    others = (sites.installed([it], _WAY_OUT_OF_OVERLAY)[0] for it in written if it not in read)
     return [*sites.installed(read, _WAY_OUT), *others]
 
 
