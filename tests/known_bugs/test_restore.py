@@ -12,6 +12,7 @@ from tests.cluster.test_restores import (
     restore_without_mirrors,
     revoke_bad,
 )
+from tests.consensus.test_markers import restored_beside_a_slow_survivor
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
 from tests.support.authority import healthy, publish, status, upload, warnings
@@ -87,6 +88,40 @@ def test_a_survivor_keeps_a_revocation_that_ends_its_log(backed_up, backup):
     cluster = backed_up(authorities=3)
     alarm = restore_beside_an_unapplied_revocation(cluster, backup, log_ends_there=True)
     expect_fixed(alarm, "the replicas serve without the revocation")
+
+
+def restored_without_one_of_five():
+    world, start = restored_beside_a_slow_survivor(5, "stopped")
+    *vouched, gone, survivor = world.nodes
+    gone.crash()
+    world.wait(lambda: all(it.replica.recovery.awaited == (gone.me,) for it in vouched))
+    return world, start, vouched, survivor
+
+
+@pytest.mark.known_bug("authority-vouched-restore-drops-stalled-survivor")
+def test_a_vouched_restore_waits_for_a_survivor_that_stalls_for_seconds():
+    world, start, vouched, survivor = restored_without_one_of_five()
+    world.route = lambda sender, *_: [8000 if sender == survivor.me else 1]
+    for node in vouched:
+        node.vouch()
+    world.wait(lambda: survivor.catalog == start or any(it.operational for it in vouched), 90_000)
+    expect_fixed(survivor.catalog == start, "the others go on before the survivor has compared")
+
+
+@pytest.mark.known_bug("authority-vouch-for-empty-disk-is-forgotten")
+def test_one_vouching_ends_a_restore_whose_survivor_has_just_fallen_silent():
+    world, start, vouched, survivor = restored_without_one_of_five()
+    survivor.crash()
+    for node in vouched[:-1]:
+        node.vouch()
+    world.wait(lambda: not vouched[-1].replica.recovery.awaited)
+    vouched[-1].vouch()
+    world.run(90_000)
+    at_once = all(it.state.log.last > start for it in vouched)
+    if not at_once:
+        vouched[-1].vouch()
+        world.wait(lambda: all(it.state.log.last > start for it in vouched), 90_000)
+    expect_fixed(at_once, "the last replica has to be vouched for again")
 
 
 @pytest.mark.known_bug("authority-repair-for-mirror-is-passed-over")
