@@ -129,3 +129,22 @@ def test_an_install_that_says_it_is_not_global_loads_no_stopped_plugin(js):
     for words in ("--global=false", "--global false", "-g --no-global"):
         js.trial.run(*js.install, *words.split(), code=3)
     assert not mark.exists()
+
+
+@using("pnpm10")
+@pytest.mark.parametrize("words", ["-g --ignore-scripts false", "--no-global -g"])
+def test_a_command_that_stays_global_is_judged_by_the_global_folder(js, words):
+    trial, home = js.trial, js.trial.folder / "global"
+    trial.env["PNPM_HOME"] = str(home)
+    trial.env["PATH"] += f":{home}"
+    js.publish(), js.publish(good := f"{js.name}-good")
+    trial.run(*js.add, js.name)
+    trial.revoke()
+    trial.run(*js.add, *words.split(), good)
+    inside = trial.folder / "library.git/node_modules" / js.name
+    js.write(inside / "package.json", {"name": js.name, "version": "1.0.0"})
+    bundling = {"dependencies": {js.name: "1.0.0"}, "bundleDependencies": [js.name]}
+    url = js.repository({"name": "tool", "version": "1.0.0", **bundling})
+    trial.run(*js.add, *words.split(), url, code=3)
+    assert list(home.glob(f"**/node_modules/{good}"))
+    assert not list(home.glob(f"**/node_modules/{js.name}/package.json"))

@@ -44,8 +44,13 @@ class Words:
 
     def is_on(self, short: str, long: str) -> bool:
         """Whether a switch is surely on. npm and pnpm read a `false` after one as its value."""
-        is_off = self.has(f"--no-{long[2:]}") or "false" in self.plain
-        return self.values(short, long)[-1:] in ([""], ["true"]) and not is_off
+        said = [it for it in self._options if it[0] in (short, long, f"--no-{long[2:]}")]
+        return any(
+            name in (short, long)
+            and value in ("", "true")
+            and "false" not in self._arguments[span.stop : span.stop + 1]
+            for name, value, span in said[-1:]
+        )
 
     def names(self) -> list[str]:
         return [name for name, _, _ in self._options]
