@@ -6,3 +6,4 @@
 - **Fix:** It counts only for pnpm's lockfile.
 - **Test:** `tests/intake/test_check_files.py::test_pnpms_settings_do_not_make_a_scope_private_in_npms_lockfile`, which failed before.
 - **Cost:** A name that is private only in that file is sent upstream for another installer's lockfile.
+- **Attempt to break it:** An independent tester read the change and ran its test, and the one that keeps private names from going upstream. Nothing was found. No other input was run.

@@ -5,3 +5,4 @@
 - **Fix:** It looks there for `create-NAME` too.
 - **Test:** tests/installers/test_js_tools.py::test_bun_create_does_not_run_a_stopped_global_tool, which was an expected failure.
 - **Cost:** None known.
+- **Attempt to break it:** It held, for an independent tester. With the global tool revoked, `bun c NAME`, and `bun create` with options before the name or arguments after it, were refused. A valid template ran, also with `@latest` or with the revoked name as its folder. Scoped names were only read.

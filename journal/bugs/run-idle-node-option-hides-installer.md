@@ -6,3 +6,4 @@
 - **Fix:** The list has the other options that Node 24's help shows with a value.
 - **Test:** `tests/installers/test_lost_variables.py::test_an_option_without_effect_on_a_script_does_not_hide_npm`, which failed before.
 - **Cost:** A later Node may add one.
+- **Attempt to break it:** It held, for an independent tester, who ran its test and compared the added options with the help of Node 24 and 26. Each takes a value there, so none swallows the name of a script. No other option was run.

@@ -8,3 +8,4 @@
 - **Status:** open. Move the lockfile off the release.
 - **Test:** tests/known_bugs/test_run_js.py::test_yarn_4_installs_beside_a_stopped_package_for_another_platform, and for the attempt
   tests/installers/test_js_left_out.py::test_yarn_4_runs_no_script_of_a_stopped_package_that_excludes_another_platform
+- **Attempt to break it:** An independent tester read the undoing, and ran the tests of Yarn 4 and Bun with packages of other platforms. It held: Yarn is refused before the script runs, and Bun still goes ahead.

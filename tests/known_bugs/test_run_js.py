@@ -71,3 +71,16 @@ def test_a_mapped_version_that_has_another_in_it_fails_its_script(js):
     js.trial.revoke()
     result = js.trial.run(*script, code=None)
     expect_fixed(result.returncode == 3, result.output)
+
+
+@pytest.mark.known_bug("run-pnpm-global-query-counts-project")
+@using("pnpm", "pnpm10")
+def test_pnpm_names_its_global_folder_in_a_project_with_a_stopped_package(js):
+    js.trial.env["PNPM_HOME"] = str(home := js.trial.folder / "global")
+    js.trial.env["PATH"] += f":{home}:{home}/bin"
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    js.trial.revoke()
+    js.trial.run("pnpm", "-g", "root")
+    result = js.trial.run("pnpm", "root", "-g", code=None)
+    expect_fixed(result.returncode == 0, result.output)
