@@ -29,6 +29,36 @@ The same without `--wrapped`, against npm and Bun, at `88213e6`. Our time limit 
 A warm install takes four to eight times as long as it did, and is no longer quicker than pnpm's, uv's or Bun's. We did not measure which fix costs what. Two
 touch every file: each [gets the time of the install, and has its state noted](what-may-stay-in-a-tree.md#costs) so that the next run can tell what has changed.
 
+### After the later fixes
+
+Three more runs at `987de59`, on another machine of that kind. Each ran `compare install --rounds 1 --other OLD_KEEL` with `--against pnpm --against uv --wrapped`,
+and then with `--against npm --scripts`. Seconds, in the order of the runs:
+
+| | Cold, 0.3.0 | Cold, new | Warm, 0.3.0 | Warm, new | Cold CPU, 0.3.0 | Cold CPU, new |
+|---|---|---|---|---|---|---|
+| `keel install`, pnpm's lockfile | 1.93, 1.16, 1.53 | 2.25, 1.97, 2.42 | 0.325, 0.273, 0.275 | 1.886, 1.698, 1.564 | 5.5, 3.3, 4.2 | 4.8, 4.1, 5.1 |
+| `keel install`, uv's | 2.09, 1.45, 1.61 | 2.88, 1.92, 2.19 | 0.190, 0.167, 0.138 | 0.872, 0.776, 0.642 | 6.3, 3.8, 4.5 | 7.7, 4.5, 5.0 |
+| `keel install`, npm's, with scripts | 6.00, 5.78, 5.60 | 6.49, 6.45, 6.49 | 4.338, 4.225, 4.417 | 5.464, 5.004, 5.231 | 9.4, 9.1, 8.8 | 9.6, 9.9, 9.8 |
+| `keel run -- pnpm install` | 4.68, 3.03, 3.33 | 5.26, 3.32, 4.39 | 1.483, 1.319, 1.115 | 2.289, 1.613, 1.500 | 11.3, 6.5, 6.7 | 10.3, 5.7, 7.4 |
+| `keel run -- uv sync` | 3.65, 2.54, 2.96 | 3.21, 2.86, 3.37 | 0.556, 0.419, 0.458 | 0.623, 0.529, 0.432 | 7.0, 4.8, 5.5 | 6.5, 4.9, 5.8 |
+| pnpm alone | | 1.64, 1.46, 1.91 | | 0.932, 0.645, 0.622 | | 5.5, 4.8, 6.4 |
+| uv alone | | 2.30, 1.72, 1.70 | | 0.375, 0.409, 0.385 | | 6.8, 4.9, 4.8 |
+| npm alone, with scripts | | 15.72, 17.19, 18.12 | | 12.442, 10.869, 12.155 | | 24.6, 27.1, 28.7 |
+
+The new time over that of 0.3.0 in the same run, as median and range:
+
+| | Cold | Warm |
+|---|---|---|
+| `keel install`, pnpm's lockfile | 1.58 (1.17-1.70) | 5.8 (5.7-6.2) |
+| `keel install`, uv's | 1.36 (1.32-1.38) | 4.6 (4.6-4.7) |
+| `keel install`, npm's, with scripts | 1.12 (1.08-1.16) | 1.18 (1.18-1.26) |
+| `keel run -- pnpm install` | 1.12 (1.10-1.32) | 1.35 (1.22-1.54) |
+| `keel run -- uv sync` | 1.13 (0.88-1.14) | 1.12 (0.94-1.26) |
+
+A warm install from pnpm's lockfile has become slower since `cd0823c`, where it took 4.4 (3.9-5.7) times as long as 0.3.0. We did not look for the cause.
+Under `keel run`, only pnpm's warm median lies outside the range of 0.3.0. The first run was the slowest in most rows, for both releases.
+We did not repeat npm without scripts, Bun or `--no-agent`.
+
 ## A mirror's CPU
 
 `compare cpu --versions 100000 --tls true --rounds 1`, three times each, the new code at `b7b2499`. Microseconds for a file, and in brackets the share of nginx's in the same run:
