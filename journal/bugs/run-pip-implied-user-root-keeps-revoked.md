@@ -9,3 +9,8 @@
 - **Fix:** Below a root, the user site is always judged beside the others, and a namesake in one of those does not hide it.
 - **Test:** `tests/installers/test_python_places.py::test_pip_does_not_pass_over_a_stopped_release_in_an_implied_user_site`, which failed before.
 - **Cost:** A stopped release in that site also refuses an install that writes elsewhere below the root.
+- **Attempt to break it:** An independent tester ran real pip with a revoked release in the real user site, then in the
+  one below a root. Another package still installed with `-I`, `-I --root DIR`, `--prefix=~/DIR`, and `--root` with
+  `--prefix`. No earlier file in either site was changed or deleted. The cost above showed, and also with `--root /`:
+  [run-pip-root-refuses-unused-user-site](run-pip-root-refuses-unused-user-site.md), a needless refusal that is less than the old bug.
+  The test passed three times. The change for namesakes was only read; it has no test of its own.

@@ -116,3 +116,14 @@ def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
     result = trial.run(*command, code=None)
     assert not py.has() and (result.returncode == 0 or REASON in result.stderr), result.output
     expect_fixed(result.returncode == 0, result.output)
+
+
+@pytest.mark.known_bug("run-pip-root-refuses-unused-user-site")
+def test_pip_with_a_root_ignores_a_user_site_that_its_environment_cannot_use(trial):
+    py = Python(trial, "pip")
+    two_versions(py)
+    trial.run(*py.install, "--prefix", trial.user / ".local", py.name)
+    trial.revoke()
+    result = trial.run(*py.install, "--root", "/", py.name, code=None)
+    assert result.returncode == 0 or REASON in result.stderr, result.output
+    expect_fixed(result.returncode == 0, result.output)
