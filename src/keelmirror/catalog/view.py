@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from heapq import merge
 from itertools import chain, compress, count, groupby, takewhile
 from struct import unpack
@@ -16,6 +17,7 @@ from keelmirror.catalog.tables import (
     DIGEST_HINT,
     FORMAT,
     INDEX_ROW,
+    RESTRICTIONS,
     SUM_BYTES,
     Row,
     Tables,
@@ -30,6 +32,7 @@ from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
     KEY_BYTES,
+    PROJECT_BYTES,
     RELEASE_BYTES,
     TOMBSTONES,
     Entry,
@@ -44,6 +47,7 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.pending import restated
+from keelmirror.verify.placeholders import placeholder_key
 from keelmirror.verify.proofs import Branch, open_branch
 from keelmirror.verify.records import Record, decode_record
 from keelmirror.verify.verdict import Question, allowed_files, verdict
@@ -196,6 +200,15 @@ class View:
     def format(self) -> int:
         return int(self.setting(*FORMAT_SETTING) or 1)
 
+    @cached_property
+    def restricted(self) -> tuple[str, ...]:
+        """The prefixes that not every token may read."""
+        return msgspec.json.decode(self.setting(*RESTRICTIONS) or b"[]", type=tuple[str, ...])
+
+    def shows(self, subject: bytes | str) -> bool:
+        """Whether its reader may see a key or a name from the audit log."""
+        return True
+
     def __len__(self) -> int:
         return int(self._txn.stat(self._tables.leaves)["entries"])
 
@@ -317,15 +330,19 @@ class View:
             rows = ((key[len(prefix) :], value) for key, value in self.stored_rows(prefix))
         else:
             key = subtree[merkle.KEY]
+            if not key.startswith(prefix[:PROJECT_BYTES]) and self._txn.get(
+                placeholder_key(key), db=self._tables.leaves
+            ):
+                bits, siblings, _ = self._walk(key := placeholder_key(key))
             value = checked(key, self._txn.get(key, b"", self._tables.leaves))
             rows = [(key.removeprefix(prefix), value)]
         pending = self.pending(prefix[:2])
         return Branch(bits, siblings, committed(rows), pending.branch(prefix) if pending else None)
 
-    def proof(self, prefixes: Iterable[bytes], branches: list[msgspec.Raw]) -> bytes:
-        """An encoded Proof, from the encoded branches of these prefixes."""
+    def proof(self, prefixes: Iterable[bytes], branches: list[msgspec.Raw], *rest: object) -> bytes:
+        """An encoded Proof, from the encoded branches of these prefixes and its last fields."""
         path = top.shared_path(self.top.hashes, list(prefixes))
-        return msgspec.msgpack.encode((branches, path))
+        return msgspec.msgpack.encode((branches, path, *rest))
 
     # Recent history. Each gives None for a version that is no longer kept.
 

@@ -122,7 +122,10 @@ class Race:
                     ticked = now
                 if not self._pending:
                     self._launch(now)
-                pause = min(max(LOOK, (now - self._launched) / 8), TICK, left)
+                awaits_hints = self._pending and now < self._survey.began + BRIEF
+                pause = min(
+                    max(LOOK, 0 if awaits_hints else (now - self._launched) / 8), TICK, left
+                )
                 if self._running:
                     await asyncio.wait(self._running, timeout=pause, return_when="FIRST_COMPLETED")
                 else:

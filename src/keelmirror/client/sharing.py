@@ -35,7 +35,9 @@ class Sharing:
             from keelmirror.client.shared_erasure import keep_erasing
 
             size = config.shared_cache_bytes or config.cache_bytes
-            cache.shared = SharedCache(Path(config.shared_cache), size, link.timeout)
+            cache.shared = SharedCache(
+                Path(config.shared_cache), size, link.timeout, link.facts.restricted
+            )
             self._chores.append(partial(keep_erasing, shared=cache.shared))
         if config.site:
             from keelmirror.client.site.member import Member

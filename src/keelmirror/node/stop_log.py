@@ -64,7 +64,8 @@ def _parts(view: View, rows: Iterator[Row]) -> Iterator[StopEvent]:
         for it in (leaf for _, key in same for leaf in view.at(key)):
             if isinstance(it, AuditEvent):
                 head = it.version, it.time, it.who, it.action, it.detail
-                parts.setdefault(head, StopEvent(at, at, *head, [])).changed += changed_by(view, it)
+                if changed := changed_by(view, it):  # else its reader may see none of it
+                    parts.setdefault(head, StopEvent(at, at, *head, [])).changed += changed
         yield from parts.values()
 
 

@@ -82,10 +82,12 @@ class HintResponder:
                 self._doubted.clear()
 
     async def watch_load(self, on_change: Callable[[], None]) -> None:
-        meter, told = LoadMeter(), None
+        meter, told, was_saturated = LoadMeter(), None, False
         while True:
             await asyncio.sleep(LOAD_SECONDS)
-            self._busy = meter.is_saturated()
+            # A brief rush sends nobody to another region. If it leaves a queue, that says so.
+            is_saturated = meter.is_saturated()
+            self._busy, was_saturated = is_saturated and was_saturated, is_saturated
             if told != (told := self.hint()):
                 on_change()
 

@@ -1,0 +1,1 @@
+"""The install policy. Read `rules` first: the other modules bring it facts, and apply it again."""

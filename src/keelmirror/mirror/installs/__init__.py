@@ -1,0 +1,1 @@
+"""Install reports: which machine installed which packages, from a cache too."""
