@@ -3,7 +3,6 @@
 import asyncio
 import random
 import re
-import shutil
 import sys
 import tempfile
 import time
@@ -18,17 +17,13 @@ import click
 
 from bench.client.install import write_config
 from bench.client.launcher import Launcher
-from keelmirror.agent import control
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import KeelError
 from keelmirror.wire.calls import NODE_FAILURES
-from tests.support.agent import RunningAgent
 from tests.support.cluster import running_cluster
 from tests.support.faults import SmallDisk
 from tests.support.load import client_of, states
 from tests.support.mirrors import File, files, probing
-from tests.support.tools import VENV
-from tests.support.upstream import running_upstream
 
 MB = 1 << 20
 CRAMPED = "mirror-0"  # its disk is filled now and then
@@ -44,10 +39,9 @@ Series = dict[tuple[str, str], list[tuple[float, int]]]  # values, each with the
 
 class Soak:
     def __init__(
-        self, cluster: Any, upstream: Any, probe: Any, disk: Any, launcher: Launcher, seconds: float
+        self, cluster: Any, probe: Any, disk: Any, launcher: Launcher, seconds: float
     ) -> None:
-        self._launcher, self._upstream, self._agent = launcher, upstream, RunningAgent(cluster)
-        self._agent_pid = control.Folder(cluster.home).holder()
+        self._launcher = launcher
         self._config = write_config(cluster.client_config, cluster.base / "machine.toml")
         self._cluster, self._probe, self._disk, self._seconds = cluster, probe, disk, seconds
         self._small, self._large = files("small", 1500, 40_000), files("large", 12, 8 * MB)
@@ -61,8 +55,6 @@ class Soak:
             *[(self._install, 2 / installs)] * 2,
             *[(self._read_slowly, 1.0)] * readers,
             (self._write, 2.0),
-            (self._ask_agent, 0.2),
-            (self._take_in, 10.0),
             (self._fill_disk, self._seconds / FULL_DISKS),
             (self._sample, self._seconds / SAMPLES),
         ]
@@ -79,8 +71,7 @@ class Soak:
                 await step()
                 self.done[name] += 1
             except (AssertionError, KeelError, *NODE_FAILURES) as error:
-                self.failures[failure := f"{name}: {error!r}"[:200]] += 1
-                print(time.strftime("%X"), failure, file=sys.stderr)
+                self.failures[f"{name}: {error!r}"[:200]] += 1
 
     async def _install(self) -> None:
         some = self._random.sample(self._small, 30)
@@ -105,22 +96,6 @@ class Soak:
         async with client_of(self._cluster, self._cluster.url(CRAMPED), home="warm") as client:
             assert await states(client, [file]) == ["revoked"]
 
-    async def _ask_agent(self) -> None:
-        file = self._random.choice(self._small)
-        path = f"/npm/{file.entry.project}/-/{file.entry.filename}"
-        answer = await asyncio.to_thread(lambda: self._agent.get(path))
-        assert answer.body == file.data, answer.reason
-
-    async def _take_in(self) -> None:
-        """uv, under `keel run`, installs a project that only the upstream has."""
-        self._upstream.add_python(name := f"public{next(self._serial)}")
-        uv = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
-        target = self._cluster.base / name
-        await asyncio.to_thread(
-            lambda: self._cluster.keel("run", "--", *uv, "--target", target, name)
-        )
-        shutil.rmtree(target)
-
     async def _fill_disk(self) -> None:
         with self._disk.full():
             await asyncio.sleep(min(20, self._seconds / FULL_DISKS / 4))
@@ -131,20 +106,15 @@ class Soak:
                 self.series[name, what].append((value, self._version))
 
     def _figures(self) -> Iterator[tuple[str, dict[str, int]]]:
-        nodes = self._cluster.local.running(self._cluster.names())
-        running = {name: [process.pid for process in some] for name, some in nodes.items()}
-        running["agent"] = [self._agent_pid]
-        assert control.Folder(self._cluster.home).holder() == self._agent_pid, "the agent has ended"
-        places = {CRAMPED: self._disk.path, "agent": self._cluster.home}
-        for name, pids in running.items():
-            assert pids, f"{name} has ended"
+        for name, processes in self._cluster.local.running(self._cluster.names()).items():
+            assert processes, f"{name} has ended"
             figures = Counter[str]()
-            for folder in (Path(f"/proc/{pid}") for pid in pids):
+            for folder in (Path(f"/proc/{process.pid}") for process in processes):
                 with suppress(OSError):
                     memory = re.findall(r"RssAnon:\s+(\d+)", (folder / "status").read_text())
                     figures["memory"] += sum(map(int, memory)) * 1024
                     figures["descriptors"] += len(list((folder / "fd").iterdir()))
-            data = places.get(name) or self._cluster.data(name)
+            data = self._disk.path if name == CRAMPED else self._cluster.data(name)
             figures["catalog"] = _blocks(data / "catalog")
             figures["files"] = _blocks(data / "blobs") + _blocks(data / "trail")
             yield name, figures
@@ -174,7 +144,7 @@ def judge(what: str, samples: list[tuple[float, int]]) -> tuple[list[float], boo
 @click.option("--installs", type=click.FloatRange(0.1), default=3, help="Cold ones, a second.")
 @click.option("--readers", type=click.IntRange(0), default=40, help="Slow downloads at a time.")
 def main(minutes: float, workers: int, installs: float, readers: int) -> None:
-    """Run every role and an agent under installs, slow readers, writes and a disk that fills.
+    """Run a replica and two mirrors under installs, slow readers, writes and a disk that fills.
 
     Exits 1 if anything fails, or if memory, descriptors or disk still grow in the last third.
     """
@@ -182,7 +152,7 @@ def main(minutes: float, workers: int, installs: float, readers: int) -> None:
     async def run(cluster: Any, disk: Any) -> Soak:
         async with probing(cluster) as probe:
             with Launcher() as launcher:
-                await (soak := Soak(cluster, upstream, probe, disk, launcher, minutes * 60)).run(
+                await (soak := Soak(cluster, probe, disk, launcher, minutes * 60)).run(
                     installs, readers
                 )
             return soak
@@ -190,10 +160,7 @@ def main(minutes: float, workers: int, installs: float, readers: int) -> None:
     began = time.monotonic()
     with (
         tempfile.TemporaryDirectory(prefix="soak-") as folder,
-        running_upstream(Path(folder, "upstream")) as upstream,
-        running_cluster(
-            folder, tls=True, authorities=3, workers=workers, max_age=90, **upstream.options
-        ) as cluster,
+        running_cluster(folder, tls=True, workers=workers, max_age=90) as cluster,
     ):
         cluster.wipe(*(mirrors := cluster.names("mirror")))
         with closing(SmallDisk(cluster.data(CRAMPED), 512)) as disk:

@@ -75,21 +75,6 @@ The runs of Nest and Prefect were noisier: their cores waited up to 8 s for the 
 Three earlier runs, with `--other`, had each passed a limit of 300 s before they printed anything. That limit was probably too short: one round of the large project takes 206 to 249 s without `--other` or the download,
 and none of these twelve runs hung.
 
-## A second look at wheels
-
-One profile of a cold install of 155 wheels, on a busy machine: the kernel had 51% of the CPU, Python 22%, libdeflate 13% and OpenSSL 6%. Python's part is flat, but for copying large files into their
-buffers, which was 148 of 742 samples that held the GIL. At 4.3 s of CPU, four cores need 1.08 s, which is 0.65 of uv's time. So no better scheduling can reach the goal of 0.6.
-
-In one warm install, writing each RECORD and reading it again for the receipt were 97 of about 250 samples that held the GIL. These are medians of 15 calls on those 27,022 rows, and not of whole installs:
-
-| Milliseconds of CPU | Before | After | |
-|---|---|---|---|
-| libdeflate in place of zlib, for the copies that outlast a power cut | 38 | 16 | Kept: one thread does it, and the commit waits for that |
-| Splitting each row at its first comma, and not all fields at once | 13 | 14 | Dropped. It was expected to halve the time |
-| A receipt that leaves `..` to the kernel, with that parser | 122 | 115 | Dropped, as within the noise |
-
-Not tried: parsing each RECORD while its spare is made, and giving the receipt the rows that were just written. Each would spare a warm install about 13 ms.
-
 ## Not built
 
 - **Wheels as their own store.** By the profile, links and GMAC are 6% of a cold install's CPU, and writing the archives would add 4.5%. Warm, inflating takes three times as long as checking. Compiling bytecode needs real files too.

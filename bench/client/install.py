@@ -20,7 +20,6 @@ from bench.client.store import HashingReceiver
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.client.client import Client
 from keelmirror.client.early import connect_for_install
-from keelmirror.client.reports import Reporter
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused
@@ -100,8 +99,6 @@ async def install(
         result.version, result.refusals = refused.version, refused.refusals
     result.ended, result.metadata_bytes = time.time(), client.metadata_bytes
     result.cpu_wait = _cpu_wait()
-    if not result.refusals:
-        await Reporter(client.link).report_files(receiver.entries, home, {})
     receiver.save()
     result.digests = [] if result.refusals else receiver.digests()
     result.own_cpu = receiver.cpu

@@ -6,5 +6,3 @@
 - **Fix:** When a tag leads to a revoked digest, intake reads it, and the leader records its contents without its bytes. The platforms are held, and not revoked, since no write of intake may revoke.
   An index that no upstream's tag leads to is still not read, which is the known issue `image-unread-index-spares-platforms`.
 - **Test:** tests/images/test_pull_through.py::test_an_index_that_was_revoked_unread_holds_its_platforms_once_a_tag_names_it
-- **Why the rest is open:** A digest does not say what an index has, and a registry gives a manifest only within a repository. Intake could ask each repository for every unread revoked digest, but that is
-  their product in requests, and finds no index of the company's own.

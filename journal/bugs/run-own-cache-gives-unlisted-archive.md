@@ -4,4 +4,3 @@
 - **Cause:** The hooks that replaced such a cache are gone, and the gate judged its archives only for stops.
 - **Fix:** The gate vets these downloads too. See [the design](../private-caches-for-builds.md). Wheels that nothing marks as downloads remain, as `run-own-cache-gives-unlisted-wheel`.
 - **Test:** tests/installers/test_own_caches.py, and `test_a_gradle_with_its_own_home_takes_no_namesake_from_there` in tests/installers/test_foreign_downloads.py
-- **Why the rest is open:** Vetting every wheel in such a cache would refuse those built from git or a local sdist, which no catalog lists. Telling them apart without a lockfile means copying each installer's private cache keys.

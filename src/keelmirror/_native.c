@@ -1,4 +1,4 @@
-/* The inner loops of proofs. Each function does what its namesake in Python does.
+/* The inner loops of proofs. Each function does what its namesake in trie.py or top.py does.
  *
  * Whether a proof is acceptable is decided in Python. Arguments may come from a lying peer or a
  * damaged disk all the same, so every length is checked here before it is used.
@@ -58,16 +58,6 @@ static int first_difference(const byte *one, const byte *other) {
     for (int at = 0; at < KEY; at++)
         if (one[at] != other[at]) return at * 8 + __builtin_clz(one[at] ^ other[at]) - 24;
     return KEY_BITS;
-}
-
-static PyObject *name_hash(PyObject *self, PyObject *args) {
-    const byte *text;
-    Py_ssize_t size, length;
-    if (!PyArg_ParseTuple(args, "s#n", &text, &size, &length)) return NULL;
-    if (length < 0 || length > HASH) return fail(PyExc_ValueError, "no hash has that length");
-    byte value[HASH];
-    hash(value, text, size, text, 0, text, 0);
-    return bytes_of(value, length);
 }
 
 /* The trie of a bucket. */
@@ -332,7 +322,6 @@ static PyObject *shared_path(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef functions[] = {
-    {"_hash", name_hash, METH_VARARGS},
     {"fold", fold, METH_VARARGS},
     {"walk", walk, METH_VARARGS},
     {"merge", (PyCFunction)(void (*)(void))merge, METH_VARARGS | METH_KEYWORDS},

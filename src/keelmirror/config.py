@@ -4,8 +4,9 @@ import os
 import re
 import sys
 import time
+import tomllib
 from collections.abc import Mapping
-from functools import cache, lru_cache
+from functools import cache
 from hashlib import sha256
 from ipaddress import ip_address
 from pathlib import Path
@@ -13,7 +14,6 @@ from typing import Annotated, Literal, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
-import rtoml
 
 from keelmirror.errors import KeelError, UsageError, inert
 from keelmirror.home import home_of
@@ -253,7 +253,7 @@ class NodeConfig(Section, frozen=True):
 
 def read_toml(path: Path, shape: type[T], **defaults: object) -> T:
     try:
-        return msgspec.convert(defaults | rtoml.loads(path.read_text("utf-8-sig")), shape)
+        return msgspec.convert(defaults | tomllib.loads(path.read_text("utf-8-sig")), shape)
     except OSError as error:
         raise KeelError(f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -345,7 +345,6 @@ def home_path() -> Path:
     return Path(os.environ.get("KEEL_HOME") or home_of(os.environ)).absolute()
 
 
-@lru_cache(1024)  # a command reads the list of mirrors twice
 def base_url(text: str, where: str) -> str:
     scheme, _, rest = text.strip().partition("://")
     if scheme.lower() not in ("http", "https") or not rest.strip("/"):

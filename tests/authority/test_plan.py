@@ -170,8 +170,7 @@ def test_a_token_does_only_what_it_was_granted(offline):
         add("team-x", ecosystem="npm"),
         Notice("pypi", "other", "1", "x"),
         Tag("npm", "other", "next", "1"),
-        hold("pkg:pypi/other"),
-        revoke("pkg:pypi/team-tool"),
+        hold("pkg:pypi/team-tool"),
         Set("cluster", "mirrors", b"[]"),
     ):
         assert offline.objection(op, grant=team).startswith("forbidden")

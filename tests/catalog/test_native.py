@@ -8,14 +8,12 @@ import sysconfig
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelmirror import native
 from keelmirror.catalog import top, trie
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import _hash
 
 PLAIN = native.PLAIN
 thorough = settings(derandomize=True, deadline=None, max_examples=300)
@@ -81,12 +79,3 @@ def test_damaged_nodes_crash_nothing(reference, node, batch):
             assert len(trie.walk(reference, batch[0][0], lambda _: node)[2]) == merkle.REF_BYTES
         with suppress(IndexError):
             assert len(merkle.merge(reference, batch, id, lambda _: node)) == merkle.REF_BYTES
-
-
-def test_names_have_the_same_keys_in_c_and_in_python():
-    for text in "", "pkg:npm/left-pad", "a\0b", "\u00e9\U0001f4e6", "x" * 1000:
-        for length in 0, 6, 12, 32:
-            assert _hash(text, length) == PLAIN["_hash"](text, length)
-    for twin in _hash, PLAIN["_hash"]:
-        with pytest.raises(UnicodeEncodeError):
-            twin("\udc80", 6)

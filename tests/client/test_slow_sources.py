@@ -149,34 +149,6 @@ def test_a_slow_mirror_is_left_for_its_neighbour_while_its_bytes_still_come(simu
     assert simulate(job.run())[1] < 0.45 and job.winner == 1
 
 
-@pytest.mark.parametrize(("pace", "asked"), [(300_000, 2), (1_500_000, 1)])
-def test_a_client_that_lags_blames_a_mirror_only_if_little_awaits_each_read(simulate, pace, asked):
-    async def lag():
-        while not job.done():
-            asyncio.get_running_loop().now += 0.015
-            await asyncio.sleep(0)
-
-    simulate((job := Fleet((0, pace), PROMPT, PROMPT)).run(), lag())
-    assert len(job.asked) == asked
-
-
-def test_an_answers_first_bytes_give_no_pace():
-    place = Endpoint("mirror-0", heard=1000.01)  # its beat has just been read
-    place.note_bytes(1000, 1000.0, 1000.02, 0.04)
-    assert place.pace == 0
-    place.note_bytes(499_000, 1000.02, 1000.07, 0.04)
-    assert place.pace == pytest.approx(10_000_000)
-
-
-def test_all_parts_of_an_install_follow_the_one_that_won_its_trial_at_once():
-    rules, job = hedging(), Transfer()
-    slow, quick = Endpoint("mirror-0", pace=500_000), Endpoint("mirror-1")
-    assert rules.wins_trial(job, slow, quick, 1000)
-    assert not rules.wins_trial(job, slow, quick, 1000.02)
-    quick.delivered = 1000.03
-    assert rules.wins_trial(job, slow, quick, 1000.04)
-
-
 def test_a_trial_of_a_distant_mirror_delays_none_of_a_neighbour_that_was_busy(simulate):
     class Recovering(Fleet):
         def ask(self, places):

@@ -1,6 +1,5 @@
 """Who gets in at a gateway, what it records, and how it lives through faults."""
 
-import asyncio
 import base64
 import json
 import os
@@ -184,29 +183,6 @@ def test_a_file_is_sent_only_once_a_mirror_has_its_caller(shared_cluster, publis
             os.kill(*gateway.workers(), signal.SIGKILL)
     for target in ("pkg:npm/small", "pkg:npm/large"):
         eventually(lambda it=target: any(m[:5] == "sent " for m, _ in fetches(shared_cluster, it)))
-
-
-def test_a_file_that_is_stopped_while_its_report_waits_is_refused(shared_cluster, tmp_path):
-    async def revokes_first(liar, request, body):
-        def revoke():
-            shared_cluster.revoke(f"pkg:npm/{name}@1.0.0", "--wait", reason="steals keys")
-            eventually(lambda: gateway.request("HEAD", path).status == 403)
-
-        if request.path == SERVED:
-            if not revoking:  # a report that is sent again waits too
-                revoking.append(asyncio.create_task(asyncio.to_thread(revoke)))
-            await asyncio.shield(revoking[0])
-
-    with lying_mirror(shared_cluster) as mirror:
-        own = {"home": "late", "env": {"KEEL_MIRRORS": mirror.url}}
-        with running_gateway(shared_cluster, "--workers", 1, **own) as gateway:
-            for name in ("new", "repeated"):
-                shared_cluster.publish(npm_tarball(tmp_path, name, "1.0.0"))
-                path = f"/npm/{name}/-/{name}-1.0.0.tgz"
-                assert name == "new" or {gateway.get(path).status for _ in range(2)} == {200}
-                mirror.lie, revoking = revokes_first, []
-                answer = gateway.get(path)
-                assert (answer.status, "steals keys" in answer.reason) == (403, True)
 
 
 @pytest.mark.option("gateway --certificate", "gateway --key")

@@ -33,12 +33,7 @@ def test_a_job_publishes_its_own_names_and_nothing_else(company, tmp_path):
     company.keel("publish", wheel(tmp_path, "Colors"))
     refusal = company.keel("publish", wheel(tmp_path, "colors-evil"), code=1).stderr
     assert "job:repo:colors may not publish pypi/colors-evil, only pypi/colors" in refusal
-    for words in (
-        ("revoke", "--yes", "pkg:pypi/colors@1.0"),
-        ("release", "pkg:pypi/colors"),
-        ("hold", "pkg:pypi/colors-evil"),
-    ):
-        assert "scope revoke" in company.keel(*words, "--reason", "x", code=1).stderr
+    assert "scope revoke" in company.keel("hold", "pkg:pypi/colors", "--reason", "x", code=1).stderr
     assert "pypi/colors@1.0" in company.cluster.keel("log", "--by", "job:repo:colors").stdout
     company.cluster.pause(*company.cluster.names("authority"))
     try:

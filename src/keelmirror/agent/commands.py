@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from keelmirror.agent.callers import CALLER, Process
-from keelmirror.agent.run_reports import RunReport
 from keelmirror.client import installs
 from keelmirror.errors import KeelError, error_lines
 from keelmirror.gate.below import GATE_NAME, name_of
@@ -31,7 +30,6 @@ class Command:
     started: Sequence[str] = ()  # the arguments that its program was given
     tried: tuple[Path, ...] = ()  # that program, and those before it that have led back to a shim
     plan: Plan | None = None  # of an installer
-    report: RunReport | None = None  # of a launcher's command
     began: float = field(default_factory=time.monotonic)
     since: float = field(default_factory=time.time)  # the same, as files have it
     install: int = field(default_factory=installs.began)  # and as the client counts it

@@ -16,8 +16,7 @@ from keelmirror.agent.callers import CALLER
 from keelmirror.agent.files import read_metadata, serve_file, serve_metadata
 from keelmirror.agent.indexes import Offered
 from keelmirror.agent.listings import page_of, unlisted
-from keelmirror.agent.requests import ACCESS, REMOTE, SERVICE
-from keelmirror.client import restricted
+from keelmirror.agent.requests import REMOTE, SERVICE
 from keelmirror.client.client import Client
 from keelmirror.containers.image import Image
 from keelmirror.containers.known import remember
@@ -27,10 +26,8 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.machine.installer import unsafe
 from keelmirror.machine.registry import REVALIDATE, PassOn, Problem, Publisher
-from keelmirror.machine.sent import LISTING_SECONDS, REPEATABLE
 from keelmirror.machine.toolchain import AgentServices
 from keelmirror.run.installers import PUBLIC_REGISTRIES
-from keelmirror.trust.restrictions import UNLIMITED
 from keelmirror.verify.leaves import Entry, Project
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire.queries import MAX_SUBJECTS, UpstreamQuery
@@ -72,7 +69,6 @@ class AgentExchange:
     def __post_init__(self) -> None:
         self.base = origin_of(self.request) + self.base
         self._service = self.request[SERVICE]
-        self._access = self.request.get(ACCESS, UNLIMITED)
         self._login = self.request.headers.get("Authorization", "")
 
     @property
@@ -110,13 +106,8 @@ class AgentExchange:
         except KeelError as error:
             raise Problem(404, str(error)) from None
 
-    def require_readable(self, target: Target) -> None:
-        if not self._access.may_read_project(target):
-            raise Refused([restricted.refusal(target)])
-
     async def _offered(self, project: Target) -> Offered:
         """The part `index` is the rest of the index's address, after `base`."""
-        self.require_readable(project)
         index = "" if self.own else self.base + self.parts.get("index", "")
         return await self._service.indexes.offered(project, index, self.request.headers)
 
@@ -147,12 +138,8 @@ class AgentExchange:
             )
         headers = REVALIDATE | {"ETag": f'"{etag}"'}
         if any(it.value == etag for it in self.request.if_none_match or ()):
-            response = web.Response(status=304, headers=headers)
-        else:
-            headers["Content-Type"] = page.content_type
-            response = web.Response(body=page.body, headers=headers)
-        response[REPEATABLE] = LISTING_SECONDS
-        return response
+            return web.Response(status=304, headers=headers)
+        return web.Response(body=page.body, headers=headers | {"Content-Type": page.content_type})
 
     async def serve_file(self, likely: Sequence[Target]) -> web.StreamResponse:
         if self.only_stops:
@@ -165,7 +152,6 @@ class AgentExchange:
         missing = unlisted(likely[0] if likely else Target(self.ecosystem, address[1]))
         for at, target in enumerate(dict.fromkeys([*likely, *filter(None, [claimed])])):
             try:
-                self.require_readable(target)
                 file = target if target.filename else await service.listings.find(target, address)
                 if file:
                     service.indexes.check(file, url)
@@ -186,7 +172,6 @@ class AgentExchange:
         raise missing
 
     async def serve_exactly(self, file: Target, headers: dict[str, str]) -> web.StreamResponse:
-        self.require_readable(file)
         return await serve_file(self, self._service, file, headers)
 
     async def hosts_page(self, *, needed: bool) -> tuple[str, bytes]:
@@ -195,8 +180,6 @@ class AgentExchange:
 
     async def stopped_entries(self, files: Sequence[Target]) -> list[Entry]:
         stopped = [files[it.position] for it in await self.stops(files)]
-        for file in stopped:
-            self.require_readable(file)
         found = await self._service.client.lookup(stopped) if stopped else []
         entries = [it for leaves in found for it in leaves if type(it) is Entry and is_stopped(it)]
         for project, own in groupby(entries, lambda it: Target.of(it).whole):
@@ -208,7 +191,6 @@ class AgentExchange:
             await self._service.indexes.require_login(self.ecosystem, url_of(self.request))
 
     async def builds(self, series: Target) -> list[Target]:
-        self.require_readable(series)
         return series.builds((await self._service.listings.lookup([series.whole]))[0])
 
     async def content(self, file: Target) -> bytes:
@@ -222,7 +204,7 @@ class AgentExchange:
 
     async def _chunks(self, file: Target) -> AsyncIterator[bytes]:
         client = self._service.client
-        (entry,) = await self.require(file)
+        ((entry,),) = await client.allowed([file])
         async for chunk in client.stream(entry):
             yield chunk
 
@@ -235,27 +217,19 @@ class AgentExchange:
         return urls
 
     async def verdicts(self, targets: Sequence[Target]) -> list[Refusal]:
-        found = await self._service.client.verdicts(targets) if targets else []
-        may_read = self._access.may_read_project
-        closed = {
-            at: restricted.refusal(it, at) for at, it in enumerate(targets) if not may_read(it)
-        }
-        return [*closed.values(), *(it for it in found if it.position not in closed)]
+        return await self._service.client.verdicts(targets) if targets else []
 
     def in_background(self, work: Callable[[AgentServices], Awaitable[object]]) -> None:
         self._service.in_background(work(self._service))
 
     async def require(self, target: Target) -> list[Entry]:
-        self.require_readable(target)
         return (await self._service.client.allowed([target]))[0]
 
     async def is_published_here(self, project: Target) -> bool:
-        self.require_readable(project)
         (leaves,) = await self._service.client.lookup([project], from_upstream=False)
         return any(type(it) is Project and not it.upstream for it in leaves)
 
     async def metadata(self, file: Target) -> bytes:
-        self.require_readable(file)
         return await read_metadata(self, self._service, file)
 
     async def stops(self, targets: Sequence[Target]) -> list[Refusal]:

@@ -17,7 +17,6 @@ from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused
 from keelmirror.machine.registry import Exchange, Problem
-from keelmirror.machine.sent import FILE, FILE_SECONDS, REPEATABLE, SentFile
 from keelmirror.verify.leaves import Blob, Entry, Leaf
 from keelmirror.wire.frames import INLINE_LIMIT
 
@@ -55,13 +54,9 @@ async def serve_file(
     headers["Content-Length"] = str(stop - start)
     if request.method == "HEAD":
         return web.Response(status=status, headers=headers)
-    sent = SentFile(entry.digest, [Target.of(entry), *bundled])
     if entry.size <= INLINE_LIMIT and not isinstance(content := delivery.content(entry), Path):
-        whole = web.Response(status=status, headers=headers, body=bytes(content[start:stop]))
-        whole[FILE], whole[REPEATABLE] = sent, FILE_SECONDS
-        return whole
+        return web.Response(status=status, headers=headers, body=bytes(content[start:stop]))
     response = web.StreamResponse(status=status, headers=headers)
-    response[FILE] = sent
     async with aclosing(_chunks(service, entry, start, stop)) as chunks:
         # The status waits for the first chunk, so that a failure by then can give its cause.
         chunk = await anext(chunks, b"")

@@ -14,7 +14,6 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from keelmirror.agent.cached_archives import is_bystander
 from keelmirror.agent.callers import Process
 from keelmirror.agent.commands import Commands
 from keelmirror.agent.control import Folder
@@ -22,13 +21,11 @@ from keelmirror.agent.download_vetting import DownloadVetting
 from keelmirror.agent.downloads import taker_of
 from keelmirror.agent.gate_starts import is_installing, refusal_to_start
 from keelmirror.agent.gate_verdicts import Source, Verdicts
-from keelmirror.agent.project_caches import may_be_yarns, unlisted
-from keelmirror.agent.run_reports import RunReport
+from keelmirror.agent.project_caches import unlisted
 from keelmirror.client import installs
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal, Refused, error_lines
-from keelmirror.gate.folders import changed_at
 from keelmirror.gate.line import HEAD, SOCKET, encoded
 from keelmirror.gate.marks import DAEMON
 from keelmirror.machine.maven.stopped_poms import without_its_pom
@@ -217,15 +214,6 @@ class GateServer:
             ):
                 unjudged[holding.path] = no
 
-        record = verdicts.record if pins else None
-        if (pins or left) and (report := self._report_of(question)):
-            for holding, _, is_installed in packages:
-                is_refused = _first(stopped, holding) or unjudged.get(holding.path)
-                if not is_refused or (is_installed and 0 < changed_at(str(holding.path)) < since):
-                    report.add(holding.pins)
-            if left:
-                await report.conclude()
-
         def told(found: list[Unpacked | Unsettled]) -> Message:
             stops = [
                 _told(refusal, self._advised(it.holding, question))
@@ -246,6 +234,7 @@ class GateServer:
                 "unvetted": is_due and not stops,
             }
 
+        record = verdicts.record if pins else None
         return {"folders": list(map(told, folders)), "unchecked": bool(failure), "record": record}
 
     async def _use(self, verdicts: Verdicts, question: Message) -> Message:
@@ -278,9 +267,6 @@ class GateServer:
         status = path.stat()
         is_new = min(status.st_mtime_ns, status.st_ctime_ns) >= question["since"]
         if await verdicts.is_served(digest := await asyncio.to_thread(digest_of, path)):
-            file = (caches := verdicts.service.caches) and caches.served_as(digest)
-            if file and (report := self._report_of(question)):
-                report.add([Pin(file.release, (digest,))])
             return {"unchecked": False}
 
         def read() -> tuple[Pin, ...]:
@@ -314,13 +300,8 @@ class GateServer:
             stated = await asyncio.to_thread(stated_by, path, False)
             if release := next((it.release for it in stated if it.release), None):
                 refusal = refusal._replace(reason=f"{refusal.reason}; it calls itself {release}")
-        if not refusal and any(it.release for it in pins) and (report := self._report_of(question)):
-            report.add(pins)
         stops = [_told(refusal, self._advised(holding, question))] if refusal else []
-        answer = {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
-        if may_be_yarns(named) or self._vetting.may_vet(named):
-            return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
-        return answer
+        return {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
 
     def _advised(self, holding: Holding, question: Message) -> Holding:
         """An npm package that is locked comes back until the lockfile is mended."""
@@ -331,12 +312,6 @@ class GateServer:
                 if any(it.release in ours for it in lock.pins):
                     return holding._replace(way_out=lock.way_out)
         return holding
-
-    def _report_of(self, question: Message) -> RunReport | None:
-        with suppress(OSError):
-            if self._commands and (above := self._commands.above(Process(question["pid"]))):
-                return above[0].report
-        return None
 
     def _install_of(self, question: Message) -> int:
         """All that one command installs shares one answer of a mirror's."""

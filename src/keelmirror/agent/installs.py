@@ -40,7 +40,6 @@ async def serve_install(
         work = asyncio.create_task(_install(service, wanted, locks, show))
         heard.add_done_callback(lambda _: work.cancel())
         installed = await work
-        await service.reporter.report_files(installed.files, wanted.folder, wanted.env)
         await pipeline.in_thread(messages.finish_unless_commands, installed)
         beating.cancel()
         if not (report := messages.report_of(installed, wanted, options))["commands"]:

@@ -25,7 +25,6 @@ from keelmirror.agent.guard import CacheWatcher
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.leftovers import left_by, require_clear
 from keelmirror.agent.preparing import Preparer
-from keelmirror.agent.run_reports import RunReport
 from keelmirror.agent.service import Service
 from keelmirror.client import installs
 from keelmirror.config import config_path, load_client_config, passed_over
@@ -128,7 +127,6 @@ class LaunchServer:
             starting = command if command.launcher else None
             service = await self._service_for(request.env, request.cwd, request.how, starting)
             mark = service.withheld.mark
-            command.report = RunReport(service.reporter, Path(request.cwd), request.env)
             with service.in_use():
                 if request.resumed:
                     say({"resumed": True})
@@ -140,7 +138,7 @@ class LaunchServer:
             await asyncio.to_thread(command.ending.close)
             if ending:
                 try:
-                    await self._judge_ended(command, request, ending["code"])
+                    await self._judge_ended(command, request.env, request.cwd)
                 except KeelError:
                     # A signal, or the cause that ended it, says more. Both are failures too.
                     if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
@@ -164,8 +162,6 @@ class LaunchServer:
             if command and command.launcher:
                 self._guard.commands.remove(command)
                 command.ending.close()
-            if command and command.report:
-                command.report.send()
             writer.close()
 
     async def _install(
@@ -182,18 +178,11 @@ class LaunchServer:
             with (service := await self._service_for(dict(env), cwd, "run")).in_use():
                 await serve_install(service, fields, say, hear)
 
-    async def _judge_ended(self, command: Command, request: Request, code: int) -> None:
-        """Raises the refusal of what a command without a gate has left, and else reports that."""
-        if command.gated:
-            return
-        if holdings := await asyncio.to_thread(left_by, command):
-            with (service := await self._service_for(request.env, request.cwd, "")).in_use():
+    async def _judge_ended(self, command: Command, env: dict[str, str], cwd: str) -> None:
+        """Raises the refusal of what a command without a gate has left."""
+        if not command.gated and (holdings := await asyncio.to_thread(left_by, command)):
+            with (service := await self._service_for(env, cwd, "")).in_use():
                 await require_clear(service, holdings, command.since)
-        elif command.plan and command.installs and not code:  # as Cargo, it builds from a cache
-            holdings = [*command.plan.locked]
-        if command.report:
-            command.report.add(pin for it in holdings for pin in it.pins)
-            await command.report.conclude()
 
     async def _service_for(
         self, env: dict[str, str], cwd: str, how: str, starting: Command | None = None

@@ -2,7 +2,7 @@
 
 A stop of some bytes is by their SHA-256. So a locked file is cleared only if its hash shows it to
 be a file of the catalog, or if its bytes are at hand. Any other hash leaves the check incomplete.
-Only an entry without a hash is just named as skipped.
+Only named as skipped are an entry without a hash, and an unlisted one of the default registry.
 """
 
 from collections.abc import Iterable, Mapping
@@ -26,6 +26,7 @@ _UNFETCHED = "intake could not fetch {}"
 _TOO_YOUNG = "the minimum age keeps intake from fetching {}"
 _OTHER_HASH = "its hash for {} is not that of the catalog's file, so those bytes were not checked"
 _BY_NAME = "{:,} of its packages, such as {}, are no known files, and were judged by name alone"
+_BY_DEFAULT = "{} is from a default registry that is no upstream, and was judged by name alone"
 
 
 class LockedFiles:
@@ -87,6 +88,8 @@ class LockedFiles:
                     self._unread(holding.path, f"{cause}, so its SHA-256 was not checked")
                 elif is_public and same.get(pin) is False:
                     self._unread(holding.path, _OTHER_HASH.format(release))
+                elif pin.integrity and pin.by_default and pin not in same:
+                    self._survey.skipped.append(Skipped(holding.path, _BY_DEFAULT.format(release)))
                 else:
                     by_name.setdefault(Uncompared if pin.integrity else Skipped, []).append(release)
             holdings[at] = holding._replace(pins=(*holding.pins, *more))

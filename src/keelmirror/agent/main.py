@@ -8,7 +8,7 @@ import socket
 import ssl
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, aclosing, contextmanager
+from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -224,7 +224,7 @@ class _Services:
 
 async def _keep(service: Service, replaced: asyncio.Event) -> None:
     installs.begin(installs.NO_INSTALL)
-    async with service.client, aclosing(service.reporter), asyncio.TaskGroup() as group:
+    async with service.client, asyncio.TaskGroup() as group:
         watching = group.create_task(keep_watching(service.client))
         following = group.create_task(service.client.follow_mirrors())
         pruning = group.create_task(
@@ -234,7 +234,6 @@ async def _keep(service: Service, replaced: asyncio.Event) -> None:
             keep_erasing(service.client, service.home, service.config.max_age)
         )
         images = group.create_task(service.images.keep_current(service.config.max_age))
-        reporting = group.create_task(service.reporter.keep_sending())
         await replaced.wait()
         await service.idle.wait()
         watching.cancel()
@@ -242,7 +241,6 @@ async def _keep(service: Service, replaced: asyncio.Event) -> None:
         pruning.cancel()
         erasing.cancel()
         images.cancel()
-        reporting.cancel()
 
 
 async def keep_watching(client: Client) -> None:

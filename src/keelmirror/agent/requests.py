@@ -7,12 +7,10 @@ from aiohttp import web
 
 from keelmirror.agent.service import Service
 from keelmirror.machine.registry import Problem
-from keelmirror.trust.restrictions import ReadAccess
 
 SERVICE = web.RequestKey("service", Service)
 PROXIED = web.RequestKey("proxied", bool)  # as the requests of installers under `keel run` are
 REMOTE = web.RequestKey("remote", bool)  # set by a gateway, whose callers are other machines
-ACCESS = web.RequestKey("access", ReadAccess)  # of such a caller, who may read less than it does
 
 
 def token_of(request: web.Request) -> str:

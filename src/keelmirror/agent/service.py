@@ -17,7 +17,6 @@ from keelmirror.agent.restores import Restores
 from keelmirror.agent.stored_images import StoredImages
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
-from keelmirror.client.reports import Reporter
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
@@ -43,7 +42,6 @@ class Service:
         self.listings = Listings(client, withheld, self.addresses)
         self.indexes = Indexes(client, self.listings, withheld)
         self.images = StoredImages(client, home)
-        self.reporter = Reporter(client.link)
         self.handovers: deque[Handover] = deque(maxlen=4)
         self._requests = 0
         self._background: set[asyncio.Task[None]] = set()

@@ -7,16 +7,14 @@ from hashlib import sha256
 
 import msgspec
 
-from keelmirror.authority.marking import DEFERRALS, active
+from keelmirror.authority.marking import DEFERRALS
 from keelmirror.authority.migration import SALT_BYTES
 from keelmirror.authority.overlay import Overlay, same_name
 from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.policy.rules import holds_in
 from keelmirror.authority.steps import (
     Add,
     AdviseStep,
     NoticeStep,
-    PolicyStep,
     RemovalStep,
     Restate,
     Rotate,
@@ -24,7 +22,6 @@ from keelmirror.authority.steps import (
     StopStep,
     Sweep,
     TagStep,
-    WaiveStep,
 )
 from keelmirror.config import DATE_SUFFIX, MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
 from keelmirror.node.audit_log import subject
@@ -42,7 +39,7 @@ from keelmirror.verify.leaves import (
     Tombstone,
     encode_value,
 )
-from keelmirror.verify.verdict import BY_POLICY, is_stopped
+from keelmirror.verify.verdict import is_stopped
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING
 from keelmirror.wire.census import OLDEST_CLIENT_SETTING
 from keelmirror.wire.incidents import utc
@@ -58,7 +55,7 @@ class AuditLog:
 
     def __init__(self, plan: DeltaPlan, who: str) -> None:
         self._plan, self._who = plan, who[:MAX_DETAIL]
-        plan.amended, plan.waived = [], []  # a write that was rejected may have left some
+        plan.amended = []  # a write that was rejected may have left some
         # By action and detail: keys, or names where a key would be taken for another leaf's.
         self._changed: defaultdict[tuple[str, str], dict[bytes | str, None]] = defaultdict(dict)
 
@@ -66,9 +63,6 @@ class AuditLog:
         """Call it after the plan has taken the step."""
         amended, self._plan.amended = self._plan.amended, []
         described, freed = _describe(cause := step.cause if isinstance(step, Sweep) else step), []
-        if isinstance(cause, PolicyStep):
-            self._note_judged(cause, amended)
-            return
         if described and described[0] == "release":  # its sweep may meet another write's tombstone
             amended = [it for it in amended if not _is_revoked_file(it[1])] or amended
         if isinstance(cause, AdviseStep) and described and described[0] == "hold":
@@ -106,21 +100,6 @@ class AuditLog:
         for key, leaf in freed:
             assert isinstance(cause, AdviseStep)
             self._changed[_unnamed(cause)][self._reference(key, leaf)] = None
-
-    def _note_judged(self, step: PolicyStep, amended: list[tuple[bytes, Leaf]]) -> None:
-        """Files that were never admitted are left out: each new release upstream would be here."""
-        files = {self._reference(key, it): it for key, it in amended if type(it) is Entry}
-        if isinstance(step, WaiveStep):
-            end = f"until {utc(step.until(self._plan.now))}" if step.op.seconds else "ended"
-            names, self._plan.waived = self._plan.waived, []
-            for name in (*names, *files):
-                self._changed["waive", f"{end}: {step.op.reason}"][name] = None
-            return
-        for name, file in files.items():
-            if file.state in (State.ALLOWED, State.HELD):
-                rules = ", ".join(it.id for it in active(holds_in(file)))
-                said = ("hold", BY_POLICY + rules) if rules else ("release", "the policy allows it")
-                self._changed[said][name] = None
 
     def note_revoked(self, reason: str, keys: Iterable[bytes]) -> None:
         """For leaves that are alone at their keys."""
@@ -203,7 +182,6 @@ def _is_revoked_file(leaf: Leaf) -> bool:
 def _rights(grant: Grant) -> str:
     names = [*grant.names, *grant.prefixes]
     limit = f" under {', '.join(names)}" if names and all(names) else ""
-    limit += f", and read {', '.join(grant.reads)}" if grant.reads else ""
     return f"{grant.name} may {', '.join(grant.scopes)}{limit}"
 
 

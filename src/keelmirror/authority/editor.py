@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from keelmirror.authority import deferral, restricting
+from keelmirror.authority import deferral
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Step, StopStep, Sweep
@@ -50,7 +50,6 @@ class Editor:
     def _finish(self, steps: list[Step]) -> None:
         while True:
             if self.plan.changes:
-                restricting.complete(self.plan)
                 draft = self.catalog.begin()
                 try:
                     draft.apply(encode_delta(self.plan.changes))

@@ -25,8 +25,6 @@ from keelmirror.authority.machine import CatalogTrouble
 from keelmirror.authority.member import Member, settings_of
 from keelmirror.authority.merging import Merger
 from keelmirror.authority.origin import OriginStore
-from keelmirror.authority.origin_files import path_of
-from keelmirror.authority.policy.keeper import PolicyKeeper
 from keelmirror.authority.provider_keys import KeyFollower
 from keelmirror.authority.receipts import Copier
 from keelmirror.authority.relaying import Relay
@@ -61,7 +59,6 @@ from keelmirror.wire.joining import JOIN
 from keelmirror.wire.members import ROSTER
 from keelmirror.wire.messages import Pull, Status, Time, TimeAsk
 from keelmirror.wire.offers import OFFER
-from keelmirror.wire.policy import POLICY, PREVIEW
 from keelmirror.wire.replicas import REPLICAS
 from keelmirror.wire.routes import ROUTES, TUNNEL
 from keelmirror.wire.wants import PERMIT
@@ -99,7 +96,6 @@ class Authority:
             self.origin, caller, peers, lambda: [it.url for it in mirrors_of(catalog_writer)]
         )
         self.stores = Stores(self.origin, self.inventory, self._leads)
-        self.keeper = PolicyKeeper(self.origin, lambda: member.sequencer)
         self.merger = Merger(member, caller, self.origin, self.inventory)
         self.origin.on_trouble = member.give_way
         self.origin.guarded.on_damage = self.inventory.lost
@@ -117,7 +113,7 @@ class Authority:
             self.server, monitor, lambda: member.status().leader is not None, dialback.caller
         )
         ScrapeRoutes(self.server, lambda: member.status().leader)
-        Dashboard(self.server, monitor, self.origin.store, partial(path_of, self.origin))
+        Dashboard(self.server, monitor, self.origin.guarded.store)
         self.provider_keys = KeyFollower(catalog_writer, lambda: member.sequencer)
         self.notifier = Notifier(
             catalog_writer, monitor, member.signer.stored_keys, lambda: member.sequencer
@@ -151,8 +147,6 @@ class Authority:
         route("POST", incidents.LOG, "audit", partial(serve_log, catalog_writer))
         route("POST", incidents.BUNDLERS, None, partial(serve_bundlers, self.origin.guarded))
         route("POST", incidents.STOPS, None, partial(serve_stops, self.origin.guarded))
-        route("GET", POLICY, None, self.keeper.serve_state)
-        route("POST", PREVIEW, "admin", self.keeper.serve_preview)
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
@@ -199,8 +193,6 @@ class Authority:
             *self.stores.chores(),
             self._keep_auditing,
             self.notifier.run,
-            self.keeper.keep_passing,
-            self.keeper.keep_time,
             self.registrar.run,
             self.provider_keys.run,
             collect_by_the_clock,
@@ -349,7 +341,7 @@ class Authority:
         return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
-        return await serve_write(self._sequencer(), self.copier, self.keeper, request)
+        return await serve_write(self._sequencer(), self.copier, request)
 
     async def _upload(self, request: web.Request) -> web.Response:
         if not self.member.serving():  # it may not know all the tombstones yet

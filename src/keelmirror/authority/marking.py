@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from keelmirror.authority import images
 from keelmirror.authority.overlay import Overlay
-from keelmirror.authority.policy.rules import judged
 from keelmirror.authority.sparing import was_spared
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -45,7 +44,6 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     if is_linked(entry) and not entry.dropped:
         _mark_linked(plan, key, entry)
         return
-    entry = judged(plan, key, entry)
     leaves = [entry, *plan.judging(file := Target.of(entry), key)]
     if entry.state is State.SEEN and _is_internal(plan.project(entry, key)[1]):
         plan.amend(key, dropped(entry))  # its name has been taken over
@@ -143,8 +141,7 @@ def _is_internal(project: Project | None) -> bool:
 
 def dropped(entry: Entry) -> Entry:
     names = entry.ecosystem, entry.project, entry.version, entry.filename
-    holds = tuple(it for it in entry.holds if it.source is not HoldSource.POLICY)
-    return Entry(*names, b"", 0, state=State.SEEN, dropped=True, holds=holds)
+    return Entry(*names, b"", 0, state=State.SEEN, dropped=True, holds=entry.holds)
 
 
 def _stop_of_bytes(

@@ -36,12 +36,10 @@ from keelmirror.verify.leaves import (
     setting_key,
     tombstone_key,
 )
-from keelmirror.wire.policy import Policy
-from keelmirror.wire.writes import MAX_LEAF_BYTES, MAX_LISTED, Assess
+from keelmirror.wire.writes import MAX_LEAF_BYTES, MAX_LISTED
 
 L = TypeVar("L", bound=Leaf)
 Files = list[tuple[bytes, Entry]]  # with their keys
-Licenses = dict[tuple[bytes, bytes], str | None]  # by key and digest. None: it could not be read
 FILE_BYTES = 2048  # of changes count as one more file, so that no delta is too large to read
 
 
@@ -83,11 +81,6 @@ class Overlay:
         self.amended: list[tuple[bytes, Leaf]] = []  # since the audit log last looked
         self.oversized = False  # whether a leaf has grown beyond MAX_LEAF_BYTES
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
-        self.now = 0  # seconds since 1970. Without the time, a file stays as young as it was
-        self.policy: Policy | None = None  # once it has been read, as are these:
-        self.flaws: dict[Target, list[Assess]] = {}
-        self.licenses: Licenses = {}
-        self.waived: list[str] = []  # targets, since the audit log last looked
         # Where to look for leaves that the view lacks.
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)
@@ -152,7 +145,6 @@ class Overlay:
 
     def undo(self) -> None:
         """Take back the changes since `begin`."""
-        self.policy, self.flaws = None, {}
         while self._earlier:
             key, value = self._earlier.pop()
             if value is None:

@@ -4,12 +4,10 @@ import msgspec
 
 from keelmirror.authority import logins, marking, migration, publishing, stopping, upstream
 from keelmirror.authority.overlay import Overlay
-from keelmirror.authority.policy import changes
 from keelmirror.authority.rotation import check_rotation
 from keelmirror.authority.steps import (
     Add,
     Edit,
-    JudgeStep,
     Migrate,
     NoticeStep,
     Objection,
@@ -19,7 +17,6 @@ from keelmirror.authority.steps import (
     StopStep,
     Sweep,
     TagStep,
-    WaiveStep,
 )
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
@@ -29,8 +26,7 @@ from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
-from keelmirror.wire.policy import POLICY_SETTING
-from keelmirror.wire.writes import MAX_LEAF_BYTES, Assess, Set, SignIn, SignOut
+from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
 
 
 class DeltaPlan(Overlay):
@@ -49,8 +45,6 @@ class DeltaPlan(Overlay):
         """Returns the steps that finish this one, in later versions."""
         self.files += 1
         self.unfinished, self.oversized, more = [], False, False
-        if isinstance(step, Add) and step.admits:
-            self.licenses[step.key, step.entry.digest] = step.license
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
@@ -69,15 +63,7 @@ class DeltaPlan(Overlay):
             publishing.notice(self, step)
         elif isinstance(step, Rotate):
             self._rotate(step)
-        elif isinstance(step, JudgeStep):
-            changes.judge(self, step)
-        elif isinstance(step, WaiveStep):
-            changes.waive(self, step)
-        elif isinstance(step, Assess):
-            changes.assess(self, step)
         elif isinstance(step, Set):
-            if (step.group, step.name) == (CLUSTER_SETTINGS, POLICY_SETTING):
-                changes.begin_pass(self, step.value)
             self._set(step.group, step.name, step.value)
             if (step.group, step.name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
                 logins.sign_out(self, SignOut())  # so that no token outlives the rule that gave it

@@ -6,7 +6,6 @@ from keelmirror.authority import migration
 from keelmirror.authority.overlay import Overlay
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.guarded_blobs import GuardedBlobStore
-from keelmirror.node.restrictions import require_names, view_for
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.stops import read_stops
 from keelmirror.verify.leaves import State
@@ -20,8 +19,6 @@ async def serve_stops(guarded: GuardedBlobStore, request: web.Request) -> web.Re
     target = read_targets([ask.target])[0] if ask.target else None
     if migration.blocks_writes(Overlay(view := guarded.signed_catalog.view())):
         raise web.HTTPServiceUnavailable(text="the catalog's holds are still being migrated")
-    require_names(view, request[GRANT], [target] if target else [])
-    view = view_for(view, request[GRANT])
     page = await read_stops(view, target, ask.start)
     if target and page.summary and page.summary.state is State.ALLOWED:
         page.summary = await as_installed(view, guarded.store, target)

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from keelmirror.authority import deferral, migration, privacy, restricting
+from keelmirror.authority import deferral, migration, privacy
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.deferral import Deferral
 from keelmirror.authority.marking import SWEEPS
@@ -240,7 +240,6 @@ class Sequencer:
         for log in logs.values():
             log.save()
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
-        restricting.complete(plan)
         delta = encode_delta(plan.changes) if plan.changes else b""
         await self.log.propose(encode(Payload(FORMAT, lifetime, delta)), after)
         if storing or any(job.deferral for job, _, _ in included):

@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, NamedTuple
 import msgspec
 
 from keelmirror.authority.latest import ImpliedLatest
-from keelmirror.authority.overlay import Licenses
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     DATE_SUFFIX,
@@ -27,14 +26,12 @@ from keelmirror.ecosystems.upstream import MAX_DOCUMENT
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.node.private_names import SEALED
 from keelmirror.trust.policy import SIGN_IN_SETTING, SignInPolicy
-from keelmirror.trust.restrictions import RESTRICTED_SETTING
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
 from keelmirror.verify.leaves import Blob, Entry, Links, State, file_key
 from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks
 from keelmirror.wire import writes
 from keelmirror.wire.messages import encode
-from keelmirror.wire.policy import POLICY_SETTING, Policy
 from keelmirror.wire.writes import (
     MAX_FILE_BYTES,
     Announce,
@@ -75,15 +72,10 @@ class Add(NamedTuple):
     unlisted: bool = False  # only its bytes are to be stopped
     links: Links | None = None  # of an image's manifest
     subject: bytes | None = None  # the manifest that it is about
-    license: str | None = None  # once the leader has read it, which it does only for a policy
-
-    @property
-    def admits(self) -> bool:
-        return not (self.upstream and self.entry.state is State.SEEN)
 
     @property
     def blobs(self) -> list[Blob]:
-        if not self.admits:
+        if self.upstream and self.entry.state is State.SEEN:
             return self.entry.attachments
         return [self.entry.blob, *self.entry.attachments]
 
@@ -138,23 +130,6 @@ class InspectedStep(NamedTuple):
     digest: bytes
 
 
-class WaiveStep(NamedTuple):
-    op: writes.Waive
-    target: Target
-    expired: bool = False  # it only ends a waiver whose time is up
-
-    def until(self, now: int) -> int:
-        return now + self.op.seconds + 1  # `now` is rounded down
-
-
-class JudgeStep(NamedTuple):
-    """Apply the policy to a file again."""
-
-    key: bytes
-    entry: Entry
-    license: Licenses
-
-
 class Sweep(NamedTuple):
     """The rest of a step that changes more files than one version should."""
 
@@ -179,20 +154,8 @@ class Edit(NamedTuple):
 
 
 IntakeStep = Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | InspectedStep
-PolicyStep = writes.Assess | WaiveStep | JudgeStep
 SettingStep = Rotate | Set | SignIn | SignOut
-Step = (
-    IntakeStep
-    | StopStep
-    | TagStep
-    | NoticeStep
-    | SettingStep
-    | PolicyStep
-    | Sweep
-    | Restate
-    | Migrate
-    | Edit
-)
+Step = IntakeStep | StopStep | TagStep | NoticeStep | SettingStep | Sweep | Restate | Migrate | Edit
 
 
 def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
@@ -211,11 +174,6 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             return _from_upstream(op, grant)
         if isinstance(op, writes.Stop):
             return _stop(op, grant)
-        if isinstance(op, writes.Waive):
-            if not may_waive(grant):
-                lacks = "lacks the scope revoke for all packages"
-                raise Objection("forbidden", f"the token of {grant.name} {lacks}")
-            return WaiveStep(op, parse_target(op.target))
         if isinstance(op, Set):
             return _set(op, grant, ops)
         if isinstance(op, SignIn | SignOut):
@@ -238,11 +196,6 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
 def _require(grant: Grant, scope: Scope) -> None:
     if scope not in grant.scopes:
         raise Objection("forbidden", f"the token of {grant.name} lacks the scope {scope}")
-
-
-def may_waive(grant: Grant) -> bool:
-    """A team that may stop its own packages may not exempt them."""
-    return "revoke" in grant.scopes and grant.stops_any
 
 
 def require_name(grant: Grant, file: Target | Entry, why: str = "") -> None:
@@ -300,8 +253,6 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
         step = _linked(_add(op.entry, project, upstream=True), op)
         return step._replace(source=op.source, again=op.again)
     target = Target(op.ecosystem, ecosystem(op.ecosystem).normalize(op.project))
-    if isinstance(op, writes.Assess):
-        return msgspec.structs.replace(op, project=target.project)
     if isinstance(op, writes.TakeTag):
         if not is_tag(Target(target.ecosystem, target.project, op.tag)):
             raise KeelError(f"{op.tag[:300]!r} is no tag of an image")
@@ -353,11 +304,6 @@ def _check_blob(owner: str, what: str, blob: Blob, limit: int) -> None:
 
 
 def _stop(op: writes.Stop, grant: Grant) -> StopStep:
-    is_plain_hold = op == writes.Stop("hold", op.target, op.reason, seen=op.seen)
-    if is_plain_hold and "publish" in grant.scopes and "revoke" not in grant.scopes:
-        own = parse_target(op.target)
-        if own.project and grant.may_publish(f"{own.ecosystem}/{own.project}"):
-            return StopStep(op, own, own.prefix, grant)
     _require(grant, "revoke")
     if op.proposer:
         raise KeelError("only the leader says who has proposed a revocation")
@@ -391,8 +337,6 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
             MIRRORS_SETTING: list[Peer],
             SIGNERS_SETTING: list[Peer],
             MOVES_SETTING: Moves,
-            RESTRICTED_SETTING: list[str],
-            POLICY_SETTING: Policy,
         }
         shapes |= {WEBHOOKS_SETTING: SealedWebhooks, INTAKES_SETTING: list[Peer]}
         shapes |= {op.name: int} if op.name.endswith(DATE_SUFFIX) else {}

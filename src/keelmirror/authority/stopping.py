@@ -20,7 +20,6 @@ from keelmirror.authority.steps import Objection, StopStep, out_of_reach, requir
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import digest_in, is_linked, is_tag, tagged
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.node.restrictions import access_of, may_see
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
     EVERYTHING,
@@ -39,7 +38,7 @@ from keelmirror.verify.leaves import (
     own_key,
     tombstone_key,
 )
-from keelmirror.verify.verdict import ABOUT_PUBLIC, Verdict, is_stopped
+from keelmirror.verify.verdict import Verdict, is_stopped
 from keelmirror.wire import writes
 from keelmirror.wire.writes import MAX_REASON
 
@@ -146,30 +145,16 @@ def _stop(plan: Overlay, step: StopStep, within: Files) -> None:
 def _check_reach(plan: Overlay, step: StopStep, grant: Grant, within: Files) -> None:
     """A token that may stop only some names stops no bytes that another name has."""
     op, target, *_ = step
-    if "revoke" not in grant.scopes and not (within and is_published_here(plan, *within[0])):
-        raise Objection(
-            "forbidden",
-            f"the token of {grant.name} lacks the scope revoke, and {target} is not published here",
-        )
     if target.digest and not within:
         raise out_of_reach(grant, f"{target}, which no listed file has")
     for key, entry in within:
         if target.digest:
-            _require_twin(plan, grant, entry, f", which has {target}")
+            require_name(grant, entry, f", which has {target}")
         elif (op.action == "revoke" or op.proposer) and entry.digest:
             is_code = entry.role is FileRole.CODE or sparing.is_reached(plan, op, entry)
             for _, other in plan.others_naming(key, entry) if is_code else ():
                 if other.state is not State.REVOKED:
-                    _require_twin(
-                        plan, grant, other, f", which has the same bytes as {entry.filename}"
-                    )
-
-
-def _require_twin(plan: Overlay, grant: Grant, twin: Entry, why: str) -> None:
-    name = f"{twin.ecosystem}/{twin.project}"
-    if not (grant.may_stop(name) or may_see(access_of(plan.view, grant), twin)):
-        raise out_of_reach(grant, f"a restricted name{why}")
-    require_name(grant, twin, why)
+                    require_name(grant, other, f", which has the same bytes as {entry.filename}")
 
 
 def _count_held_copies(plan: Overlay, files: Files) -> None:
@@ -297,7 +282,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
     op, target, prefix, _ = step
 
     def is_meant(hold: Hold) -> bool:
-        is_of_kind = hold.source in ABOUT_PUBLIC if op.overrule else _is_persons(hold)
+        is_of_kind = hold.source is not HoldSource.PERSON if op.overrule else _is_persons(hold)
         return is_of_kind and hold.owner in (op.owners or [hold.owner])
 
     def ends(hold: Hold) -> bool:

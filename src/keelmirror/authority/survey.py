@@ -27,7 +27,6 @@ from keelmirror.verify.leaves import (
     Tombstone,
     tombstone_key,
 )
-from keelmirror.verify.placeholders import placeholder_key
 from keelmirror.wire.messages import decode, encode
 
 FEWEST = 5000  # targets that are worth starting a process for
@@ -68,9 +67,7 @@ def plain_targets(view: View, first: int, texts: Sequence[str]) -> Iterator[Plai
             found = (
                 None if target.filename or not target.version else _version(view, position, target)
             )
-        # The trie of pending revocations has no placeholders, so it would show a restricted name.
-        keys = (it.key for it in found.files if it.key) if found and view.restricted else ()
-        if found and not any(view.at(placeholder_key(key)) for key in keys):
+        if found:
             yield found
 
 

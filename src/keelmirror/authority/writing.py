@@ -16,26 +16,14 @@ from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
 from keelmirror.authority.overlay import Tally
 from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.policy.keeper import PolicyKeeper
-from keelmirror.authority.policy.rules import policy_of
 from keelmirror.authority.progress import FORGOTTEN, could_undo_others, is_forgotten, read_progress
 from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.second_person import SecondPersonRule, limit_of
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
-from keelmirror.authority.steps import (
-    Add,
-    DescribeStep,
-    Objection,
-    Step,
-    StopStep,
-    WaiveStep,
-    step_of,
-)
+from keelmirror.authority.steps import Add, DescribeStep, Objection, Step, StopStep, step_of
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
-from keelmirror.ecosystems.licenses import speaks_for_release
 from keelmirror.ecosystems.targets import Target
-from keelmirror.node.restrictions import view_for
 from keelmirror.node.server import (
     GRANT,
     bearer_token,
@@ -46,7 +34,7 @@ from keelmirror.node.server import (
 )
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import Grant
-from keelmirror.verify.leaves import FORMAT, PROJECT_BYTES, RELEASE_BYTES, Blob, State
+from keelmirror.verify.leaves import FORMAT, PROJECT_BYTES, Blob
 from keelmirror.verify.records import decode_delta
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
@@ -62,7 +50,7 @@ LOOK_BACK_BYTES = 32 << 20
 
 
 async def serve_write(
-    sequencer: Sequencer, copier: Copier, keeper: PolicyKeeper, request: web.Request
+    sequencer: Sequencer, copier: Copier, request: web.Request
 ) -> web.StreamResponse:
     grant = request[GRANT]
     if not {"publish", "revoke", "admin", "intake", "replica"} & set(grant.scopes):
@@ -85,9 +73,8 @@ async def serve_write(
     advanced, saved = asyncio.Event(), _once_a_turn(sequencer.plan)
 
     async def save(write: Write) -> Outcome:  # its time slice starts with its task
-        writing = Writing(sequencer, copier, advanced.set, is_granted, saved, keeper)
-        outcome = await writing.run(write, grant, burst=advanced)
-        return _as_readable(outcome, saved().view, grant)
+        writing = Writing(sequencer, copier, advanced.set, is_granted, saved)
+        return await writing.run(write, grant, burst=advanced)
 
     work = asyncio.gather(*map(save, burst))
     work.add_done_callback(lambda it: it.cancelled() or it.exception())  # its writer may have left
@@ -107,20 +94,6 @@ async def serve_write(
     return response
 
 
-def _as_readable(outcome: Outcome, view: View, grant: Grant) -> Outcome:
-    """It still counts the files that its writer may not read, and names none of them."""
-    if not view.restricted:
-        return outcome
-    shows = view_for(view, grant).shows
-    return replace(
-        outcome,
-        hits=[it for it in outcome.hits if shows(str(Target.of(it)))],
-        twins=[it for it in outcome.twins if shows(str(Target.of(it)))],
-        spared=[it for it in outcome.spared if shows(it)],
-        stopped=[it for it in outcome.stopped if shows(it.target)],
-    )
-
-
 def _once_a_turn(read: Callable[[], T]) -> Callable[[], T]:
     """A burst's writes begin in one turn of the loop, and share what they read in it."""
 
@@ -134,11 +107,8 @@ def _once_a_turn(read: Callable[[], T]) -> Callable[[], T]:
 
 def _needs_trial(write: Write, grant: Grant) -> bool:
     """Not if no op can object, nor if it is saved whole or not at all."""
-    if all(
-        isinstance(op, Stop | writes.Advise | writes.Assess | writes.Removal) for op in write.ops
-    ):
-        is_limited = not (grant.stops_any and "revoke" in grant.scopes)
-        return any(type(op) is Stop and (op.advised or is_limited) for op in write.ops)
+    if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
+        return any(type(op) is Stop and (op.advised or not grant.stops_any) for op in write.ops)
     return not all(isinstance(op, writes.Publish) for op in write.ops)
 
 
@@ -171,9 +141,7 @@ class Writing:
         advanced: Callable[[], None],
         is_granted: Callable[[], bool],
         saved: Callable[[], DeltaPlan] | None = None,  # only for reading
-        keeper: PolicyKeeper | None = None,
     ) -> None:
-        self._keeper = keeper
         self._is_granted, self._saved = is_granted, saved or sequencer.plan
         self._sequencer, self._copier, self._advanced = sequencer, copier, advanced
         self._pace = TimeSlicer(advanced)
@@ -236,7 +204,6 @@ class Writing:
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
-                await self._read_licenses(job)
                 if job.needs_reservation and not await self._reserve(job, stack):
                     return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():
@@ -260,45 +227,7 @@ class Writing:
             self._note_awaiting(rule.awaiting(write.ops), write, job)
         if self._releases:
             await self._report_releases(self._sequencer.plan(), job.tally)
-        await self._judge_waiting(job)
-        self._report_waivers(job)
         return self._outcome(job, job.tally, [])
-
-    def _licensed(self, job: WriteJob) -> list[Add]:
-        """Its steps that bring a file, if the policy goes by licences."""
-        if not (self._keeper and policy_of(self._saved()).license_rule):
-            return []
-        return [it for it in job.steps if type(it) is Add and it.admits]
-
-    async def _read_licenses(self, job: WriteJob) -> None:
-        """If the policy comes only after this, it holds the files until they have been read."""
-        if self._keeper and (adds := self._licensed(job)):
-            files = [(it.key, replace(it.entry, state=State.ALLOWED)) for it in adds]
-            found = await self._keeper.reader.read(files, self._pace)
-            job.steps = [
-                it._replace(license=found.get((it.key, it.entry.digest))) if type(it) is Add else it
-                for it in job.steps
-            ]
-
-    async def _judge_waiting(self, job: WriteJob) -> None:
-        """The files that came before the one that states their licence, as jars before a POM."""
-        if self._keeper and (adds := self._licensed(job)):
-            view = self._sequencer.signed_catalog.view
-            releases = {it.key[:RELEASE_BYTES] for it in adds if speaks_for_release(it.entry)}
-            keys = [key for prefix in releases for key, _ in view().rows(prefix)]
-            job.index = await self._keeper.judge(self._sequencer, keys) or job.index
-
-    def _report_waivers(self, job: WriteJob) -> None:
-        """Name those that have no file, and what others still stop."""
-        for at, step in enumerate(job.steps[:MAX_LISTED]):
-            if type(step) is WaiveStep:
-                some = self._sequencer.plan().some_files(step.target)
-                files = [it for _, it in islice(some, MAX_LISTED // len(job.steps) + 1)]
-                self._report.unlisted.extend([] if files else [at])
-                self._report.stopped.extend(
-                    Stopped(at, str(Target.of(it)), it.standing, it.reason)
-                    for it in filter(is_stopped, files)
-                )
 
     def _note_awaiting(self, awaiting: list[int], write: Write, job: WriteJob) -> None:
         """A revocation that has become a hold can be overtaken like one."""

@@ -19,16 +19,13 @@ from keelmirror.verify.leaves import (
     HeldBytes,
     Project,
     Release,
-    Setting,
     State,
     Tombstone,
     decode_leaves,
     encode_value,
 )
-from keelmirror.verify.placeholders import EVERY_FILE
 
 FORMAT = 4
-RESTRICTIONS = "cluster", "restricted"  # the setting that lists the restricted prefixes
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest
 INDEX_ROW = DIGEST_HINT + KEY_BYTES
 SUM_BYTES = 2  # rows of the index that start with the same such bytes share a checksum
@@ -180,8 +177,6 @@ class Derived:
                 self.names.append(f"{leaf.ecosystem}/{leaf.project}".encode()[:500])
                 if leaf.document:
                     self.digests.append(leaf.document.digest[:DIGEST_HINT] + key)
-            elif type(leaf) is Setting and (leaf.group, leaf.name) == RESTRICTIONS:
-                self.stopped.append(EVERY_FILE)
             elif isinstance(leaf, AuditEvent):
                 row = b"\0" + version_key(leaf.version % 2**64) + (leaf.number % 2**32).to_bytes(4)
                 self.acts += [row + key, leaf.action.encode()[:100] + row + key]

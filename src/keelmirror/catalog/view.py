@@ -2,7 +2,6 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
-from functools import cached_property
 from heapq import merge
 from itertools import chain, compress, count, groupby, takewhile
 from struct import unpack
@@ -17,7 +16,6 @@ from keelmirror.catalog.tables import (
     DIGEST_HINT,
     FORMAT,
     INDEX_ROW,
-    RESTRICTIONS,
     SUM_BYTES,
     Row,
     Tables,
@@ -32,7 +30,6 @@ from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
     KEY_BYTES,
-    PROJECT_BYTES,
     RELEASE_BYTES,
     TOMBSTONES,
     Entry,
@@ -47,7 +44,6 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.pending import restated
-from keelmirror.verify.placeholders import placeholder_key
 from keelmirror.verify.proofs import Branch, open_branch
 from keelmirror.verify.records import Record, decode_record
 from keelmirror.verify.verdict import Question, allowed_files, verdict
@@ -200,15 +196,6 @@ class View:
     def format(self) -> int:
         return int(self.setting(*FORMAT_SETTING) or 1)
 
-    @cached_property
-    def restricted(self) -> tuple[str, ...]:
-        """The prefixes that not every token may read."""
-        return msgspec.json.decode(self.setting(*RESTRICTIONS) or b"[]", type=tuple[str, ...])
-
-    def shows(self, subject: bytes | str) -> bool:
-        """Whether its reader may see a key or a name from the audit log."""
-        return True
-
     def __len__(self) -> int:
         return int(self._txn.stat(self._tables.leaves)["entries"])
 
@@ -330,19 +317,15 @@ class View:
             rows = ((key[len(prefix) :], value) for key, value in self.stored_rows(prefix))
         else:
             key = subtree[merkle.KEY]
-            if not key.startswith(prefix[:PROJECT_BYTES]) and self._txn.get(
-                placeholder_key(key), db=self._tables.leaves
-            ):
-                bits, siblings, _ = self._walk(key := placeholder_key(key))
             value = checked(key, self._txn.get(key, b"", self._tables.leaves))
             rows = [(key.removeprefix(prefix), value)]
         pending = self.pending(prefix[:2])
         return Branch(bits, siblings, committed(rows), pending.branch(prefix) if pending else None)
 
-    def proof(self, prefixes: Iterable[bytes], branches: list[msgspec.Raw], *rest: object) -> bytes:
-        """An encoded Proof, from the encoded branches of these prefixes and its last fields."""
+    def proof(self, prefixes: Iterable[bytes], branches: list[msgspec.Raw]) -> bytes:
+        """An encoded Proof, from the encoded branches of these prefixes."""
         path = top.shared_path(self.top.hashes, list(prefixes))
-        return msgspec.msgpack.encode((branches, path, *rest))
+        return msgspec.msgpack.encode((branches, path))
 
     # Recent history. Each gives None for a version that is no longer kept.
 

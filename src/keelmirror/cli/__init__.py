@@ -35,8 +35,6 @@ COMMANDS = {
         "who": ("who:who", "List the machines that fetched a file"),
         "log": ("log:log", "Show who changed what, when and why"),
         "review": ("review:review", "Show why things are stopped, and decide on intake's holds"),
-        "policy": ("policy:policy", "Stop packages by their age, severity or licence"),
-        "waive": ("policy:waive", "Exempt a package from the policy for a while"),
         "import": ("importing:import_", "Move another registry, or a folder, in"),
     },
     "Running a cluster": {
@@ -46,7 +44,6 @@ COMMANDS = {
         "deploy": ("deploy:deploy", "Write each machine's files from a topology"),
         "admin": ("admin:admin", "Rotate keys, and add, remove or replace nodes"),
         "token": ("token:token", "Issue, list and withdraw tokens"),
-        "restrict": ("restrict:restrict", "Let only chosen tokens read some names"),
         "webhook": ("webhook:webhook", "Have revocations, holds and alarms posted to a URL"),
         "authority": ("node:authority", "Run one replica in the foreground"),
         "mirror": ("node:mirror", "Run one mirror in the foreground"),

@@ -94,15 +94,9 @@ def _checked(policy: SignInPolicy) -> SignInPolicy:
     if people := policy.people:
         if "openid" not in people.scope.split():
             raise KeelError("`scope` must include openid")
-        groups = {
-            name: replace(it, names=_normal(it.names), read=tuple(map(normal_prefix, it.read)))
-            for name, it in people.groups.items()
-        }
+        groups = {name: replace(it, names=_normal(it.names)) for name, it in people.groups.items()}
         people = replace(people, groups=groups)
-    jobs = tuple(
-        replace(it, names=_normal(it.names), read=tuple(map(normal_prefix, it.read)))
-        for it in policy.jobs
-    )
+    jobs = tuple(replace(it, names=_normal(it.names)) for it in policy.jobs)
     return replace(policy, people=people, jobs=jobs)
 
 

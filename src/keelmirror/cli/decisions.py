@@ -11,7 +11,6 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import UsageError
 from keelmirror.incident.review import Stops
 from keelmirror.verify.leaves import HoldSource
-from keelmirror.verify.verdict import ABOUT_PUBLIC
 from keelmirror.wire.incidents import Finding
 from keelmirror.wire.writes import Stop
 
@@ -140,7 +139,7 @@ def unseen(decision: ReviewDecision, shown: Stops, now: Stops) -> str:
 
 
 def _is_intakes(finding: Finding) -> bool:
-    return finding.standing == "held" and finding.hold.source in ABOUT_PUBLIC
+    return finding.standing == "held" and finding.hold.source is not HoldSource.PERSON
 
 
 def _is_advisory(finding: Finding) -> bool:

@@ -9,14 +9,12 @@ from keelmirror.cli.report import count
 from keelmirror.cli.targets import SHOWN
 from keelmirror.incident.review import Stops
 from keelmirror.verify.leaves import HoldSource
-from keelmirror.verify.verdict import ABOUT_PUBLIC
 from keelmirror.wire.incidents import Finding, merged
 
 _HOLDERS = {
     HoldSource.PERSON: "people",
     HoldSource.ADVISORY: "advisories",
     HoldSource.REMOVAL: "removals",
-    HoldSource.POLICY: "the policy",
 }
 _STANDINGS = "revoked", "held", "settled", "overruled"
 
@@ -78,13 +76,13 @@ def fields(stops: Stops) -> dict[str, object]:
     findings = sorted(distinct(stops), key=_order)
     held = [it for it in findings if it.standing == "held"]
     by_source = Counter(it.hold.source for it in held)
-    doubts = [each for it in held if it.hold.source in ABOUT_PUBLIC for each in _doubts(it)]
+    doubts = [
+        each for it in held if it.hold.source is not HoldSource.PERSON for each in _doubts(it)
+    ]
     result: dict[str, object] = {
         "version": stops.version,
         "doubt": stops.doubt or None,
-        "counts": {
-            it.name.lower(): by_source[it] for it in (HoldSource.PERSON, *ABOUT_PUBLIC, *by_source)
-        },
+        "counts": {source.name.lower(): by_source[source] for source in HoldSource},
         "holds": [_hold_fields(it) for it in findings if it.standing != "revoked"],
         "doubts": sorted(doubts, key=lambda doubt: not doubt["admitted"]),
     }

@@ -1,14 +1,11 @@
 """`keel install`: its options."""
 
-import os
-from pathlib import Path
 from typing import Any
 
 import click
 
 from keelmirror.cli import installing
 from keelmirror.cli.options import json_option, timeout_option, was_given
-from keelmirror.errors import UsageError
 from keelmirror.machine import SUPPORT
 
 
@@ -49,7 +46,6 @@ from keelmirror.machine import SUPPORT
     help="Write Python bytecode. By default, as the project's installer does.",
 )
 @click.option("--python", metavar="PATH", default="", help="The Python for the environment.")
-@click.option("--sbom", metavar="FILE", help="Also write what was installed, as CycloneDX JSON.")
 # Spares an agent's 0.3 s of CPU and 49 MB. Off since the agent saves each warm install about 150
 # ms. Use it on a machine that installs once. See journal/install-pipeline.md.
 @click.option("--no-agent", is_flag=True, help="Use no agent, unless an installer has to run.")
@@ -62,12 +58,4 @@ def install(**options: Any) -> int:
     their installer would. Install scripts, builds, and lockfiles that it does not understand go to
     that installer, under `keel run`. So do those of Yarn, Bun, Poetry, PDM, Pipenv, Cargo and Go.
     """
-    if (sbom := options["sbom"]) is not None and not _can_write(Path(sbom)):
-        raise UsageError(f"--sbom needs a file that can be written, which {sbom!r} is not")
     return installing.install(options | ({} if was_given("timeout") else {"timeout": None}))
-
-
-def _can_write(path: Path) -> bool:
-    if os.path.exists(path):
-        return not path.is_dir() and os.access(path, os.W_OK)
-    return os.access(f"{path.parent}/", os.W_OK)

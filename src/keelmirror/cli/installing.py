@@ -75,11 +75,11 @@ def _is_stream(path: str) -> bool:
 
 def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
-    leaves_agent, reports = not options.get("no_agent"), []
+    leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
     try:
         while True:
-            reports.append(report := _lay_trees(options, env, held))
+            report = _lay_trees(options, env, held)
             for line in report["notes"]:
                 print(line, file=sys.stderr)
             if report["commands"]:
@@ -94,10 +94,6 @@ def _install(options: Options) -> int:
     finally:
         for locks in held:
             locks.release()
-    if options.get("sbom"):
-        from keelmirror.cli.sbom import write_sbom
-
-        write_sbom(options, reports)
     lines = report["summary"]
     if lines and not options.get("as_json"):
         lines[-1] += f", in {time.monotonic() - began:.2f} s"
@@ -155,7 +151,7 @@ def _in_agent(
         held[-1].share(answer["locks"])
     agent.close()
     _check(answer)
-    return answer if ("files" if options.get("sbom") else "summary") in answer else None
+    return answer if "summary" in answer else None
 
 
 def _check(answer: dict[str, Any]) -> None:
@@ -190,7 +186,6 @@ def _here(
         import asyncio
 
         def load() -> None:
-            import keelmirror.client.reports
             import keelmirror.install.messages  # noqa: F401
 
             if ahead:
@@ -212,7 +207,6 @@ def _here(
         if ahead:
             begun = await client.ask_ahead(begun, await asyncio.to_thread(ahead.prefixes))
         await asyncio.to_thread(load)
-        from keelmirror.client.reports import report_once
         from keelmirror.install import messages, pipeline, planning
         from keelmirror.install.locks import TreeLocks
 
@@ -221,7 +215,6 @@ def _here(
         installed = await pipeline.install(
             client, request, locks, require_clear, show, begun, None, move_names
         )
-        await report_once(client.link, installed.files, request.folder, env)
         messages.finish_unless_commands(installed)
         if not options.get("no_agent"):
             messages.leave_uses(installed, home)

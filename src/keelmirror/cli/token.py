@@ -46,9 +46,6 @@ def token() -> None:
     multiple=True,
     help="What it may publish, revoke, hold and release: pypi/acme-, npm/@acme/.",
 )
-@click.option(
-    "--read", "reads", metavar="PREFIX", multiple=True, help="Restricted names that it may read."
-)
 @click.option("--for", "seconds", type=Seconds(1, 1e9), help="Let it expire after so many seconds.")
 @click.option("--out", type=FILE, required=True, help="A new configuration file, to hold it.")
 @dir_option
@@ -57,7 +54,6 @@ def issue(
     name: str,
     scopes: Sequence[Scope],
     prefixes: Sequence[str],
-    reads: Sequence[str],
     seconds: float | None,
     out: Path,
     folder: Path,
@@ -73,16 +69,10 @@ def issue(
         raise UsageError(f"--out must be a new file in an existing folder, and {out} is not")
     granted: tuple[Scope, ...] = ("read", *sorted(set(scopes) - {"read"}))
     ends = math.ceil(time.time() + seconds) if seconds else 0
-    grant = Grant(
-        name,
-        granted,
-        tuple(map(normal_prefix, prefixes)) or ("",),
-        expires=ends,
-        reads=tuple(map(normal_prefix, reads)),
-    )
+    grant = Grant(name, granted, tuple(map(normal_prefix, prefixes)) or ("",), expires=ends)
     with operating(folder, None, timeout) as operator:
         operator.issue_token(grant, out)
-    rights = ", ".join(_rights(grant)) + (f", until {utc(ends)}" if ends else "")
+    rights = ", ".join(granted) + (f", until {utc(ends)}" if ends else "")
     say(f"The token {name} may {rights}. Its holder sets KEEL_CONFIG to {out}.")
 
 
@@ -138,12 +128,7 @@ def list_tokens(folder: Path) -> None:
     except KeelError as error:
         doubt = str(error)
     rows = [
-        [
-            it.name,
-            ",".join(_rights(it)),
-            ",".join(it.prefixes),
-            utc(it.expires) if it.expires else "",
-        ]
+        [it.name, ",".join(it.scopes), ",".join(it.prefixes), utc(it.expires) if it.expires else ""]
         for it in grants.values()
         if it.scopes and not 0 < it.expires <= time.time()
     ]
@@ -152,10 +137,6 @@ def list_tokens(folder: Path) -> None:
         note(f"keel: this is only what the folder knows, as the authority does not tell: {doubt}")
     if record.unsent or record.replaced_tokens():
         note("keel: a change is unfinished: `keel admin resume` ends it")
-
-
-def _rights(grant: Grant) -> list[str]:
-    return [*grant.scopes, *(f"read:{it}" for it in grant.reads)]
 
 
 def check_name(name: str, noun: str) -> None:

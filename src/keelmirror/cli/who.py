@@ -9,11 +9,10 @@ import uvloop
 
 from keelmirror.cli.options import Ago, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import Failure, Partial, count, finish, say, table
+from keelmirror.cli.report import Failure, count, finish, say, table
 from keelmirror.cli.targets import SHOWN, from_option, gather, targets_argument, with_builds
 from keelmirror.config import load_client_config
-from keelmirror.errors import Cause, Refusal, inert
-from keelmirror.incident.installed import InstallAnswer, count_machines, find_installs
+from keelmirror.errors import Cause, inert
 from keelmirror.incident.who import Row, find_fetchers
 from keelmirror.wire.incidents import Bundlers
 
@@ -21,19 +20,11 @@ from keelmirror.wire.incidents import Bundlers
 @click.command()
 @targets_argument
 @from_option
-@click.option(
-    "--installed", is_flag=True, help="List where they were installed, also from a cache."
-)
 @since_option
 @json_option
 @timeout_option
 def who(
-    texts: Sequence[str],
-    lists: Sequence[Path],
-    installed: bool,
-    since: int | None,
-    as_json: bool,
-    timeout: float,
+    texts: Sequence[str], lists: Sequence[Path], since: int | None, as_json: bool, timeout: float
 ) -> None:
     """List the machines that mirrors sent these files to, and when. It takes the scope audit.
 
@@ -44,32 +35,17 @@ def who(
     config = load_client_config(to="inspect")
     with progress("Asking the mirrors"):
         ago = since.seconds if isinstance(since, Ago) else 0
-        question = config, given, int(since or 0), timeout
-        report = (
-            uvloop.run(find_installs(*question, ago=ago))
-            if installed
-            else uvloop.run(find_fetchers(*question, ago=ago))
-        )
-    rows, mirrors, unlisted, bundlers, doubt = report[:5]
+        report = uvloop.run(find_fetchers(config, given, int(since or 0), timeout, ago=ago))
+    rows, mirrors, unlisted, bundlers, doubt = report
     if not any(each["since"] for each in mirrors):
         lines = ["no mirror answered", *map(inert, _gap_lines(mirrors)[:10])]
         code = Cause.UNAVAILABLE.value
         raise Failure("\n".join(lines), code, error="unavailable", mirrors=mirrors)
     fields = report.fields()
     # "Nobody fetched it" would be the wrong answer to a misspelt name.
-    is_shown = len(unlisted) < len(given) and not as_json
-    lines = (_install_lines if installed else _fetch_lines)(rows) if is_shown else []
+    lines = _fetch_lines(rows) if len(unlisted) < len(given) else []
     lines += bundler_lines(bundlers) + _coverage_lines(mirrors, doubt)
-    if isinstance(report, InstallAnswer):
-        lines += (f"  LACKING: {gap}" for gap in report.machine_gaps())
     lines += ["This answer is incomplete."] * (not fields["complete"])
-    if isinstance(report, InstallAnswer) and (closed := report.restricted):
-        if not as_json and len(closed) < len(given):
-            say(*lines)
-        why, step = "restricted: this token may not read it", "use a token that has its prefix"
-        raise Partial(
-            [Refusal(it, Cause.REVOKED, "restricted", why, step) for it in closed], fields
-        )
     if unlisted:
         if not as_json:
             say(*lines, *(f"  UNLISTED {target}" for target in unlisted))
@@ -99,18 +75,6 @@ def _fetch_lines(rows: list[Row]) -> list[str]:
     machines = len({(row["machine"], row["address"]) for row in rows})
     heading = [column.upper() for column in columns]
     return [*table([heading, *cells]), "", f"{count(machines, 'machine')} fetched it."]
-
-
-def _install_lines(rows: list[Row]) -> list[str]:
-    if not rows:
-        return ["No install is on record."]
-    columns = "machine", "address", "token", "first", "last", "folder", "job"
-    cells = [[*(column.upper() for column in columns), "PACKAGES"]]
-    for row in rows:
-        rest = len(row["packages"]) - SHOWN
-        packages = " ".join(row["packages"][:SHOWN]) + f" and {rest:,} more" * (rest > 0)
-        cells.append([*(inert(row[column]) or "-" for column in columns), packages])
-    return [*table(cells), "", f"{count(count_machines(rows), 'machine')} installed it."]
 
 
 def _coverage_lines(mirrors: list[Row], doubt: str) -> list[str]:

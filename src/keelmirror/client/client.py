@@ -320,11 +320,7 @@ class Client:
         sole = listings and len(targets) == 1
         head, _, refusals = await self._decide(lookup, from_upstream=listings and from_upstream)
         no = refusals[0] if sole and refusals else None
-        if no and (
-            lookup.restricted
-            or no.cause is Cause.UNAVAILABLE
-            or (unless_young and is_too_young(no))
-        ):
+        if no and (no.cause is Cause.UNAVAILABLE or (unless_young and is_too_young(no))):
             raise Refused(refusals, head.version)  # an upstream may well have it
         return [
             [it for it in lookup.leaves(at) if target.concerns(it) or target.includes(it)]

@@ -4,7 +4,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.client.endpoints import NEIGHBOURS, machine_name, remembered_region, spread
+from keelmirror.client.endpoints import machine_name, remembered_region, spread
 from keelmirror.config import ClientConfig, config_path, home_path, load_client_config
 from keelmirror.errors import KeelError
 from keelmirror.wire.early import connect
@@ -21,13 +21,10 @@ def connect_early(most: int, config: ClientConfig | None = None, home: Path | No
     """No request is sent. Whatever goes wrong, the client meets it again and reports it."""
     with suppress(KeelError, OSError):
         config = config or load_client_config(config_path())
-        mirrors, neighbours = config.mirrors, []
+        mirrors = config.mirrors
         if mirrors[0].name and not config.keep_order:
             region = config.region or remembered_region(home := home or home_path(), mirrors)
             if not region and len({peer.region for peer in mirrors}) > 1:
                 return  # it has yet to find the nearest region
             mirrors = tuple(spread(mirrors, f"{machine_name()} {home or home_path()}", region))
-            near = (it for it in mirrors[1:NEIGHBOURS] if it.region == mirrors[0].region)
-            neighbours = [it.url for it in near]
-        arguments = mirrors[0].url, most, neighbours
-        threading.Thread(target=connect, args=arguments, daemon=True).start()
+        threading.Thread(target=connect, args=(mirrors[0].url, most), daemon=True).start()

@@ -47,7 +47,6 @@ class Endpoint:
     is_far: bool = False  # in another region than this machine's
     pace: float = 0  # bytes a second, lately, over all connections
     _flow: tuple[float, int] = 0, 0  # since when, and how many, for the next pace
-    _flowed: float = 0  # when bytes were last counted
 
     def __str__(self) -> str:
         return re.sub(r"//[^/]*@", "//", self.url, count=1)  # without a source's password
@@ -73,9 +72,8 @@ class Endpoint:
 
     def note_bytes(self, count: int, since: float, now: float, window: float) -> None:
         """They came between two moments. A pace is taken over at least the `window`."""
-        began, total = self._flow if self._flowed >= since else (now, 0)
-        self.heard = self._flowed = now
-        self._flow = began, (total := total + count)
+        began, total = self._flow if self.heard >= since else (now, 0)
+        self.heard, self._flow = now, (began, total := total + count)
         if now - began >= window:
             self.pace, self._flow = total / (now - began), (now, 0)
         elif began == now:  # a new flow, of which the last says nothing

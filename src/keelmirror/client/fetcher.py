@@ -123,10 +123,10 @@ class Fetcher:
         shares = bool(downloads and downloads.caches)
         if self._underway and shares:
             await self._await_others(lacking, patience)
-        if evidence.use_facts and facts.version:
+        if evidence.use_facts:
             known = {key: found for key in lacking if (found := facts.get(key))}
             findings.update(known)
-            lacking = [key for key in lacking if not (key in known and evidence.usable(known[key]))]
+            lacking = [key for key in lacking if not evidence.usable(known.get(key))]
         for key in lacking:
             findings.pop(key, None)
 

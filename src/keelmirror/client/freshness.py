@@ -69,7 +69,7 @@ class Link:
         )
         self._local_region = ""  # once it has been measured to be
         self._is_guest = False  # in the nearest region, of several that are all far
-        self.hedging = Hedging(self._distance, eager=not self.members.keep_order)
+        self.hedging = Hedging(self._pool.distance, eager=not self.members.keep_order)
         self.nonces, self.probes = Nonces(), HealthProbes(self.caller)
         self.listeners: list[Callable[[Statement], None]] = []
         self.metadata_bytes = 0
@@ -135,20 +135,11 @@ class Link:
                 self._pool.connect_ahead(places[0].url, 0)
                 self.connect_ahead(connections)
 
-    def _distance(self, url: str) -> float:
-        """A full link lengthens a round trip too, but not that to the rest of its region."""
-        seconds, place = self._pool.distance(url), self.members.by_url.get(url)
-        if seconds and place and place.region and not self.members.keep_order:
-            region = (it for it in self.mirrors if it.region == place.region and it.answers_udp)
-            if any(it is not place and it.round_trip < early.FAR_SECONDS for it in region):
-                return 0
-        return seconds
-
     def width(self, place: Endpoint) -> int:
         """Over how many connections to spread a download."""
         if place.ecosystem or place.is_busy(time.monotonic()):
             return 1
-        width = early.width(self._distance(place.url))
+        width = early.width(self._pool.distance(place.url))
         return min(width, GUEST_CONNECTIONS) if place.is_far or self._is_guest else width
 
     def connect_ahead(self, most: int) -> int:
@@ -255,7 +246,7 @@ class Link:
             nonce.value, sent, said.path, said.stamps, said.roots, nearby=nonce.nearby
         ):
             self._late, self._told = 0, max(self._told, sent.since_boot)
-            self._is_check_due &= self._checked - self._told >= RECENT_MS  # as in `check_time`
+            self._is_check_due &= self._told < self._checked
             self.answered = max(self.answered, nonce.asked)
             self._told_installs = max(self._told_installs, nonce.asked)
         return taken

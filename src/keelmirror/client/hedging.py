@@ -18,7 +18,6 @@ GONE = 2.0  # without bytes or hints, before a large file is taken from another 
 SETUP, TRIPS = 0.03, 6  # the seconds, and the round trips, that starting elsewhere takes
 FAST_ENOUGH = 4 << 20  # bytes a second from one place, above which no other is tried
 PACE_SECONDS = 0.04  # over which a pace is taken, at least
-SMALL_READS = 3  # after which a pace is believed, although this process has lagged
 OPENING_TRIPS = 10  # until a new connection's window no longer sets its pace
 TRIAL_SECONDS, LONGEST_REST = 1.0, 30.0
 
@@ -66,8 +65,8 @@ class Hedging:
         opening = OPENING_TRIPS * self._distance(place.url) + TRIAL_SECONDS * (not self._eager)
         if not attempt.counted or now < max(attempt.started + opening, self.starved + 1):
             return False
-        if now - self.lagged < 2 * PACE_SECONDS and attempt.small_reads < SMALL_READS:
-            return False  # the pace may be this process's own
+        if now - self.lagged < 2 * PACE_SECONDS:  # the pace may be this process's own
+            return False
         return 0 < place.pace < FAST_ENOUGH and _gain(job, place, 0) > SETUP
 
     def wins_trial(self, job: Job, place: Endpoint, rival: Endpoint, now: float) -> bool:
@@ -82,8 +81,6 @@ class Hedging:
         if rival.pace > 2 * place.pace and now - rival.heard < TRIAL_SECONDS:
             return True
         last, rest = self._trials[rival.is_far]
-        if not rival.pace and last < rival.delivered and now < last + TRIAL_SECONDS:
-            return True  # it has won that trial before its pace could be taken
         if now < max(last + rest, sum(self._trials[False])):  # a far one holds up no neighbour's
             return False
         is_new = now > last + 2 * LONGEST_REST

@@ -6,8 +6,6 @@ from dataclasses import dataclass, field
 from keelmirror.client.endpoints import Endpoint
 from keelmirror.wire.calls import Body
 
-BACKLOG_BYTES = 56 << 10  # less than a new connection holds for a reader that is behind
-
 
 @dataclass(eq=False)
 class Attempt:
@@ -19,7 +17,6 @@ class Attempt:
     heard: float = 0  # when it began, or last got bytes
     counted: int = 0
     recent: int = 0  # bytes since its pace was last taken
-    small_reads: int = 0  # in a row, which shows that this process keeps up with the sender
     lingers: bool = False  # it awaits the time, which is still wanted once the job is done
     has_won: bool = False  # it has finished the job, although its answer has yet to end
 
@@ -27,8 +24,6 @@ class Attempt:
         """Bytes since the last call."""
         total = sum(each.total_bytes for each in (self.stream, *self.others) if each)
         before, self.counted = self.counted, total
-        if total > before:
-            self.small_reads = self.small_reads + 1 if total - before < BACKLOG_BYTES else 0
         return max(0, total - before)
 
 

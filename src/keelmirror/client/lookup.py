@@ -4,7 +4,7 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from keelmirror.client import installs, restricted
+from keelmirror.client import installs
 from keelmirror.client.batch import record_bytes
 from keelmirror.client.downloads import Downloads
 from keelmirror.client.fetcher import Fetcher
@@ -13,10 +13,8 @@ from keelmirror.client.patience import Patience
 from keelmirror.client.refusals import behind, refusal_of, unavailable, unconfirmed
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
-from keelmirror.trust.restrictions import RESTRICTED
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf, State
-from keelmirror.verify.placeholders import IN_FORCE
 from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.pool import IS_LATE
 
@@ -55,7 +53,6 @@ class Lookup:
         self.deadline = 0.0  # of the waits for beats, if the last wait was in vain
         self._wider: dict[int, list[bytes]] = {}  # by position: the further keys that it needs
         self._current = True
-        self.restricted: set[int] = set()  # the positions that this token may not read
 
     @property
     def proved(self) -> bool:
@@ -67,8 +64,6 @@ class Lookup:
         return self._all_or_nothing and self._has(State.REVOKED)
 
     def leaves(self, position: int) -> list[Leaf]:
-        if position in self.restricted:
-            return [restricted.as_held(self.targets[position])]
         if position not in self._wider:
             return [*self.evidence.findings[self.prefixes[position]].leaves]
         leaves = self.evidence.leaves
@@ -85,7 +80,6 @@ class Lookup:
             self.downloads.doomed = False
         await self._fetcher.prove(self.prefixes, self.evidence, self.patience, self.downloads)
         await self._prove_wider()
-        self.restricted = set()
         self.verdicts = [self._verdict(at) for at in range(len(self.targets))]
         known = len(self._wider)
         self.widen([at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED])
@@ -93,23 +87,6 @@ class Lookup:
             await self._prove_wider()
             for at in self._wider:
                 self.verdicts[at] = self._verdict(at)
-        await self._find_restricted()
-
-    async def _find_restricted(self) -> None:
-        """A name that the token may not read is never called absent, even if it is."""
-        for at in [at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED]:
-            target, leaves = self.targets[at], self.leaves(at)
-            if IN_FORCE not in leaves:
-                if not restricted.is_denied(target, leaves):
-                    continue
-                keys = [restricted.SETTING_KEY]
-                if not await self._fetcher.prove(keys, self.evidence, self.patience):
-                    self.verdicts[at] = None
-                    continue
-                if not restricted.is_covered(target, self.evidence.leaves(keys)):
-                    continue
-            self.restricted.add(at)
-            self.verdicts[at] = Verdict(State.HELD, RESTRICTED)
 
     async def _prove_wider(self) -> None:
         if keys := [key for each in self._wider.values() for key in each]:
@@ -160,9 +137,7 @@ class Lookup:
             if self.downloads and files:
                 entries = [entry for each in files for entry in each]
                 await self._fetcher.obtain(entries, self.evidence, self.patience, self.downloads)
-                if any(map(self.downloads.lacks, entries)):
-                    refusals = self._lacking_bytes(files, self.downloads)
-                self.deadline = 0
+                refusals, self.deadline = self._lacking_bytes(files, self.downloads), 0
             releases = self.proved and not (strict and refusals)
             heard = self._link.heard
             head = await self._saved_head(refusals if strict else [], releases=releases)
@@ -212,8 +187,6 @@ class Lookup:
                 refusals.append(behind(target, self.patience.trouble, at))
             elif verdict is None:
                 refusals.append(unavailable(target, "a proof", self.patience.trouble, at))
-            elif verdict.state and at in self.restricted:
-                refusals.append(restricted.refusal(target, at))
             elif verdict.state and (refusal := refusal_of(target, verdict, at)):
                 if refusal.cause is Cause.UNLISTED:
                     refusal = self.misses.get(at, refusal)

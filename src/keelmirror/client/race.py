@@ -122,10 +122,7 @@ class Race:
                     ticked = now
                 if not self._pending:
                     self._launch(now)
-                awaits_hints = self._pending and now < self._survey.began + BRIEF
-                pause = min(
-                    max(LOOK, 0 if awaits_hints else (now - self._launched) / 8), TICK, left
-                )
+                pause = min(max(LOOK, (now - self._launched) / 8), TICK, left)
                 if self._running:
                     await asyncio.wait(self._running, timeout=pause, return_when="FIRST_COMPLETED")
                 else:

@@ -3,14 +3,13 @@
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import State
-from keelmirror.verify.verdict import BY_POLICY, Verdict
+from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.wants import MIN_AGE
 
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
     "held": "use another release, or ask for `keel release` if a person holds it,"
     " and otherwise for `keel review --release`",
-    "policy": "use another release, or ask for `keel waive TARGET --for SECONDS --reason TEXT`",
     "stale": "try again, and check `keel status`",
     "unlisted": "check the name and the version, or publish it",
     "unavailable": "try again, and check `keel status`",
@@ -18,8 +17,7 @@ _STEPS = {
 
 
 def _refusal(target: Target, cause: Cause, state: str, reason: str, position: int) -> Refusal:
-    step = _STEPS["policy" if state == "held" and reason.startswith(BY_POLICY) else state]
-    return Refusal(str(target.release), cause, state, reason, step, position)
+    return Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
 
 
 def refusal_of(target: Target, verdict: Verdict, position: int = -1) -> Refusal | None:

@@ -8,15 +8,7 @@ import logging
 import mmap
 import os
 import time
-from collections.abc import (
-    AsyncIterator,
-    Awaitable,
-    Callable,
-    Container,
-    Iterable,
-    Iterator,
-    Sequence,
-)
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -43,11 +35,7 @@ COPY_BYTES = 8 * CHUNK
 
 
 class SharedCache:
-    def __init__(
-        self, path: Path, size: int, timeout: float, restricted: Container[bytes] = ()
-    ) -> None:
-        """Everyone on the host can read the folder, so it gets no `restricted` digest."""
-        self._restricted = restricted
+    def __init__(self, path: Path, size: int, timeout: float) -> None:
         self._path, self._size, self._stall = path, size, timeout * STALL_SHARE
         self._alone_until, self._has_warned = 0.0, False
 
@@ -125,7 +113,7 @@ class SharedCache:
                 left = [it for it in left if it.digest not in mine]
                 # Some may have come just before their locks were free.
                 if lacking := await _take_present(folder, [*mine.values()], downloads):
-                    sharing = _Sharing(downloads, folder, self._restricted)
+                    sharing = _Sharing(downloads, folder)
                     try:
                         await fetch(lacking, sharing)
                     finally:
@@ -159,9 +147,6 @@ class SharedCache:
     @asynccontextmanager
     async def sharing(self, job: "Download") -> AsyncIterator[None]:
         """Give a download what others have or are getting. They get what the block adds to it."""
-        if job.entry.digest in self._restricted:
-            yield
-            return
         with self._opened() as folder:
             if folder:
                 try:
@@ -245,13 +230,10 @@ async def _copy(job: "Download", folder: SharedFolder) -> None:
 class _Sharing(Downloads):
     """Passes files on to a call's downloads, and puts each in the folder too."""
 
-    def __init__(
-        self, downloads: Downloads, folder: SharedFolder, restricted: Container[bytes]
-    ) -> None:
+    def __init__(self, downloads: Downloads, folder: SharedFolder) -> None:
         super().__init__(downloads.report, downloads.all_or_nothing)
         self.connections, self.caches = downloads.connections, downloads.caches
         self._downloads, self._folder, self.doomed = downloads, folder, downloads.doomed
-        self._restricted = restricted
         self.size = 0  # that it has added to the folder
 
     def lacks(self, wanted: Wanted) -> bool:
@@ -262,10 +244,9 @@ class _Sharing(Downloads):
 
     def add(self, wanted: Wanted, content: Bytes | Path) -> None:
         assert not isinstance(content, Path)
-        if wanted.digest not in self._restricted:
-            with suppress(OSError), self._folder.adding(wanted.digest) as fd:
-                self.size += on_disk(wanted.size)
-                write_all(fd, [content], 0)
+        with suppress(OSError), self._folder.adding(wanted.digest) as fd:
+            self.size += on_disk(wanted.size)
+            write_all(fd, [content], 0)
         self._folder.unlock(wanted.digest)
         self._downloads.add(wanted, content)
 

@@ -35,9 +35,7 @@ class Sharing:
             from keelmirror.client.shared_erasure import keep_erasing
 
             size = config.shared_cache_bytes or config.cache_bytes
-            cache.shared = SharedCache(
-                Path(config.shared_cache), size, link.timeout, link.facts.restricted
-            )
+            cache.shared = SharedCache(Path(config.shared_cache), size, link.timeout)
             self._chores.append(partial(keep_erasing, shared=cache.shared))
         if config.site:
             from keelmirror.client.site.member import Member

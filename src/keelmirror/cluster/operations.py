@@ -26,7 +26,7 @@ from keelmirror.cluster.deployment import (
 )
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
-from keelmirror.cluster.resending import dated, due, later, overtaken
+from keelmirror.cluster.resending import dated, due, overtaken
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_nodes
 from keelmirror.config import (
@@ -48,7 +48,6 @@ from keelmirror.trust.policy import (
     SignInPolicy,
     read_provider_keys,
 )
-from keelmirror.trust.restrictions import RESTRICTED_SETTING, read_restricted
 from keelmirror.trust.signing import SigningKey, seal_for
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
@@ -62,7 +61,6 @@ from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, 
 
 STOCK_POLLS = 10
 _REPLACED_WHOLE = (
-    RESTRICTED_SETTING,
     OLDEST_CLIENT_SETTING,
     SIGN_IN_SETTING,
     SECOND_PERSON_SETTING,
@@ -290,18 +288,6 @@ class Operator:
             issuers = issuers - read_provider_keys(saved).keys()
         self._send([])
         return issuers
-
-    def restrict(self, prefixes: set[str], *, lift: bool) -> list[str]:
-        """Returns all that are restricted afterwards."""
-        saved = asyncio.run(self._settings())
-        if not prefixes:
-            return list(read_restricted(saved.get(RESTRICTED_SETTING)))
-        before = set(read_restricted(later(self.record.sent, saved).get(RESTRICTED_SETTING)))
-        if lift and (unknown := prefixes - before):
-            raise KeelError(f"{min(unknown)} is not among the prefixes that `keel restrict` lists")
-        after = sorted(before - prefixes if lift else before | prefixes)
-        self._commit([Set(CLUSTER_SETTINGS, RESTRICTED_SETTING, msgspec.json.encode(after))])
-        return after
 
     def set_oldest_client(self, release: str | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, OLDEST_CLIENT_SETTING, msgspec.json.encode(release))])

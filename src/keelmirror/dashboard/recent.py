@@ -10,8 +10,7 @@ from keelmirror.errors import UsageError
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.stop_log import STOP_ACTIONS, StopEvent, is_continued, stops_before, stops_from
 from keelmirror.node.stops import is_published_here, read_stops, would_cover
-from keelmirror.verify.leaves import Project, own_key
-from keelmirror.verify.verdict import ABOUT_PUBLIC
+from keelmirror.verify.leaves import HoldSource, Project, own_key
 from keelmirror.wire.incidents import Event, LogAsk
 
 EVENTS = 12
@@ -87,7 +86,7 @@ def _is_for_others(view: View, event: Event, target: Target) -> bool:
         return False
     spared = is_published_here(view, target)
     covering = [
-        would_cover(leaf, hold, target) and (hold.source not in ABOUT_PUBLIC or not spared)
+        would_cover(leaf, hold, target) and (hold.source is HoldSource.PERSON or not spared)
         for leaf in view.at(own_key(target.whole.prefix))
         if type(leaf) is Project
         for hold in leaf.holds

@@ -8,7 +8,7 @@ import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from importlib.resources import files
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -17,25 +17,19 @@ from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.config import ClientConfig
 from keelmirror.dashboard import holds, packages, recent, session
-from keelmirror.dashboard.about import about
-from keelmirror.dashboard.listing import list_projects
 from keelmirror.dashboard.packages import Fields
 from keelmirror.dashboard.search import search
 from keelmirror.dashboard.shared_reads import SharedReads
-from keelmirror.dashboard.text_reader import PathOf, TextReader
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Damaged, Forbidden, KeelError, UsageError
-from keelmirror.incident.installed import find_installs
 from keelmirror.incident.review import read_alerts
-from keelmirror.incident.who import find_fetchers
+from keelmirror.incident.who import FetchReport, find_fetchers
 from keelmirror.node.bundled import as_installed, stopped_copies
 from keelmirror.node.health import LATE_PERIODS
 from keelmirror.node.monitor import SILENT_SECONDS, Monitor
-from keelmirror.node.restrictions import access_of, view_for
 from keelmirror.node.series import and_builds
-from keelmirror.node.server import GRANT, Server
+from keelmirror.node.server import Server
 from keelmirror.node.stop_log import newest_stop
-from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.beats import lifetime_ms, period
 from keelmirror.verify.leaves import State
@@ -58,16 +52,13 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 
-T = TypeVar("T")
 Answer = Callable[[web.Request], Awaitable[object]]
 
 
 class Dashboard:
-    def __init__(self, server: Server, monitor: Monitor, store: BlobStore, path_of: PathOf) -> None:
+    def __init__(self, server: Server, monitor: Monitor, store: BlobStore) -> None:
         self._server, self._signed_catalog, self._monitor = server, server.signed_catalog, monitor
         self._store, self._reads = store, SharedReads()
-        # Developers take turns of their own, so that they cannot keep an incident waiting.
-        self._browsing, self._reader = SharedReads(), TextReader(store, path_of)
         # Read now, so that an upgrade under a running replica does not mix two releases.
         folder = files(__package__).joinpath("static")
         self._files = {it.name: it.read_text("utf-8") for it in folder.iterdir()}
@@ -79,12 +70,8 @@ class Dashboard:
         self._route("GET", "stop", "read", self._stop)
         self._route("GET", "search", "read", self._search)
         self._route("GET", "project", "read", self._project)
-        self._route("GET", "packages", "read", self._packages)
-        self._route("GET", "about", "read", self._about)
-        self._route("GET", "texts", "read", self._texts)
         self._route("GET", "history", "read", self._history)
         self._route("GET", "who", "audit", self._who)
-        self._route("GET", "installed", "audit", self._installed)
         self._route("GET", "review", "read", self._review)
         self._route("GET", "alerts", "revoke", self._alerts)
         self._route("POST", "hold", "revoke", self._hold)
@@ -131,21 +118,6 @@ class Dashboard:
             "viewer": session.signed_in(request),
         }
 
-    def _view(self, request: web.Request) -> View:
-        """Without what the viewer may not read. Every answer about packages comes from this."""
-        return view_for(self._signed_catalog.view(), request[GRANT])
-
-    def _access(self, request: web.Request) -> ReadAccess:
-        """Only viewers who have the same may share an answer."""
-        return access_of(self._signed_catalog.view(), request[GRANT])
-
-    def _target(self, request: web.Request) -> Target:
-        """A restricted name gets the same answer whether or not the catalog has it."""
-        target = parse_target(request.query.get("target", ""))
-        if not session.may_read(self._access(request), target):
-            raise Forbidden(f"{target.whole} is restricted. Ask for the right to read it.")
-        return target
-
     async def _events(
         self,
         request: web.Request,
@@ -153,9 +125,9 @@ class Dashboard:
         asked: tuple[Target, ...] | bytes,
     ) -> Fields:
         """A reading of the audit log. Who acted is only for those who may audit."""
-        view = self._view(request)
+        view = self._signed_catalog.view()
         answer: Any = await self._reads.get(
-            (read, asked, self._access(request)), newest_stop(view), lambda: read(view, asked)
+            (read, asked), newest_stop(view), lambda: read(view, asked)
         )
         hidden = {} if session.may(request, "audit") else {"who": ""}
         return {**answer, "events": [event | hidden for event in answer["events"]]}
@@ -168,50 +140,25 @@ class Dashboard:
 
     async def _history(self, request: web.Request) -> Fields:
         """Also of the stopped packages that it bundles, which a mirror needs to refuse it."""
-        view = self._view(request)
-        parts = await and_builds(view, self._target(request))
+        view = self._signed_catalog.view()
+        parts = await and_builds(view, _target(request))
         copies = [copy async for _, copy, _ in stopped_copies(view, self._store, parts)]
         return await self._events(request, recent.history, tuple(dict.fromkeys(parts + copies)))
 
     async def _search(self, request: web.Request) -> Fields:
         text = request.query.get("q", "")[:MAX_QUERY]
-        return await search(self._view(request), self._store, text, self._access(request))
-
-    async def _packages(self, request: web.Request) -> Fields:
-        view = self._view(request)
-        kind, own, after = (request.query.get(it, "") for it in ("ecosystem", "own", "after"))
-        return await self._browsing.get(
-            (kind, own, after, self._access(request)),
-            view.record,
-            lambda: list_projects(view, self._store, kind, bool(own), after),
-        )
-
-    async def _about(self, request: web.Request) -> Fields:
-        view, target = self._view(request), self._target(request)
-        if not target.project:
-            raise UsageError("name a package")
-        question = "about", target, self._access(request)
-        return await self._browsing.get(
-            question, view.record, lambda: about(view, self._store, target)
-        )
-
-    async def _texts(self, request: web.Request) -> Fields:
-        return await self._reader.texts(self._view(request), self._target(request))
+        return await search(self._signed_catalog.view(), self._store, text)
 
     async def _project(self, request: web.Request) -> Fields:
-        view, target = self._view(request), self._target(request)
+        view, target = self._signed_catalog.view(), _target(request)
         return await self._reads.get(
-            (target, self._access(request)),
-            view.record,
-            lambda: packages.describe_package(view, self._store, target),
+            target, view.record, lambda: packages.describe_package(view, self._store, target)
         )
 
     async def _who(self, request: web.Request) -> Fields:
-        config, target = session.config_of(request, self._signed_catalog), self._target(request)
-        report, silent = await self._ask_mirrors(
-            find_fetchers, config, target, bool(request.query.get("wait"))
-        )
-        view, stopped = self._view(request), (State.REVOKED, State.HELD)
+        config, target = session.config_of(request, self._signed_catalog), _target(request)
+        report, silent = await self._fetchers(config, target, bool(request.query.get("wait")))
+        view, stopped = self._signed_catalog.view(), (State.REVOKED, State.HELD)
         bundlers = [
             it
             for each in report.bundlers.found.values()
@@ -225,18 +172,9 @@ class Dashboard:
             "skipped": list(silent),
         }
 
-    async def _installed(self, request: web.Request) -> Fields:
-        config, target = session.config_of(request, self._signed_catalog), self._target(request)
-        answer, silent = await self._ask_mirrors(find_installs, config, target, False)
-        return answer.fields() | {"now": time.time(), "skipped": list(silent)}
-
-    async def _ask_mirrors(
-        self,
-        find: Callable[..., Coroutine[Any, Any, T]],
-        config: ClientConfig,
-        target: Target,
-        patient: bool,
-    ) -> tuple[T, dict[str, str]]:
+    async def _fetchers(
+        self, config: ClientConfig, target: Target, patient: bool
+    ) -> tuple[FetchReport, dict[str, str]]:
         """Unless `patient`, it leaves out the mirrors that give no status, also from midway on."""
 
         async def silent() -> dict[str, str]:
@@ -245,7 +183,7 @@ class Dashboard:
 
         parts, left_out = await and_builds(self._signed_catalog.view(), target), await silent()
         while True:
-            asking = asyncio.create_task(find(config, parts, 0, WHO_SECONDS, left_out))
+            asking = asyncio.create_task(find_fetchers(config, parts, 0, WHO_SECONDS, left_out))
             try:
                 while not (await asyncio.wait([asking], timeout=SILENT_SECONDS))[0]:
                     if (now := await silent()).keys() - left_out.keys():
@@ -258,14 +196,11 @@ class Dashboard:
 
     async def _review(self, request: web.Request) -> Fields:
         session.require(request, "revoke", "audit")
-        view = self._view(request)
+        view = self._signed_catalog.view()
         stamp = newest_stop(view), time.monotonic() // REVIEW_SECONDS
-        question = "review", self._access(request)
-        return await self._reads.get(question, stamp, lambda: packages.awaiting_review(view))
+        return await self._reads.get("review", stamp, lambda: packages.awaiting_review(view))
 
     async def _alerts(self, request: web.Request) -> Fields:
-        if self._access(request).restricted:
-            return {"texts": [], "missing": ["they may name restricted packages"]}
         config = session.config_of(request, self._signed_catalog)
         return (await read_alerts(config, False, WHO_SECONDS))._asdict()
 
@@ -274,6 +209,10 @@ class Dashboard:
         asked = holds.read_request(await request.read())
         config = session.config_of(request, self._signed_catalog)
         return await holds.save_hold(config, self._signed_catalog, asked)
+
+
+def _target(request: web.Request) -> Target:
+    return parse_target(request.query.get("target", ""))
 
 
 def _position(request: web.Request, name: str) -> bytes:

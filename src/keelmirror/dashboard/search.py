@@ -12,13 +12,11 @@ from msgspec.structs import replace
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.dashboard.pasted import other_meanings
-from keelmirror.dashboard.session import may_read
 from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify.leaves import Entry, Project, own_key
 
 MAX_RESULTS = 20
@@ -45,7 +43,7 @@ class _Reading(NamedTuple):
     version: str = ""
 
 
-async def search(view: View, store: BlobStore, text: str, access: ReadAccess) -> dict[str, object]:
+async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
     """What the text names exactly, then names that start with it, then those that contain it."""
     text = text.encode(errors="replace").decode().strip()
     found = await find_targets(view, text.strip("\"'`"))
@@ -54,15 +52,9 @@ async def search(view: View, store: BlobStore, text: str, access: ReadAccess) ->
             break
     results = [
         {"target": str(target), "state": (await as_installed(view, store, target)).text}
-        if may_read(access, target)
-        else {"target": str(target), "state": "restricted"}
         for target in found[:MAX_RESULTS]
     ]
-    return {
-        "results": results,
-        "more": len(found) > MAX_RESULTS,
-        "limited": bool(access.restricted),
-    }
+    return {"results": results, "more": len(found) > MAX_RESULTS}
 
 
 async def find_targets(view: View, typed: str) -> list[Target]:

@@ -3,11 +3,9 @@
 from aiohttp import web
 
 from keelmirror.config import ClientConfig
-from keelmirror.ecosystems.targets import Target
 from keelmirror.node.monitor import client_config
 from keelmirror.node.server import GRANT, bearer_token
 from keelmirror.node.signed_catalog import SignedCatalog
-from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.trust.tokens import Scope
 
 
@@ -18,10 +16,6 @@ def signed_in(request: web.Request) -> dict[str, object]:
 def may(request: web.Request, *scopes: Scope) -> bool:
     """Whether the viewer has any of these."""
     return not set(scopes).isdisjoint(request[GRANT].scopes)
-
-
-def may_read(access: ReadAccess, target: Target) -> bool:
-    return not target.project or access.may_read(f"{target.ecosystem}/{target.project}")
 
 
 def require(request: web.Request, *scopes: Scope) -> None:

@@ -6,10 +6,14 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from keelmirror.machine.sent import FILE, REPEATABLE, SentFile
 from keelmirror.verify.beats import Statement
 
 MAX_BYTES = 64 << 20
+# By the length of an ETag. An image's manifest has neither, since a tag is looked up for each pull.
+SECONDS = {
+    2 + 64: 60,  # a file's, so that the cache on disk sees which are in use
+    2 + 32: 5,  # a listing's, after which its upstream is asked for news again
+}
 _ENTRY_BYTES = 2000
 _VARY = ("Host", "Accept", "X-Forwarded-Proto", "If-None-Match", "Range")
 
@@ -20,7 +24,6 @@ class _Kept(NamedTuple):
     status: int
     headers: dict[str, str]
     body: bytes
-    file: SentFile | None
     until: float
     cost: int
 
@@ -48,10 +51,7 @@ class ResponseCache:
         if not kept or time.monotonic() > kept.until:
             return None
         self._kept.move_to_end(key)
-        response = web.Response(status=kept.status, headers=kept.headers, body=kept.body)
-        if kept.file:
-            response[FILE] = kept.file
-        return response
+        return web.Response(status=kept.status, headers=kept.headers, body=kept.body)
 
     def put(self, key: Key, before: Statement, response: web.StreamResponse) -> None:
         """`before` is a beat from before the route began."""
@@ -59,15 +59,14 @@ class ResponseCache:
             return
         if type(response) is not web.Response or response.status not in (200, 304):
             return
-        seconds = response.get(REPEATABLE)
+        seconds = SECONDS.get(len(response.headers.get("ETag", "")))
         if not seconds or not isinstance(body := response.body or b"", bytes):
             return
         until = time.monotonic() + seconds
         cost = len(body) + sum(map(len, key)) + _ENTRY_BYTES
         if older := self._kept.pop(key, None):
             self._bytes -= older.cost
-        headers, file = dict(response.headers), response.get(FILE)
-        self._kept[key] = _Kept(response.status, headers, body, file, until, cost)
+        self._kept[key] = _Kept(response.status, dict(response.headers), body, until, cost)
         self._bytes += cost
         while self._bytes > MAX_BYTES:
             self._bytes -= self._kept.popitem(last=False)[1].cost

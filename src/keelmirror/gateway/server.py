@@ -1,25 +1,25 @@
 """The gateway's HTTP application: the agent's own routes, behind callers' tokens."""
 
+import re
+
 from aiohttp import web
 
 from keelmirror.agent import routing
-from keelmirror.agent.requests import ACCESS, PROXIED, REMOTE, SERVICE, token_of, unauthorized
+from keelmirror.agent.requests import PROXIED, REMOTE, SERVICE, token_of, unauthorized
 from keelmirror.agent.server import with_refusals
 from keelmirror.agent.service import Service
 from keelmirror.client import installs
-from keelmirror.errors import Cause, Refused
 from keelmirror.gateway.beats import SharedBeats
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of
 from keelmirror.gateway.tokens import Reader, Tokens
 from keelmirror.machine.registry import Problem
-from keelmirror.machine.sent import FILE
 from keelmirror.node.connections import connection_of
 from keelmirror.wire.gateways import GatewayCaller
 from keelmirror.wire.incidents import MACHINE_HEADER
 
 _READER = web.RequestKey("reader", Reader)
-_JUDGED = web.RequestKey("judged", bytes)  # no verdict of its route is older than this record
+_DIGEST = re.compile(r'"?(?:sha256:)?([0-9a-f]{64})"?')
 
 
 def application(service: Service, reports: Reports) -> web.Application:
@@ -35,11 +35,8 @@ def application(service: Service, reports: Reports) -> web.Application:
         install = installs.moment()  # nothing shows where a caller's begins, so each request is one
         head = await beats.fresh()
         request[_READER] = await tokens.reader(token, head.record)
-        request[ACCESS] = access = request[_READER].access
-        key = (*key_of(request), repr(access)) if access.restricted else key_of(request)
-        request[_JUDGED] = head.record
         (connection := connection_of(request)).serving()
-        response: web.StreamResponse | None = cache.get(key, head)
+        response: web.StreamResponse | None = cache.get(key := key_of(request), head)
         if response is None or not client.is_fresh(head):
             with installs.part_of(install), connection.waiting():
                 response = await routing.answer(request, own=True)
@@ -52,20 +49,18 @@ def application(service: Service, reports: Reports) -> web.Application:
         return await with_refusals(request, answer)
 
     async def record(request: web.Request, response: web.StreamResponse) -> None:
-        """Once, before any byte goes out. A stop may arrive while the report is under way."""
-        if not (file := response.get(FILE)) or request.method != "GET" or _READER not in request:
-            return
-        reader, judged = request.pop(_READER), request[_JUDGED]
-        machine = request.headers.get(MACHINE_HEADER, "").encode(errors="replace").decode()
-        caller = GatewayCaller(reader.token, reader.name, request.remote or "", machine[:255])
-        await reports.tell(caller, file.digest)
-        if not (client.head and client.is_fresh(client.head)):
-            raise Problem(503, "its metadata grew stale while it recorded the download")
-        if client.head.record != judged:
-            with installs.part_of(installs.NO_INSTALL):  # the request has had its answer
-                refusals = await client.verdicts(file.targets)
-            if stops := [it for it in refusals if it.cause is Cause.REVOKED]:
-                raise Refused(stops)
+        """Once, before any byte goes out. Every route names a file's digest in these headers."""
+        if request.method == "GET" and response.status in (200, 206) and _READER in request:
+            headers, reader = response.headers, request.pop(_READER)
+            named = headers.get("Docker-Content-Digest") or headers.get("ETag", "")
+            if digest := _DIGEST.fullmatch(named):
+                machine = request.headers.get(MACHINE_HEADER, "").encode(errors="replace").decode()
+                address, name = request.remote or "", reader.name
+                caller = GatewayCaller(reader.token, name, address, machine[:255])
+                judged = client.head
+                await reports.tell(caller, bytes.fromhex(digest[1]))
+                if not client.is_fresh(judged):
+                    raise Problem(503, "its metadata grew stale while it recorded the download")
 
     async def health(request: web.Request) -> web.Response:
         if client.is_fresh(client.head):

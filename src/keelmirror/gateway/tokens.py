@@ -6,14 +6,10 @@ from collections import OrderedDict
 from contextlib import nullcontext
 from typing import NamedTuple
 
-import msgspec
-
 from keelmirror.agent.requests import unauthorized
 from keelmirror.client.freshness import Link, Until
 from keelmirror.client.jobs import Attempt
-from keelmirror.errors import BadAnswer
 from keelmirror.machine.registry import Problem
-from keelmirror.trust.restrictions import UNLIMITED, ReadAccess
 from keelmirror.trust.tokens import is_identity, reading_token
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.gateways import READER
@@ -30,16 +26,6 @@ class Reader(NamedTuple):
     name: str
     record: bytes  # of the catalog's version when mirrors were asked
     asked: float
-    access: ReadAccess
-
-
-def _described(answer: bytes) -> tuple[str, ReadAccess]:
-    name, _, limits = answer.partition(b"\n")
-    try:
-        access = msgspec.json.decode(limits, type=ReadAccess) if limits else UNLIMITED
-    except msgspec.DecodeError as error:
-        raise BadAnswer(f"a token's rights are malformed: {error}") from None
-    return name.decode(errors="replace")[:255], access
 
 
 class Tokens:
@@ -71,17 +57,12 @@ class Tokens:
             )
         except NoIdentity as error:
             return unauthorized(str(error))
-        caller, names, refusals = (
-            link.caller.showing(lambda _: shown),
-            list[tuple[str, ReadAccess]](),
-            list[str](),
-        )
-        path = f"{READER}?version={link.trusted.head.version if link.trusted.head else 0}"
+        caller, names, refusals = link.caller.showing(lambda _: shown), list[str](), list[str]()
 
         async def ask(attempt: Attempt) -> None:
             try:
-                answer = await caller.read(attempt.place.url, path, patience=attempt.patience)
-                names.append(_described(answer))
+                name = await caller.read(attempt.place.url, READER, patience=attempt.patience)
+                names.append(name.decode(errors="replace")[:255])
             except HttpError as error:
                 if error.status not in (401, 403):
                     raise
@@ -94,8 +75,7 @@ class Tokens:
         self._known.pop(token, None)
         if not names:
             return unauthorized(refusals[0])
-        name, access = names[0]
-        found = self._known[token] = Reader(shown, name, record, asked, access)
+        found = self._known[token] = Reader(shown, names[0], record, asked)
         if len(self._known) > REMEMBERED:
             self._known.popitem(last=False)
         return found

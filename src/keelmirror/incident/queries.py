@@ -8,12 +8,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelmirror.client import restricted
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import BadAnswer, Forbidden, KeelError, Refused, inert
+from keelmirror.errors import BadAnswer, Forbidden, KeelError, inert
 from keelmirror.node.health import ask_all, leader_of
-from keelmirror.trust.restrictions import RESTRICTED
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import incidents
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
@@ -186,9 +184,3 @@ async def _furthest(config: ClientConfig, deadline: float, failure: str) -> tupl
             url, status = max(serving, key=lambda each: each[1].version)
             return url, status, doubt_about(status, answers) if role == "authority" else ""
     raise KeelError(f"{failure} ({trouble})")
-
-
-def refuse_if_restricted(answer: object, targets: list[Target]) -> None:
-    if isinstance(answer, HttpError) and answer.status == 403 and RESTRICTED in answer.detail:
-        named = [it for it in targets if answer.detail.startswith(f"{it} ")]
-        raise Refused(map(restricted.refusal, named or targets))

@@ -10,7 +10,7 @@ from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import TOO_OLD, BadAnswer, Forbidden, KeelError, UnknownFate, UsageError
-from keelmirror.incident.queries import doubt_about, read_bundlers, refuse_if_restricted
+from keelmirror.incident.queries import doubt_about, read_bundlers
 from keelmirror.node.health import ask_all
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
@@ -57,7 +57,6 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
                 said = replace(serving[peer], version=stops.version)
                 return stops._replace(doubt=doubt_about(said, answers))
             except NODE_FAILURES as error:
-                refuse_if_restricted(error, [*targets])
                 if isinstance(error, HttpError) and error.status == 403:
                     raise Forbidden(
                         "`keel review` needs a token with the scope revoke or audit"

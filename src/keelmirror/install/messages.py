@@ -55,9 +55,6 @@ def report_of(
         ],
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }
-    if options.get("sbom"):
-        report["files"] = pickle.dumps(installed.files)
-        report["laid"] = [tree.layout.ecosystem for tree in trees]
     if not options.get("as_json"):
         return report | {"summary": [inert(line) for line in _lines(installed)]}
     commands = [*earlier.get("commands", ()), *commands]

@@ -55,7 +55,6 @@ class Installed(NamedTuple):
     absent: frozenset[str] = frozenset()  # optional releases that the catalog lacks
     postponed: tuple[str, ...] = ()  # the ecosystems to install once `instead` has succeeded
     postponed_for: Sequence[Refusal] = ()  # the stops for which its scripts do without those
-    files: Sequence[Entry] = ()  # all that the trees have, also what was in place
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -177,10 +176,6 @@ async def _attempt(
             if holdings := [it for tree in trees for it in tree.layout.inside_builds()]:
                 await require_clear(holdings)
             instead += (command for tree in trees for command in tree.instead)
-            owners = (tree for tree in trees for _ in tree.archives)
-            files = [
-                it for tree, it in zip(owners, stager.entries, strict=True) if not tree.instead
-            ]
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)
             if instead and trees:
@@ -192,7 +187,7 @@ async def _attempt(
                     return waiting._replace(postponed_for=refused.refusals)
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
-            return done._replace(trees=trees, files=files)
+            return done._replace(trees=trees)
     except OSError as error:
         where = os.fsdecode(error.filename or request.folder).partition("/.keel-staging")[0]
         raise KeelError(f"cannot install into {where}: {error.strerror}") from None

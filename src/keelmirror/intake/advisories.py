@@ -15,7 +15,6 @@ from keelmirror.authority.joining import joined
 from keelmirror.authority.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
-from keelmirror.intake.assessments import changes
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import STALE, Spans
@@ -26,8 +25,8 @@ from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Trouble
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import EVERYTHING, FORMAT, Hold, HoldSource, Project, Range
-from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, Assess, DatedAdvise
+from keelmirror.verify.leaves import EVERYTHING, Hold, HoldSource, Project, Range
+from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, DatedAdvise
 
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
@@ -229,25 +228,6 @@ class Adviser:
         for rows in stages:
             rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
             await self._save([op for _, op in rows])
-        if self._catalog.view().format < FORMAT and len(self._catalog.view()):
-            self._deferred |= self._pending  # the leader may be too old to take them
-        elif not is_stale:
-            await self._save_assessments()
-
-    async def _save_assessments(self) -> None:
-        ops, pace = list[Assess](), TimeSlicer()
-        for name in self._pending:
-            records = [by_id[name] for by_id in self._records.values() if name in by_id]
-            earlier = self._index.assessed.get(name, ())
-            if records and (earlier or any(it.assessments for it in records)):
-                if unsure := any(it.partial for it in records) or any(
-                    self._may_name_more(feed, name) for feed in self._records
-                ):
-                    self._deferred.add(name)
-                ops += changes(self._catalog.view(), records, earlier, self.now(), unsure=unsure)
-            if pace.due():
-                await pace.rest()
-        await self._save(ops)
 
     async def adopt(self, spans: Spans) -> None:
         """Save the ranges that format 1 kept in this node's folder alone."""
@@ -368,7 +348,7 @@ class Adviser:
         self._memory.alert(f"namesake {op.id} {project}", text)
         return replace(op, ranges=closed)
 
-    async def _save(self, ops: Sequence[Advise | Assess]) -> None:
+    async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = set()
         await each(_batches(ops), self._send, 2 * LANES)
         await self.reach(self._saved)
@@ -381,7 +361,7 @@ class Adviser:
                     await self._catalog.beat_at(index)
                     return
 
-    async def _send(self, ops: Sequence[Advise | Assess]) -> None:
+    async def _send(self, ops: Sequence[Advise]) -> None:
         """A write that is rejected is halved, until the advisory at fault is alone."""
         try:
             index = await self._saver.save(ops)
@@ -419,11 +399,11 @@ def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
     return wanted
 
 
-def _weight(op: Advise | Assess) -> int:
+def _weight(op: Advise) -> int:
     return sum(map(len, op.versions)) + sum(len(it.start) + len(it.end) for it in op.ranges)
 
 
-def _batches(ops: Iterable[Advise | Assess]) -> Iterator[list[Advise | Assess]]:
+def _batches(ops: Iterable[Advise]) -> Iterator[list[Advise]]:
     batch, size = [], 0
     for op in ops:
         batch.append(op)

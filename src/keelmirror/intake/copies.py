@@ -111,7 +111,7 @@ class Copies:
         if why := _objection(known, theirs, dated=claims):
             self._alert(project, named, why)
             return None
-        if reconciler.needs_dates:
+        if reconciler.config.min_age:
             page = await default.registry.dated(page)
         admitted = {key: it for key, it in known.entries.items() if it.state is not State.SEEN}
         left = KnownProject(None, known.releases, admitted)

@@ -22,7 +22,7 @@ from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.work import Turns
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, State
-from keelmirror.verify.verdict import is_held_by_policy_alone, is_stopped
+from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire.writes import Take
 
 log = logging.getLogger(__name__)
@@ -60,8 +60,7 @@ class _Attempt(NamedTuple):
 
 
 def _lacks_digest(entry: Entry) -> bool:
-    is_unknown = not entry.digest or bool(entry.disputed)
-    return is_unknown and is_stopped(entry) and not is_held_by_policy_alone(entry)
+    return (not entry.digest or bool(entry.disputed)) and is_stopped(entry)
 
 
 def _as_stated(entry: Entry) -> Entry:

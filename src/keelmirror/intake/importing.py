@@ -29,18 +29,16 @@ from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Web, shown
-from keelmirror.intake.work import MAX_WORKERS, Flights, ProcessPool
+from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
-from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Leaf, Project, Release, State
+from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, Tag
 
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
-FOLDER_BATCH = 500
-REMEMBERED_SECONDS = 60  # whether the leader is whole
+FOLDER_BATCH = 200
+REMEMBERED_SECONDS = 60  # whether a project is internal, and whether the leader is whole
 MOST_PROJECTS = 200_000  # more means a public registry, which is an upstream and not an import
-
-_Made = list[tuple[InspectedArchive, Path | bytes]]
 
 
 @dataclass
@@ -63,6 +61,7 @@ class Importer:
     ) -> None:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
         self._writer = writer
+        self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._whole: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._met: set[Target] = set()  # the projects that the folders have
         self.report = Report()
@@ -126,10 +125,9 @@ class Importer:
     async def _some_files(self, listed: Found, only: set[Target], paths: Sequence[Path]) -> None:
         packages: list[tuple[Path, InspectedArchive, Path | bytes]] = []
 
-        async def take(path: Path, made: _Made | KeelError) -> None:
+        async def read(path: Path) -> None:
             async with self._attempt(path.name):
-                if isinstance(made, KeelError):
-                    raise made
+                made = await self._workers.run(files_from, path)
                 file = Target.of(made[0][0].entry)
                 if only and file.whole not in only:
                     return
@@ -149,13 +147,11 @@ class Importer:
             async with self._attempt(path.name):
                 same = there[at] and package.entry.blob not in lost
                 # An upstream's file is for the authority to refuse: its name would stay public.
-                if same and _is_internal(targets[at].whole, found[at]):
+                if same and await self._is_internal(targets[at].whole):
                     return self._skip(package.entry)
                 return await self._publish(package, content)
 
-        read = await self._read(paths)
-        for path in paths:
-            await take(path, read[path])
+        await each(paths, read, len(paths))
         targets = [Target.of(package.entry) for _, package, _ in packages]
         found = await self._client.lookup(targets) if targets else []
         there = [
@@ -165,20 +161,14 @@ class Importer:
         lost = await self._lost([it for same in there for it in same])
         await each(range(len(packages)), send, len(paths))
 
-    async def _read(self, paths: Sequence[Path]) -> dict[Path, _Made | KeelError]:
-        """One job for each worker, since a job costs as much as reading a small archive."""
-        read: dict[Path, _Made | KeelError] = {}
+    async def _is_internal(self, project: Target) -> bool:
+        async def look_up() -> bool:
+            (found,) = await self._client.lookup([project])
+            return not any(
+                type(it) is Project and it.upstream for it in filter(project.includes, found)
+            )
 
-        async def share(some: Sequence[Path]) -> None:
-            try:
-                results = await self._workers.run(_files_from_each, [*map(str, some)])
-                read.update(zip(some, results, strict=True))
-            except KeelError as error:
-                read.update(dict.fromkeys(some, error))
-
-        count = min(MAX_WORKERS, len(paths))
-        await each((paths[at::count] for at in range(count)), share, count)
-        return read
+        return await self._internal.run(project, look_up)
 
     async def registry(self, registry: Registry, names: Sequence[str]) -> None:
         async def one(name: str) -> None:
@@ -282,20 +272,6 @@ class Importer:
             name: usable_hashes(integrity_hashes(it.integrity) | {"sha1": it.shasum})
             for name, it in read.items()
         }
-
-
-def _files_from_each(paths: Sequence[str]) -> list[_Made | KeelError]:
-    results: list[_Made | KeelError] = []
-    for path in paths:
-        try:
-            results.append(files_from(Path(path)))
-        except KeelError as error:
-            results.append(KeelError(str(error)))  # its traceback would keep what was read
-    return results
-
-
-def _is_internal(project: Target, leaves: Sequence[Leaf]) -> bool:
-    return not any(type(it) is Project and it.upstream and project.includes(it) for it in leaves)
 
 
 def _matches(remote: Remote, old: Entry, others: Mapping[str, str]) -> bool:

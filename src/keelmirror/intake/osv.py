@@ -1,4 +1,4 @@
-"""Reading OSV records, and keeping what they say of keel's ecosystems."""
+"""Reading OSV records, and keeping what those about malware say of keel's ecosystems."""
 
 import gzip
 import re
@@ -17,15 +17,11 @@ from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import seconds_of
 from keelmirror.errors import KeelError
-from keelmirror.intake.severities import severity_of
-from keelmirror.verify.leaves import Hold, HoldSource, Packed, Range
-from keelmirror.verify.verdict import covers
-from keelmirror.wire.writes import Assess
+from keelmirror.verify.leaves import Packed, Range
 
 MAX_RECORD_BYTES = 16 << 20
 MAX_DOCUMENT_BYTES = 1 << 30
 MAX_DEPTH = 50
-_COMPARED_RANGES = 20
 EMBEDDED_MALICIOUS_CODE = "CWE-506"
 # PyPI's own advisories have no CWE. A flaw that "a malicious server" can exploit is no malware.
 _SUSPECT = re.compile(
@@ -61,8 +57,6 @@ class Advisory(Packed, frozen=True):
     partial: bool = False  # it may name more than its claims, so it ends no hold
     suspicion: str = ""  # what it names and says, if it is not marked as malware but reads like it
     located: bool = False  # it names a repository, and so is not about the public registry
-    assessments: tuple[Assess, ...] = ()  # for the policy. Of malware, only its fixes
-    dated: int = 0  # when it was modified
 
 
 class FeedBatch(NamedTuple):
@@ -95,12 +89,10 @@ class _Affected(msgspec.Struct, gc=False):
     package: _Package | None = None
     versions: list[Any] | None = None
     ranges: list[_Range] | None = None
-    severity: Any = None
 
 
 class _Specific(msgspec.Struct, gc=False):
     cwe_ids: Any = None
-    severity: Any = None
 
 
 class _Categories(msgspec.Struct, gc=False):
@@ -122,7 +114,6 @@ class _Record(msgspec.Struct, gc=False):
     summary: Any = None
     details: Any = None
     aliases: Any = None
-    severity: Any = None
     affected: list[msgspec.Raw] | None = None
     database_specific: _Specific | None = None
 
@@ -236,16 +227,18 @@ def _advisory(record: _Record) -> Advisory:
         or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses
         or any(map(_is_marked_malicious, record.affected or ()))
     )
-    dated = seconds_of(record.modified.upper())
-    if 0 < withdrawn <= dated:
-        return Advisory(name, dated=dated)
+    if 0 < withdrawn <= seconds_of(record.modified.upper()) or not (
+        malware
+        or _SUSPECT.search(f"{record.summary} {record.details} {record.aliases} {weaknesses}")
+    ):
+        return Advisory(name)
     reason = f"{name}: {str(record.summary or 'malware')[:300]}"
     flaws = ["its text is not valid Unicode"] if "\ufffd" in reason else []
     if record.withdrawn and not withdrawn:
         flaws.append(f"{record.withdrawn[:80]!r} is no time of withdrawal")
     named: dict[tuple[str, str], tuple[dict[str, None], dict[Range, None]]] = {}
     unread = [] if record.affected else ["it names no package"]
-    located, assessments = False, list[Assess]()
+    located = False
     for raw in record.affected or ():
         try:
             affected = _decode_affected(raw)
@@ -258,21 +251,12 @@ def _advisory(record: _Record) -> Advisory:
             located |= ":" in (package.ecosystem or "")
             if target.version:
                 affected.versions = [target.version, *(affected.versions or ())]
-            if malware:
-                _add_affected(WITH_INSTALLERS[target.ecosystem], affected, versions, ranges, flaws)
-            assessments += _assessed(name, target, record, affected, malware=malware)
+            _add_affected(WITH_INSTALLERS[target.ecosystem], affected, versions, ranges, flaws)
     claims = tuple(Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
     if not malware:
         projects = ", ".join(str(Target(*key)) for key in list(named)[:5])
         said = " ".join(str(record.summary or record.details).split())[:300]
-        words = f"{record.summary} {record.details} {record.aliases} {weaknesses}"
-        return Advisory(
-            name,
-            withdrawn=withdrawn,
-            suspicion=f"{projects}: {said}" if projects and _SUSPECT.search(words) else "",
-            assessments=tuple(assessments),
-            dated=dated,
-        )
+        return Advisory(name, withdrawn=withdrawn, suspicion=projects and f"{projects}: {said}")
     # By OSV's rule such a package has no affected version: a GIT range is one of commits.
     unread += (
         f"it gives no version of {Target(it.ecosystem, it.project)}, and no range of versions"
@@ -280,31 +264,7 @@ def _advisory(record: _Record) -> Advisory:
         if not (it.versions or it.ranges)
     )
     flaw = next(iter(flaws + unread), "")
-    return Advisory(
-        name, reason, claims, withdrawn, flaw, bool(unread), "", located, tuple(assessments), dated
-    )
-
-
-def _assessed(
-    name: str, target: Target, record: _Record, affected: _Affected, *, malware: bool
-) -> Iterator[Assess]:
-    spans = (it for it in affected.ranges or () if (it.type or "").strip().upper() != "GIT")
-    events = (event for it in spans for event in it.events or ())
-    fixes = tuple(str(it["fixed"]).strip()[:255] for it in events if "fixed" in it)
-    kind, versions, ranges = (
-        WITH_INSTALLERS[target.ecosystem],
-        dict[str, None](),
-        dict[Range, None](),
-    )
-    if not malware:
-        _add_affected(kind, affected, versions, ranges, [])
-    if versions or ranges or fixes:
-        word = record.database_specific and record.database_specific.severity
-        severity = severity_of(affected.severity) or severity_of(record.severity, word)
-        # Feeds spell out the versions of each range, which every mirror would have to store.
-        within = Hold(HoldSource.POLICY, ranges=tuple(ranges)[:_COMPARED_RANGES])
-        others = tuple(it for it in versions if not (ranges and covers(within, it, kind)))
-        yield Assess(target.ecosystem, target.project, name, severity, others, (*ranges,), fixes)
+    return Advisory(name, reason, claims, withdrawn, flaw, bool(unread), located=located)
 
 
 def _is_marked_malicious(affected: msgspec.Raw) -> bool:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from keelmirror.config import CLUSTER_SETTINGS, IntakeConfig
+from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.reserving import folded, reserved_start
 from keelmirror.ecosystems.targets import Target
@@ -17,7 +17,6 @@ from keelmirror.intake.memory import Memory
 from keelmirror.node.series import standing_for
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
-from keelmirror.wire.policy import POLICY_SETTING, Policy, decode_policy
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
@@ -44,15 +43,6 @@ class Reconciler:
                 self._reserved += (reserved_start(prefix),)
             except KeelError as error:
                 memory.trouble(f"reserved {prefix}", f"{error}, so it protects nothing")
-
-    @property
-    def policy(self) -> Policy:
-        return decode_policy(self.signed_catalog.view().setting(CLUSTER_SETTINGS, POLICY_SETTING))
-
-    @property
-    def needs_dates(self) -> bool:
-        """Which some upstreams give only for further requests."""
-        return bool(self.config.min_age or self.policy.min_age)
 
     def is_reserved(self, target: Target) -> bool:
         starts = self._reserved

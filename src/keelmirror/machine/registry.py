@@ -87,9 +87,6 @@ class Exchange(Protocol):
     async def is_at_upstream(self) -> bool:
         """Whether the request is below the address of one of this ecosystem's upstreams."""
 
-    def require_readable(self, target: Target) -> None:
-        """Raises Refused if a gateway's caller may not read it. The other methods do so too."""
-
     def project(self, name: str) -> Target:
         """Raises a 404 for what is no name."""
 

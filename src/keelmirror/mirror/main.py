@@ -22,7 +22,6 @@ from keelmirror.mirror.fill.misses import Misses
 from keelmirror.mirror.fill.popularity import Popularity
 from keelmirror.mirror.fill.prefetch import Prefetcher
 from keelmirror.mirror.fill.repair import repair
-from keelmirror.mirror.installs.upkeep import InstallUpkeep
 from keelmirror.mirror.marker import BeatMarker
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.front import Front
@@ -85,7 +84,7 @@ class Mirror:
         self.small = partial(dispatcher.small, misses)
         self.large = partial(dispatcher.large, misses)
         self._signers = RegionSigners(catalog_writer, self._stamps, self._tasks)
-        stamper = Stamper(self._stamps, self._ranks, self._tasks, lambda: self._front.has_queue())
+        stamper = Stamper(self._stamps, self._ranks, self._tasks)
         self._front = Front(self._guarded, self, self._ranks, self._caller)
         self._hints = HintResponder(
             catalog_writer, stamper.time, self._signers.in_reach, self._front.has_queue
@@ -103,7 +102,6 @@ class Mirror:
             self._guarded, dispatcher, methods, self._front.access_log, self._tasks
         )
         self._gaps = GapRecorder(config, catalog_writer.now)
-        self._installs = InstallUpkeep(self._front.installs.database, catalog_writer, self._caller)
         self._marker, self._told_feeder = BeatMarker(config), ""
 
     def audit(self) -> None:
@@ -162,7 +160,6 @@ class Mirror:
                 await self._catch_up()
                 beat = await self._catalog_writer.beat_at()
                 self._front.access_log.gaps = await asyncio.to_thread(self._gaps.start, beat)
-                await self._installs.prepare()
                 self._marker.write(self._catalog_writer.beat or beat)
                 self._front.serving = True
                 self._tell_workers()
@@ -173,7 +170,6 @@ class Mirror:
                     partial(self._hints.watch_load, self._pass_on_news),
                     self._guarded.enforce,
                     self._checkpoints,
-                    self._installs.run,
                     self._prefetch,
                     partial(self._guarded.scrub, self._refetch),
                     partial(repair, self._guarded, self._caller, self._ranks),

@@ -11,9 +11,8 @@ from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.node.restrictions import view_for
 from keelmirror.node.series import and_builds, standing_for
-from keelmirror.node.server import GRANT, read_message, read_targets, reply
+from keelmirror.node.server import read_message, read_targets, reply
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import (
@@ -45,7 +44,7 @@ async def serve_log(signed_catalog: SignedCatalog, request: web.Request) -> web.
         times = zip((ask.since, ask.until), ask.ages, strict=True)
         since, until = (max(it - ahead, 1) if is_age else it for it, is_age in times)
         ask = replace(ask, since=since, until=until)
-    return reply(await read_log(view_for(signed_catalog.view(), request[GRANT]), ask))
+    return reply(await read_log(signed_catalog.view(), ask))
 
 
 async def read_log(view: View, ask: LogAsk) -> LogPage:
@@ -124,11 +123,8 @@ def changed_by(
     """The keys and names of what an event changed, as far as it bears on some targets."""
     keys = _keys(event, prefixes)
     if not targets:
-        changed: list[bytes | str] = [*keys, *event.subjects]
-        return [*filter(view.shows, changed)] if view.restricted else changed
-    named = [
-        leaf for name in filter(view.shows, event.subjects) for leaf in _leaves_named(view, name)
-    ]
+        return [*keys, *event.subjects]
+    named = [leaf for name in event.subjects for leaf in _leaves_named(view, name)]
     return [
         *(key for key in keys if any(_bears_on(leaf, targets) for leaf in view.at(key)[:1])),
         *(subject(leaf) for leaf in named if _bears_on(leaf, targets)),
@@ -137,12 +133,7 @@ def changed_by(
 
 def _leaves_named(view: View, name: str) -> list[Leaf]:
     key = own_key(parse_target(name).prefix) if name.startswith(("pkg:", "sha256:")) else b""
-    leaves = [leaf for leaf in view.at(key) if subject(leaf) == name] if key else []
-    if leaves or not name.startswith("pkg:"):
-        return leaves
-    it = parse_target(name)  # what is waived need have no leaf of its own
-    names = it.ecosystem, it.project
-    return [Release(*names, it.version) if it.version else Project(*names)]
+    return [leaf for leaf in view.at(key) if subject(leaf) == name] if key else []
 
 
 def _bears_on(leaf: Leaf, targets: Sequence[Target]) -> bool:

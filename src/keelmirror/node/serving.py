@@ -20,15 +20,12 @@ from typing import Protocol
 from aiohttp import web
 
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.view import View
 from keelmirror.node import blob_integrity
 from keelmirror.node.body_writer import BodyWriter, BulkTurns, runs
 from keelmirror.node.connections import long_answer, reset
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import MISSED, SENT_BYTES, SERVED
-from keelmirror.node.restrictions import access_of, may_fetch
-from keelmirror.node.server import GRANT, Handler, Server, read_message, start_stream
-from keelmirror.trust.restrictions import RESTRICTED
+from keelmirror.node.server import Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames, messages
@@ -69,11 +66,6 @@ class Supply(Protocol):
 def version_in(request: web.Request) -> int:
     """Of the catalog that the asker of a single blob has, or 0."""
     return int(text) if (text := request.query.get("version", "")[:15]).isdecimal() else 0
-
-
-def require_readable(view: View, request: web.Request, digest: bytes) -> None:
-    if view.restricted and not may_fetch(view, access_of(view, request[GRANT]), digest):
-        raise web.HTTPForbidden(text=RESTRICTED)
 
 
 class BlobService:
@@ -236,7 +228,6 @@ class BlobService:
             await self._signed_catalog.briefly(VERSION_SECONDS, version=version)
         if "recheck" in query:
             await self._guarded.recheck([digest])
-        require_readable(self._signed_catalog.view(), request, digest)
         blob = Blob(digest, self._size(digest, version))
         response, start, stop = _ranged(request, blob.size)
         if request.method == "HEAD":

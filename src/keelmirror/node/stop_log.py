@@ -64,8 +64,7 @@ def _parts(view: View, rows: Iterator[Row]) -> Iterator[StopEvent]:
         for it in (leaf for _, key in same for leaf in view.at(key)):
             if isinstance(it, AuditEvent):
                 head = it.version, it.time, it.who, it.action, it.detail
-                if changed := changed_by(view, it):  # else its reader may see none of it
-                    parts.setdefault(head, StopEvent(at, at, *head, [])).changed += changed
+                parts.setdefault(head, StopEvent(at, at, *head, [])).changed += changed_by(view, it)
         yield from parts.values()
 
 

@@ -28,7 +28,7 @@ from keelmirror.verify.leaves import (
     own_key,
     tombstone_key,
 )
-from keelmirror.verify.verdict import ABOUT_PUBLIC, for_series, is_stopped
+from keelmirror.verify.verdict import for_series, is_stopped
 from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 
 PAGE_SECONDS = 1
@@ -207,7 +207,7 @@ class _Reader:
         held = []
         spared = asked and asked.version and is_published_here(self._view, asked)
         for hold in leaf.holds:
-            if spared and hold.source in ABOUT_PUBLIC:
+            if spared and hold.source is not HoldSource.PERSON:
                 continue
             if hold.proposer and isinstance(leaf, Entry | Release) and leaf.state is State.REVOKED:
                 continue  # it no longer awaits a second person

@@ -40,13 +40,6 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
     stops: tuple[str, ...] | None = None  # a person's `stoppable`, which other groups may give
     region: str = ""  # of the mirrors that a join token starts
     hosts: tuple[str, ...] = ()  # and the networks or domains that they may be in, if not any
-    reads: tuple[str, ...] = ()  # the starts of the restricted names that it may read
-
-    @property
-    def readable(self) -> tuple[str, ...]:
-        """Nodes have the whole catalog, and an admin can issue any token."""
-        is_admin = "admin" in self.scopes and self.may_publish("")
-        return ("",) if is_admin or "node" in self.scopes else self.reads
 
     @property
     def counted_as(self) -> str:
@@ -125,7 +118,7 @@ def narrowed(grant: Grant, token: str) -> Grant:
             return msgspec.structs.replace(grant, scopes=rest)
         return grant
     scopes = tuple(left[scope] for scope in grant.scopes if scope in left)
-    return Grant(grant.name, scopes, expires=grant.expires, reads=grant.readable)
+    return Grant(grant.name, scopes, expires=grant.expires)
 
 
 def timing_token(token: str) -> str:

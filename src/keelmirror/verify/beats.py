@@ -121,8 +121,7 @@ def still_counts(beat: Beat, newest: Root) -> bool:
 
 
 def too_old(reads: int, needed: int) -> str:
-    """Earlier releases show a node's copy of this above their own advice, which is to wait."""
     return (
         f"this keel is too old for the cluster: it reads format {reads}, and the catalog has"
-        f" format {needed}. Waiting will not help. Upgrade keel on this machine"
+        f" format {needed}. Upgrade keel on this machine"
     )

@@ -6,14 +6,12 @@ from itertools import islice
 import msgspec
 
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, Project, own_key
-from keelmirror.verify.placeholders import EVERY_FILE, GRANTED
+from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, own_key
 from keelmirror.verify.records import DOUBT_BYTES, Record
 from keelmirror.verify.verdict import allowed_files
 
 MAX_FACTS = 100_000
 KEPT_RECORD_BYTES = 64 << 10
-_OWN_END = own_key(bytes(RELEASE_BYTES))[RELEASE_BYTES:]
 
 
 class ProvedLeaves(msgspec.Struct, frozen=True, gc=False):
@@ -36,19 +34,11 @@ def finding(prefix: bytes, leaves: Sequence[Leaf], says: Statement) -> ProvedLea
 
 def _is_of_files(prefix: bytes) -> bool:
     """A file or a release, and not the key of what is said of a release, which no record doubts."""
-    return len(prefix) >= RELEASE_BYTES and prefix[RELEASE_BYTES:] != _OWN_END
+    return len(prefix) >= RELEASE_BYTES and prefix != own_key(prefix[:RELEASE_BYTES])
 
 
 def _doubted(leaves: Iterable[Leaf], doubts: set[bytes]) -> bool:
     return any(type(leaf) is Entry and leaf.digest[:DOUBT_BYTES] in doubts for leaf in leaves)
-
-
-def _digests(leaves: Iterable[Leaf]) -> Iterable[bytes]:
-    for leaf in leaves:
-        if type(leaf) is Entry:
-            yield from (it.digest for it in (leaf.blob, *leaf.attachments))
-        elif type(leaf) is Project and leaf.document:
-            yield leaf.document.digest
 
 
 class SavedFacts(Packed, frozen=True):
@@ -71,7 +61,6 @@ class Facts:
         self._head = b""
         self._doubts: dict[bytes, set[bytes] | None] = {}
         self.unsaved = False
-        self.restricted: set[bytes] = set()  # digests that not every token may read
 
     def advance(self, head: Statement, says: Statement, records: Sequence[Record]) -> None:
         """Take the records that lead up to a verified beat, and roll on to the newest one."""
@@ -107,7 +96,7 @@ class Facts:
                 between.append(step)
                 at = step.previous
             doubts = set().union(*(step.doubted() for step in between)) if at == record else None
-            self._doubts[record] = None if doubts and EVERY_FILE[:DOUBT_BYTES] in doubts else doubts
+            self._doubts[record] = doubts
         return self._doubts[record]
 
     def holds(self, found: ProvedLeaves) -> bool:
@@ -131,13 +120,11 @@ class Facts:
         return prefix in self._dropped or prefix in self._facts
 
     def learn(self, head: Statement, findings: Iterable[tuple[bytes, ProvedLeaves]]) -> None:
-        """Nothing restricted becomes a fact, so a mirror judges the token each time."""
-        new: dict[bytes, list[Leaf]] = {}
-        for key, found in findings:
-            if found.leaves and found.leaves[-1] is GRANTED:
-                self.restricted.update(_digests(found.leaves))
-            elif found.rolls and self.holds(found):
-                new[key] = [*allowed_files(found.leaves)]
+        new: dict[bytes, list[Leaf]] = {
+            key: [*allowed_files(found.leaves)]
+            for key, found in findings
+            if found.rolls and self.holds(found)
+        }
         if not new:
             return
         if self._record != head.record:

@@ -14,8 +14,6 @@ from typing import Final
 
 import msgspec
 
-from keelmirror.native import twinned
-
 FORMAT: Final = 4  # of the catalog. Every beat names it, and a reader refuses a later one
 PROJECT_BYTES = 12
 RELEASE_BYTES = 18
@@ -54,7 +52,6 @@ class HoldSource(IntEnum):
     PERSON = 0  # which one is in the audit log
     ADVISORY = 1
     REMOVAL = 2  # from upstream
-    POLICY = 3  # its id is the rule
 
 
 class HoldStatus(IntEnum):
@@ -285,7 +282,6 @@ def decode_leaves(encoded: bytes) -> list[Leaf]:
     return leaves_in(decode_value(encoded))
 
 
-@twinned
 def _hash(text: str, length: int) -> bytes:
     return sha256(text.encode()).digest()[:length]
 

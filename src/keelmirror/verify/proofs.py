@@ -8,9 +8,8 @@ from itertools import pairwise
 
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import KEY_BYTES, Leaf, Packed, Setting, decode_leaves, encode_value
+from keelmirror.verify.leaves import KEY_BYTES, Leaf, Packed, decode_leaves
 from keelmirror.verify.pending import Row, bucket_hash, restated
-from keelmirror.verify.placeholders import ACCESS, GRANTED, IN_FORCE, PLACEHOLDERS, placeholder_key
 
 
 class TrieBranch(Packed, frozen=True):
@@ -31,9 +30,6 @@ class Proof(Packed, frozen=True):
 
     branches: list[Branch | None]  # None: as the asker already has it
     path: bytes
-    # The mirror's word, where something is restricted:
-    granted: list[int] = []  # the positions of the branches that not every token is shown
-    access: bytes = b""  # the asker's ReadAccess, if that lacks anything
 
 
 class Answer(Packed, frozen=True):
@@ -65,29 +61,12 @@ def verify(
         raise BadAnswer("a proof's shared path has the wrong length")
     if prefixes and reached != root:
         raise BadAnswer("a proof does not match the signed root")
-    answers = [
-        earlier[prefix] if rows is None else Answer(bucket, _leaves(rows, pending))
+    return [
+        earlier[prefix]
+        if rows is None
+        else Answer(bucket, [it for _, row in restated(rows, pending) for it in decode_leaves(row)])
         for prefix, (bucket, rows, pending) in zip(prefixes, opened, strict=True)
     ]
-    return _with_remarks(answers, proof) if proof.granted or proof.access else answers
-
-
-def _with_remarks(answers: list[Answer], proof: Proof) -> list[Answer]:
-    granted = set(proof.granted)
-    for at, answer in enumerate(answers):
-        if not answer.leaves:
-            if proof.access:
-                answers[at] = Answer(answer.bucket, [Setting(PLACEHOLDERS, ACCESS, proof.access)])
-        elif at in granted and answer.leaves[-1] not in (GRANTED, IN_FORCE):
-            answers[at] = Answer(answer.bucket, [*answer.leaves, GRANTED])
-    return answers
-
-
-def _leaves(rows: list[Row], pending: Sequence[Row]) -> list[Leaf]:
-    leaves: list[Leaf] = []
-    for _, row in restated(rows, pending):
-        leaves += decode_leaves(row)
-    return leaves
 
 
 def open_branch(prefix: bytes, branch: Branch) -> tuple[bytes, list[Row], Sequence[Row]]:
@@ -114,11 +93,8 @@ def _open(prefix: bytes, branch: TrieBranch) -> tuple[bytes, list[Row]]:
         raise BadAnswer("a proof shows only part of a listing")
     if not present:
         differences = int.from_bytes(key[: len(prefix)]) ^ int.from_bytes(prefix)
-        # If a key had the prefix, the path would split where this key first differs from it.
-        if limit - differences.bit_length() in bits:
-            if leaves != [(placeholder_key(prefix), encode_value(IN_FORCE))]:
-                raise BadAnswer("a proof of absence turns away from the key that was asked for")
-            present = True  # the answer is "restricted"
+        if any(bit < limit and differences >> (limit - 1 - bit) & 1 for bit in bits):
+            raise BadAnswer("a proof of absence turns away from the key that was asked for")
 
     if len(leaves) == 1:
         leaves = [(key, leaves[0][1])]

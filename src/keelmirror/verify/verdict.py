@@ -25,8 +25,6 @@ from keelmirror.verify.leaves import (
     Tombstone,
 )
 
-BY_POLICY = "the policy's "  # how the reasons of its holds start
-ABOUT_PUBLIC = HoldSource.ADVISORY, HoldSource.REMOVAL
 _WHOLES = Release, Project
 _NAMED = Entry, Release, Project
 _ALLOWED = State.ALLOWED  # looking a member up takes longer than the comparison
@@ -152,9 +150,9 @@ def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | No
                     and covers(hold, question.version, versions)
                 ]
                 exempt.update(hold.owner for hold in leaf.holds if hold.status is HoldStatus.EXEMPT)
-    ours = [hold for hold in found if hold.source not in ABOUT_PUBLIC]
-    spared = len(ours) < len(found) and _is_published_here(question, leaves, versions)
-    return ours if spared else found
+    peoples = [hold for hold in found if hold.source is HoldSource.PERSON]
+    spared = len(peoples) < len(found) and _is_published_here(question, leaves, versions)
+    return peoples if spared else found
 
 
 def _is_graph(filename: str | None, versions: Versions | None) -> bool:
@@ -192,11 +190,6 @@ def concerns(question: Question, leaf: Leaf, versions: Versions | None) -> bool:
 
 def is_stopped(file: Entry) -> bool:
     return file.standing in (State.REVOKED, State.HELD)
-
-
-def is_held_by_policy_alone(file: Entry) -> bool:
-    reasons = [it.reason for it in file.holds if it.source is HoldSource.POLICY]
-    return file.standing is State.HELD and bool(reasons) and file.reason == "; ".join(reasons)
 
 
 def is_revoked(file: Entry, release: Release | None) -> bool:

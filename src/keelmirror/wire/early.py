@@ -3,9 +3,7 @@
 import select
 import socket
 import struct
-from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import chain
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -15,7 +13,6 @@ FAR_SECONDS = 0.008  # a round trip from which on a window takes longer to open 
 HANDSHAKE_SECONDS = 0.002  # about what one more connection costs each end
 PROXIED_FAR_SECONDS = 0.02  # by a coarse clock, and with the mirror's own delay in it
 _TCP_INFO = struct.Struct("44xI4xI12xI")  # ms since data was sent and received; the trip in µs
-_QUESTION = hints.question(bytes(hints.NONCE_BYTES))
 
 CONNECTING: dict[str, list[socket.socket]] = {}  # by URL
 ROUND_TRIPS: dict[str, float] = {}
@@ -35,17 +32,12 @@ def _tcp_info(sock: socket.socket) -> tuple[int, ...]:
     return _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
 
 
-def _address(url: str) -> tuple[int, Any]:
-    parts = urlsplit(url)
-    host, port = parts.hostname or "", parts.port or (443 if parts.scheme == "https" else 80)
-    family, *_, address = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)[0]
-    return family, address
-
-
-def connect(url: str, most: int, neighbours: Sequence[str] = ()) -> None:
+def connect(url: str, most: int) -> None:
     """One, and more if the mirror proves to be far and not busy. It blocks."""
     with suppress(OSError, ValueError):
-        family, address = _address(url)
+        parts = urlsplit(url)
+        host, port = parts.hostname or "", parts.port or (443 if parts.scheme == "https" else 80)
+        family, *_, address = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)[0]
 
         def begin(count: int) -> None:
             for _ in range(count):
@@ -54,31 +46,23 @@ def connect(url: str, most: int, neighbours: Sequence[str] = ()) -> None:
                 CONNECTING.setdefault(url, []).append(sock)
 
         begin(1)
-        # A mirror that is frozen, or busy for a moment, is no further away than its neighbours.
-        region = chain([(family, address)], map(_address, neighbours))
-        if most > 1 and not _is_near(region) and (seconds := _distance_if_idle(family, address)):
+        if most > 1 and (seconds := _distance_if_idle(family, address)):
             begin(min(most, width(seconds)) - 1)
             ROUND_TRIPS[url] = seconds
 
 
-def _is_near(region: Iterable[tuple[int, Any]]) -> bool:
-    """Whether one of these mirrors, which are asked in turn, answers a datagram at once."""
-    with suppress(OSError):
-        for family, address in region:
-            with socket.socket(family, socket.SOCK_DGRAM) as sock:
-                sock.sendto(_QUESTION, address)
-                (poll := select.poll()).register(sock, select.POLLIN)
-                if poll.poll(1000 * FAR_SECONDS):
-                    return True
-    return False
-
-
 def _distance_if_idle(family: int, address: Any) -> float:
     """A proxy nearby may accept for a mirror that is far, so the mirror's own hint counts."""
+    question = hints.question(bytes(hints.NONCE_BYTES))
+    with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as sock:
+        sock.sendto(question, address)
+        (poll := select.poll()).register(sock, select.POLLIN)
+        if poll.poll(1000 * FAR_SECONDS):
+            return 0
     with socket.socket(family, socket.SOCK_STREAM) as sock:
         sock.settimeout(1)
         sock.connect(address)
-        sock.sendall(_QUESTION)
+        sock.sendall(question)
         if not (answer := hints.read(sock.recv(hints.SIZE))) or answer[1].busy:
             return 0
         sent, received, _ = _tcp_info(sock)

@@ -4,8 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-# GET, with a caller's token; if it may read, its name, and a line with any ReadAccess in JSON
-READER = "/v1/reader"
+READER = "/v1/reader"  # GET, with a caller's token; its name as text, if it may read
 SERVED = "/v1/served"  # Report; no body
 
 MAX_CALLERS = 100

@@ -29,7 +29,6 @@ ACTIONS = (
     "revoke",
     "hold",
     "release",
-    "waive",
     "claim",
     "tag",
     "deprecate",
@@ -156,14 +155,10 @@ class Finding(msgspec.Struct, array_like=True, gc=False):
     @property
     def owner(self) -> str:
         """Its source in words."""
-        return _OWNERS.get(self.hold.source) or f"advisory {self.hold.id}"
+        others = {HoldSource.PERSON: "a person", HoldSource.REMOVAL: "removal from upstream"}
+        return others.get(self.hold.source) or f"advisory {self.hold.id}"
 
 
-_OWNERS = {
-    HoldSource.PERSON: "a person",
-    HoldSource.REMOVAL: "removal from upstream",
-    HoldSource.POLICY: "the policy",
-}
 _WHOLE = {
     "project": "whole project",
     "version": "whole version",

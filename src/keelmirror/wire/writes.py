@@ -32,8 +32,6 @@ MAX_LISTED = 1000  # of the files, the problems and the stops in an Outcome
 NOTHING_SEEN = 1  # the version of the empty catalog
 PROMPT_SECONDS = 1.0  # a version that a command learns within this counts as that of its start
 MAX_PARTS, MAX_VARIANTS = 1000, 256
-MAX_SECONDS = 100 * 365 * 86400
-Severity = Literal["low", "medium", "high", "critical"]
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON)]
 
@@ -82,14 +80,6 @@ class Stop(Op, frozen=True):
     seen: int = 0  # the catalog's version when it was decided. It changes no later decision
     advised: bool = False  # a revocation on an advisory's word, which spares what is published here
     proposer: str = ""  # as in Hold. Only the leader sets it
-
-
-class Waive(Op, frozen=True):
-    """Exempt a target from the policy, in place of its earlier waiver."""
-
-    target: str
-    seconds: Annotated[int, msgspec.Meta(ge=0, le=MAX_SECONDS)]  # from when it is saved
-    reason: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_REASON)]
 
 
 class Tag(Op, frozen=True):
@@ -195,23 +185,6 @@ class DatedAdvise(Advise, frozen=True):
     seen: Count = 0
 
 
-class Assess(Op, frozen=True):
-    """Replace what one advisory says of one project's vulnerability. Only a policy acts on it."""
-
-    ecosystem: str
-    project: str
-    id: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    severity: Severity | None = None
-    versions: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
-    ranges: Annotated[tuple[Range, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
-    fixes: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
-    dated: int = 0  # when its record was modified, if it says
-
-    def is_older_than(self, saved: "Assess", now: float) -> bool:
-        """Not than one from the future: a mistyped year must not freeze it."""
-        return 0 < self.dated < saved.dated <= now
-
-
 class Removal(Op, frozen=True):
     """Hold a version or a file that its upstream has removed. With no reason, it has returned."""
 
@@ -251,12 +224,11 @@ IntakeOp = (
     | Adopt
     | Advise
     | DatedAdvise
-    | Assess
     | Removal
     | FeedRead
     | Inspected
 )
-AnyOp = Publish | PublishManifest | Stop | Waive | Tag | Notice | Set | SignIn | SignOut | IntakeOp
+AnyOp = Publish | PublishManifest | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
 
 
 class Ticket(Strict, frozen=True):

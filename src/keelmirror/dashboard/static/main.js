@@ -2,7 +2,6 @@
 
 import { alarm } from "./alarm.js";
 import { dropUnused } from "./api.js";
-import { browseView } from "./browse.js";
 import { followCluster } from "./cluster.js";
 import { byId, make, show } from "./dom.js";
 import { iso, readable, utc } from "./format.js";
@@ -16,13 +15,12 @@ import { stopsCard, stopView } from "./stops.js";
 
 const TICK_MS = 500;
 
-function view({ q, target, stop, before, ...list }) {
+function view({ q, target, stop, before }) {
   if (q?.trim()) {
     const [list, opened] = results(q, target);
     return [list, opened && packageView(opened)];
   }
   if (target) return packageView(target);
-  if (list.packages) return browseView(list);
   if (stop) return stopView(stop);
   return make("div.columns", { "data-key": "overview" }, stopsCard(before), make("div", nodesCard(), reviewCard()));
 }
@@ -31,7 +29,6 @@ function draw() {
   const { cluster } = state;
   const place = address();
   show(byId("alarm"), alarm());
-  byId("browse").hidden = !cluster;
   show(byId("source"), cluster && [make("span.ticking", `as ${cluster.replica} saw it at ${utc(iso(cluster.now))}`), " · ", make("bdi", cluster.viewer.name)]);
   show(byId("board"), cluster && [tiles(), warnings(), view(place)]);
   dropUnused();

@@ -1,6 +1,5 @@
 // One project, version, file or digest: why it is stopped, how far that has come, who has it, and its files.
 
-import { aboutCard } from "./about.js";
 import { watch } from "./api.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, size } from "./format.js";
@@ -8,7 +7,6 @@ import { holdButtons, holdForm } from "./holds.js";
 import { allClear, button, byWhom, card, exportButton, filtered, isInForce, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
 import { fullReach } from "./reach.js";
 import { address, href, narrow, state } from "./state.js";
-import { installedCard } from "./installed.js";
 import { whoCard } from "./who.js";
 
 const STATES = ["revoked", "held", "refused", "allowed", "not admitted"];
@@ -31,9 +29,7 @@ export function packageView(target) {
       card("package", title, [wider, holdButtons(found)], holdForm(found), loaded(answer, reasons)),
       card("reach", "Has it reached everywhere?", null, reach(history, history.stamp === stamp, found)),
     ),
-    aboutCard(found),
     whoCard(found),
-    installedCard(found),
     filesCard(found),
   );
 }
@@ -52,7 +48,7 @@ function reasons({ state: standing, stops, bundles, published_here: publishedHer
   const bundled = bundles && [make("h3", `Why ${standing === "refused" ? "" : "a part of "}it is refused`), reason(bundles.reason), make("p.subject", targetLink(bundles.target))];
   if (!stops.length) return bundled || allClear("It has no revocation or hold.");
   const heading = stops.some(isInForce) ? "Why it is stopped" : "Holds that no longer stop it";
-  const spared = publishedHere && stops.some((stop) => stop.source && !["a person", "the policy"].includes(stop.source))
+  const spared = publishedHere && stops.some((stop) => stop.source && stop.source !== "a person")
     && remark("Advisories and removals are about the public package of this name. They spare the files that are published here.");
   return [bundled, make("h3", heading), spared, paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
 }

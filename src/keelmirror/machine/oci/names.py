@@ -29,7 +29,6 @@ async def repository(exchange: Exchange, name: str = "") -> Repository:
             raise KeelError(f"{name!r} is not in lower case")
     except KeelError as error:
         raise OciProblem(400, "NAME_INVALID", error) from None
-    exchange.require_readable(Target(OCI.name, name))
     host, _, rest = name.partition("/")
     return Repository(Target(OCI.name, name), bool(rest) and host in hosts)
 

@@ -11,7 +11,6 @@ from keelmirror.machine.oci.names import Repository, repository, required_digest
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.oci.staging import Staging
 from keelmirror.machine.registry import Exchange, Problem, json_answer
-from keelmirror.machine.sent import FILE, SentFile
 
 DIGEST_HEADER = "Docker-Content-Digest"
 
@@ -47,11 +46,7 @@ async def manifest(exchange: Exchange) -> web.StreamResponse:
     headers = {DIGEST_HEADER: reference, "ETag": f'"{reference}"', "Cache-Control": "no-store"}
     headers["Content-Type"] = (found := read_manifest(body)).media_type
     exchange.watch_image(place.project, required_digest(reference), found.contents.parts)
-    response = web.Response(
-        body=body, headers=headers
-    )  # not repeatable: each pull looks up its tag
-    response[FILE] = SentFile(required_digest(reference), [_with_digest(file)])
-    return response
+    return web.Response(body=body, headers=headers)
 
 
 async def blob(exchange: Exchange) -> web.StreamResponse:
@@ -64,9 +59,7 @@ async def blob(exchange: Exchange) -> web.StreamResponse:
         if isinstance(staged.source, Target):
             return await exchange.serve_exactly(staged.source, headers)
         headers |= {"Content-Type": "application/octet-stream", "Cache-Control": "no-store"}
-        response = web.FileResponse(staged.source, headers=headers)
-        response[FILE] = SentFile(digest, [Target(digest=digest)])
-        return response
+        return web.FileResponse(staged.source, headers=headers)
     error = Refused(refusals)
     if error.cause is Cause.REVOKED and exchange.request.method == "HEAD":
         # A push then sends it, and either succeeds or gets an answer that has room for the reason.

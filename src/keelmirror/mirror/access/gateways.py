@@ -2,13 +2,10 @@
 
 import asyncio
 
-import msgspec
 from aiohttp import web
 
 from keelmirror.mirror.access.log import AccessLog
-from keelmirror.node.restrictions import access_of
 from keelmirror.node.server import GRANT, Server, read_message
-from keelmirror.node.serving import VERSION_SECONDS, version_in
 from keelmirror.wire.gateways import READER, SERVED, Report
 
 _DIGEST_BYTES = 32
@@ -16,13 +13,7 @@ _DIGEST_BYTES = 32
 
 def add_gateway_routes(server: Server, access_log: AccessLog) -> None:
     async def reader(request: web.Request) -> web.Response:
-        catalog = server.signed_catalog
-        await catalog.briefly(VERSION_SECONDS, version=(version := version_in(request)))
-        if catalog.view().version < version:  # it may not know of a restriction yet
-            raise web.HTTPServiceUnavailable(text="catching up")
-        access = access_of(catalog.view(), request[GRANT])
-        limits = f"\n{msgspec.json.encode(access).decode()}" if access.restricted else ""
-        return web.Response(text=request[GRANT].name + limits)
+        return web.Response(text=request[GRANT].name)
 
     async def served(request: web.Request) -> web.Response:
         report = await read_message(request, Report)

@@ -17,8 +17,7 @@ from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.log import FLUSH_SECONDS, AccessLog
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.metrics import UNRECORDED
-from keelmirror.node.restrictions import access_of, may_see, require_names
-from keelmirror.node.server import GRANT, read_message, read_targets, reply
+from keelmirror.node.server import read_message, read_targets, reply
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.incidents import Fetchers, LogAsk, Who
@@ -48,11 +47,8 @@ class WhoHandler:
             ask = replace(ask, since=max(min(ask.since, now - ask.ago), 0))
         names: dict[bytes, str] = {}
         unlisted = []
-        targets, grant = read_targets(ask.targets), request[GRANT]
-        require_names(self._signed_catalog.view(), grant, targets)
-        access = access_of(self._signed_catalog.view(), grant)
-        for target in targets:
-            entries = [it for it in self._entries(target) if may_see(access, it)]
+        for target in read_targets(ask.targets):
+            entries = self._entries(target)
             names.update((entry.digest, str(Target.of(entry))) for entry in entries if entry.digest)
             if target.digest:
                 names.setdefault(target.digest, str(target))
@@ -104,7 +100,7 @@ class WhoHandler:
         if segments.is_trimmed(self._access_log.folder):
             gaps = [Gap(0, oldest, sys.maxsize, "older records are deleted"), *gaps]
         return [
-            f"no record {period(gap)}: {gap.why}"
+            f"no record {_period(gap)}: {gap.why}"
             for gap in reversed(gaps)
             if gap.version >= arrival.version and gap.end >= arrival.time
         ]
@@ -153,6 +149,6 @@ class WhoHandler:
         return decode(found, Fetchers)
 
 
-def period(gap: Gap) -> str:
+def _period(gap: Gap) -> str:
     start, end = (time.strftime("%FT%TZ", time.gmtime(each)) for each in (gap.start, gap.end))
     return f"from {start} to {end}" if gap.start else f"before {end}"

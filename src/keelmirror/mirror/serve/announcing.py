@@ -6,7 +6,7 @@ from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.fill.supply import FillRequests
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.server import read_message, reply
-from keelmirror.node.serving import VERSION_SECONDS, require_readable, version_in
+from keelmirror.node.serving import VERSION_SECONDS, version_in
 from keelmirror.wire.site import Announce
 
 MOST_BYTES = 8 << 10
@@ -20,7 +20,6 @@ async def serve_announce(
         said.digest
     ):
         await catalog.briefly(VERSION_SECONDS, version=version)
-    require_readable(catalog.view(), request, said.digest)
     if guarded.size(catalog.view(), said.digest) is None:
         raise web.HTTPGone(text="the catalog does not allow these bytes")
     if said.machine is not None:

@@ -18,14 +18,11 @@ from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.oldest_client import require_release
 from keelmirror.mirror.serve.proof_cache import ProofCache, check_size
 from keelmirror.mirror.serve.pushing import Heads
-from keelmirror.mirror.serve.withholding import depends_on_token, withhold
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import ANSWER_WAIT, DENIED
-from keelmirror.node.restrictions import access_of, may_fetch
 from keelmirror.node.server import GRANT, read_message, require_format
 from keelmirror.node.serving import END, BlobService
-from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify import merkle
 from keelmirror.wire import frames, hints
 from keelmirror.wire.frames import INLINE_LIMIT, frame
@@ -123,14 +120,13 @@ class Answerer:
     ) -> web.StreamResponse:
         view = self._signed_catalog.view()
         opening = [self._head(view, ask)]
-        access = access_of(view, request[GRANT])
         proof, wanted = b"", list[bytes]()
         if ask.files or ask.prove:
-            proof, wanted = await self._prove(view, ask, access)
+            proof, wanted = await self._prove(view, ask)
             opening.append(frame(frames.PROOF, proof))
         for digest in ask.blobs:
             size = self._guarded.size(view, digest, ask.known.version)
-            if size is not None and size <= INLINE_LIMIT and may_fetch(view, access, digest):
+            if size is not None and size <= INLINE_LIMIT:
                 wanted.append(digest)
         digests, version = list(dict.fromkeys(wanted)), view.version
         del view, proof  # a slow reader must not keep a version of the catalog open
@@ -162,24 +158,17 @@ class Answerer:
         if lacking:
             await self._service.send_fetched(body_writer, version, lacking)
 
-    async def _prove(self, view: View, ask: Ask, access: ReadAccess) -> tuple[bytes, list[bytes]]:
+    async def _prove(self, view: View, ask: Ask) -> tuple[bytes, list[bytes]]:
         """The encoded proof, and the digests of the files that go with it."""
 
         def unchanged(prefix: bytes) -> bool:
             have = ask.have.get(prefix)
-            if have and view.restricted and depends_on_token(view, prefix):
-                return False
             return have is not None and have == view.top[merkle.BUCKETS + merkle.bucket_of(prefix)]
 
         needed = [prefix for prefix in ask.prove if not unchanged(prefix)]
         found = await self._branches.of(view, ask.files + needed)
         if ask.recheck:
             self._branches.check(view, ask.files + needed, found)
-        remarks: tuple[object, ...] = ()
-        if view.restricted:
-            granted = withhold(view, access, ask.files + needed, found)
-            positions = [at for at, it in enumerate(ask.files + ask.prove) if it in granted]
-            remarks = positions, encode(access) if access.restricted else b""
         files, others = found[: len(ask.files)], found[len(ask.files) :]
         made = dict(zip(needed, others, strict=True))
         branches = [proved.branch for proved in files]
@@ -188,7 +177,7 @@ class Answerer:
         for cause in filter(None, map(attrgetter("denied"), files)):
             DENIED.of[cause].inc()
         digests = [digest for proved in files for digest in proved.files]
-        return view.proof(ask.files + ask.prove, branches, *remarks), digests
+        return view.proof(ask.files + ask.prove, branches), digests
 
     def _local(self, digests: list[bytes]) -> tuple[list[bytes], list[memoryview], list[bytes]]:
         """The digests that are here, their frames, and the digests that are not."""

@@ -20,8 +20,6 @@ from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.access.who import WhoHandler
 from keelmirror.mirror.fill.repair import serve_holdings
 from keelmirror.mirror.fill.supply import FillRequests, MirrorSupply
-from keelmirror.mirror.installs.query import InstallQueryHandler
-from keelmirror.mirror.installs.recorder import InstallRecorder
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.announcing import serve_announce
@@ -42,7 +40,6 @@ from keelmirror.wire import incidents, messages
 from keelmirror.wire.census import CENSUS, TOKEN_CENSUS, Census, TokenCensus
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
-from keelmirror.wire.installs import SEARCH
 from keelmirror.wire.messages import Popular, Time, TimeAsk
 from keelmirror.wire.queries import QUERY
 from keelmirror.wire.replicas import REPLICAS
@@ -131,9 +128,6 @@ class Front:
             WhoHandler(signed_catalog, access_log).serve,
             always=True,
         )
-        self.installs = InstallRecorder(server)
-        installed = InstallQueryHandler(signed_catalog, access_log, self.installs.database.path)
-        server.route("POST", SEARCH, "audit", installed.serve, always=True)
         server.route("POST", incidents.LOG, "audit", partial(serve_log, signed_catalog))
         service.add_routes(server, "read", guard=admission.guard)
         server.route("GET", CENSUS, "read", census.serve, always=True)
@@ -158,7 +152,6 @@ class Front:
                 self._tend_cache,
                 collect_garbage,
                 self.access_log.run,
-                self.installs.run,
                 self._census.run,
                 self._tokens.run,
             ):

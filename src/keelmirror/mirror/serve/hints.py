@@ -82,12 +82,10 @@ class HintResponder:
                 self._doubted.clear()
 
     async def watch_load(self, on_change: Callable[[], None]) -> None:
-        meter, told, was_saturated = LoadMeter(), None, False
+        meter, told = LoadMeter(), None
         while True:
             await asyncio.sleep(LOAD_SECONDS)
-            # A brief rush sends nobody to another region. If it leaves a queue, that says so.
-            is_saturated = meter.is_saturated()
-            self._busy, was_saturated = is_saturated and was_saturated, is_saturated
+            self._busy = meter.is_saturated()
             if told != (told := self.hint()):
                 on_change()
 

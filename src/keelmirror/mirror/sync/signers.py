@@ -25,7 +25,7 @@ CHECK_SECONDS = 0.5  # between an idle mirror's questions, by which it knows tha
 class RegionSigners:
     def __init__(self, catalog: SignedCatalog, stamps: StampCollector, tasks: Tasks) -> None:
         self._catalog, self._stamps, self._tasks = catalog, stamps, tasks
-        self._batcher = Batcher(self._ask, GAP, tasks, lambda: OVERDUE)
+        self._batcher = Batcher(self._ask, GAP, tasks)
         self._urls: list[str] = []
         self._asked = -math.inf
         self._unanswered = -math.inf  # when the first question since the last answer was sent

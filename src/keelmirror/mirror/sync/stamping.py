@@ -18,22 +18,15 @@ FLEET_RATE = 1200  # batches a second that a replica gets from all mirrors toget
 LEAST_GAP = 0.005
 RELAY_AFTER_SECONDS = 0.6
 RELAYS = 3
-BUSY_PATIENCE = 0.5  # in an overload, further connections only make every answer later
 
 
 class Batcher:
     """Asks about the top of a tree of nonces: at once when idle, and then once every `gap`."""
 
     def __init__(
-        self,
-        ask: Callable[[bytes], Awaitable[Time | None]],
-        gap: float,
-        tasks: Tasks,
-        patience: Callable[[], float] = lambda: 0,
+        self, ask: Callable[[bytes], Awaitable[Time | None]], gap: float, tasks: Tasks
     ) -> None:
-        """A batch waits so long for the answer to the last, whose connections it can then use."""
-        self._ask, self._gap, self._tasks, self._patience = ask, gap, tasks, patience
-        self._last: asyncio.Future[None] | None = None  # done once it is answered
+        self._ask, self._gap, self._tasks = ask, gap, tasks
         self._waiting: list[tuple[bytes, asyncio.Future[Time | None]]] = []
         self._next = 0.0
 
@@ -47,37 +40,27 @@ class Batcher:
     async def _send(self) -> None:
         loop = asyncio.get_running_loop()
         await asyncio.sleep(self._next - loop.time())
-        left = self._next - self._gap + self._patience() - loop.time()
-        if self._last and not self._last.done() and left > 0:
-            await asyncio.wait([self._last], timeout=left)
         self._next = loop.time() + self._gap
-        self._last = answered = loop.create_future()
         batch, self._waiting = self._waiting, []
         top, paths = signing.gather_nonces([nonce for nonce, _ in batch])
         found = None
         try:
             found = await self._ask(top)
         finally:
-            answered.set_result(None)
             for (_, answer), path in zip(batch, paths, strict=True):
                 if not answer.done():
                     answer.set_result(found and Time(path + found.path, found.stamps, found.roots))
 
 
 class Stamper:
-    def __init__(
-        self, stamps: StampCollector, ranks: Owners, tasks: Tasks, is_busy: Callable[[], bool]
-    ) -> None:
-        def patience() -> float:
-            return BUSY_PATIENCE if is_busy() else 0
-
+    def __init__(self, stamps: StampCollector, ranks: Owners, tasks: Tasks) -> None:
         self._stamps, self._ranks, self._tasks = stamps, ranks, tasks
         self._failures: Counter[str] = Counter()
         self._cut_off = False
         gap = max(LEAST_GAP, (len(ranks.peers) + 1) / FLEET_RATE)
         self._batchers = {
-            False: Batcher(partial(self._from_anyone, RELAYS), gap, tasks, patience),
-            True: Batcher(partial(self._from_anyone, 0), gap, tasks, patience),
+            False: Batcher(partial(self._from_anyone, RELAYS), gap, tasks),
+            True: Batcher(partial(self._from_anyone, 0), gap, tasks),
         }
 
     async def time(self, nonce: bytes, relayed: bool) -> Time | None:

@@ -1,6 +1,7 @@
 """Staging wheels in an environment, as far as uv and pip do it alike."""
 
 import os
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -74,12 +75,6 @@ def checkable(hashes: Iterable[tuple[str, str]]) -> tuple[tuple[str, bytes], ...
 
 def some(names: Collection[str]) -> str:
     return min(names) + (f" and {len(names) - 1} more" if len(names) > 1 else "")
-
-
-def _compressed(record: bytes) -> bytes:
-    import deflate  # which planning does without
-
-    return bytes(deflate.zlib_compress(record, 1))
 
 
 class PythonLayout(Layout):
@@ -198,7 +193,7 @@ class PythonLayout(Layout):
         for path, content in wheel.own_files(bytecode, self.is_requested(wheel.name)).items():
             tree.write(path, content)
             if path.endswith("/RECORD"):
-                self._records[wheel.info] = self._background.submit(_compressed, content)
+                self._records[wheel.info] = self._background.submit(zlib.compress, content, 1)
 
     def finish(self, tree: StagedTree) -> TreeChanges:
         environment = self.environment

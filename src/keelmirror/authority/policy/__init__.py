@@ -1,1 +1,0 @@
-"""The install policy. Read `rules` first: the other modules bring it facts, and apply it again."""

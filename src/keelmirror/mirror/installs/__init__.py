@@ -1,1 +1,0 @@
-"""Install reports: which machine installed which packages, from a cache too."""
