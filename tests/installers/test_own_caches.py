@@ -116,6 +116,13 @@ def test_so_does_one_of_pips_or_poetrys(trial, installer):
     assert py.has()
 
 
+def test_an_archive_is_vetted_although_another_program_has_read_it_first(trial):
+    _, line = with_filled_cache(py := Python(trial, "pip"))
+    script = f"find ../own -type f -exec cat {{}} + >/dev/null; {line}"
+    assert "the catalog allows no such file" in trial.run("sh", "-c", script, code=5).stderr
+    assert not py.has()
+
+
 def test_without_the_gate_a_uv_fails_for_a_stopped_wheel_before_its_script_goes_on(trial):
     py = Python(trial, "uv")
     script = f"{BIN}/uv pip install {py.bad_wheel()}; echo $? $(ls {py.site} | grep {py.name})"

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
-from keelmirror.agent.callers import Process
+from keelmirror.agent.callers import Process, installer_of
 from keelmirror.agent.downloads import Download, is_taking
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
 from keelmirror.ecosystems.targets import Target
@@ -28,8 +28,20 @@ _PLACES = re.compile(
     r".*/(?:(?P<npm>_cacache/content-v2/\w+/\w\w/\w\w/\w+)|(?P<pip>http-v2/(?:\w/){5}\w{56}\.body)"
     r"|(?P<poetry>artifacts/(?:\w\w/){3}\w{58}/[^/]+)|(?P<gradle>files-2\.1(?:/[^/]+){5}))"
 )
+_MAVENS_NOTES = "_remote.repositories"
 _METADATA = re.compile(r"([^/]+\.dist-info)/METADATA")
 _NPMS_ENTRY = re.compile(r'"key":"make-fetch-happen:request-cache:([^"]++)","integrity":"([^"]++)')
+
+
+def is_in_a_cache(path: Path) -> bool:
+    return bool(_PLACES.fullmatch(str(path))) or os.path.exists(path.with_name(_MAVENS_NOTES))
+
+
+def is_bystander(pid: int) -> bool:
+    """Whether this process is surely no installer, so that nothing is vetted for it."""
+    with suppress(OSError):
+        return not (installer_of(call := Process(pid).call) or is_taking(call, "gradle"))
+    return False
 
 
 def download_at(path: Path, digest: bytes, pid: int, since: int) -> Download | None:
@@ -80,6 +92,6 @@ def _fetched_by_npm(cache: Path, _since: int) -> dict[str, Target]:
 
 def _is_from_a_repository(path: Path) -> bool:
     """Maven notes each file's repository beside it, and an empty name for what it has installed."""
-    notes = os.fsdecode(read_bytes(path.with_name("_remote.repositories")))
+    notes = os.fsdecode(read_bytes(path.with_name(_MAVENS_NOTES)))
     origins = re.findall(rf"(?m)^{re.escape(path.name)}>(.*)=", notes)
     return bool(origins) and all(origins)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.agent import copies, downloads
-from keelmirror.agent.cached_archives import download_at
+from keelmirror.agent.cached_archives import download_at, is_in_a_cache
 from keelmirror.agent.callers import Process
 from keelmirror.agent.downloads import Download, is_taking, taker_of
 from keelmirror.agent.gate_verdicts import Verdicts
@@ -60,8 +60,12 @@ class DownloadVetting:
         download = await asyncio.to_thread(downloads.laid_by_pnpm, holding)
         return await self._refusal(holding.path, download, "leave the choice of a store to keel")
 
+    def may_vet(self, archive: Path) -> bool:
+        """A private one came through the agent, or from a `file:` repository."""
+        return not self._is_private(archive) and is_in_a_cache(archive)
+
     async def of_archive(self, path: Path, digest: bytes, pid: int, since: int) -> Refusal | None:
-        if self._is_private(path):  # it came through the agent, or from a `file:` repository
+        if not self.may_vet(path):
             return None
         download = await asyncio.to_thread(download_at, path, digest, pid, since)
         return await self._refusal(path, download)

@@ -14,6 +14,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
+from keelmirror.agent.cached_archives import is_bystander
 from keelmirror.agent.callers import Process
 from keelmirror.agent.commands import Commands
 from keelmirror.agent.control import Folder
@@ -21,7 +22,7 @@ from keelmirror.agent.download_vetting import DownloadVetting
 from keelmirror.agent.downloads import taker_of
 from keelmirror.agent.gate_starts import is_installing, refusal_to_start
 from keelmirror.agent.gate_verdicts import Source, Verdicts
-from keelmirror.agent.project_caches import unlisted
+from keelmirror.agent.project_caches import may_be_yarns, unlisted
 from keelmirror.client import installs
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
 from keelmirror.ecosystems.targets import Target
@@ -301,7 +302,10 @@ class GateServer:
             if release := next((it.release for it in stated if it.release), None):
                 refusal = refusal._replace(reason=f"{refusal.reason}; it calls itself {release}")
         stops = [_told(refusal, self._advised(holding, question))] if refusal else []
-        return {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
+        answer = {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
+        if may_be_yarns(named) or self._vetting.may_vet(named):
+            return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
+        return answer
 
     def _advised(self, holding: Holding, question: Message) -> Holding:
         """An npm package that is locked comes back until the lockfile is mended."""

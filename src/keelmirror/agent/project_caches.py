@@ -22,9 +22,14 @@ _VERSIONED = re.compile(r"-\d+\.\d+\.\d.*\.tgz$")
 _SETTINGS = ".yarnrc", ".npmrc", "~/.yarnrc", "~/.npmrc", "/usr/local/share/.yarnrc"
 
 
+def may_be_yarns(path: Path) -> bool:
+    is_zip = _FROM_URL.fullmatch(path.name) or _FROM_REGISTRY.fullmatch(path.name)
+    return bool(is_zip or _VERSIONED.search(path.name))
+
+
 async def unlisted(client: Client, path: Path, pins: Sequence[Pin], pid: int) -> Refusal | None:
     """For an archive that this process opens. A zip does not show the digest of its tarball."""
-    if path.suffix not in (".zip", ".tgz"):
+    if not may_be_yarns(path):
         return None
     pin = await asyncio.to_thread(_as_download, path, pins, pid)
     if not (pin and pin.release):

@@ -29,6 +29,7 @@ _FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
 _SHOWN = 20
 _KILLED = -9  # as a program is that may not start
 _MOST_MOVERS = 10_000
+_ANYONE, _BYSTANDERS = "anyone", "bystanders"
 _LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
 
 
@@ -60,7 +61,8 @@ class GateJudge:
         self._agent, self._forget = AgentLine(home, env), forget
         self._home, self._folders = home, Folders()
         self._moving: dict[int, tuple[str, tuple[int, int] | None]] = {}  # each thread's last
-        self._archives: dict[tuple[int, ...], None] = {}  # those that may be opened
+        self._archives: set[tuple[object, object]] = set()  # which may be opened, and by whom
+        self._bystanders: set[tuple[int, bytes]] = set()  # programs that are no installers
         self._commands: list[Command] = []  # the outermost first
         self._above: dict[int, list[Command]] = {}
         self._first = Command(0)  # for a daemon that has outlived them all
@@ -159,17 +161,24 @@ class GateJudge:
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
         is_new = command.since <= min(status.st_mtime_ns, status.st_ctime_ns)
-        key = status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns, is_new
-        if key in allowed:
+        key = path, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns, is_new
+        if (key, _ANYONE) in allowed:
             return True
-        reader = next(iter(_lineage(pid)), pid)
+        # What `cat` may read in a cache, its installer may not be allowed to take from there.
+        program = (reader := next(iter(_lineage(pid)), pid)), _command_line(pid)
+        if (key, _BYSTANDERS if program in self._bystanders else program) in allowed:
+            return True
         question = {"archive": path, "open": f"/proc/{os.getpid()}/fd/{fd}", "by": reader}
         answer = self._ask(question, command)
         if answer.get("stops"):
             return not self._deny(Stop(answer["stops"][0]), pid)
         # A daemon may get its next job before word of a stop has reached its gate.
         if self._commands and not answer.get("unchecked"):
-            allowed[key] = None
+            if answer.get("only for") == _BYSTANDERS:
+                self._bystanders.add(program)
+                allowed.add((key, _BYSTANDERS))
+            else:
+                allowed.add((key, program if answer.get("only for") else _ANYONE))
         return True
 
     def made(self, path: str, pid: int) -> None:
@@ -203,7 +212,7 @@ class GateJudge:
         lines += [f"and {len(said) - _SHOWN} more"] * (len(said) > _SHOWN)
         lines += (f"keel: a copy of what was taken out is in {it}" for it in command.kept)
         if not self._commands:
-            self._archives = {}
+            self._archives, self._bystanders = set(), set()
             self._agent.end_stand_in()
         # A signal says more, and is a failure too.
         return min(it.code for it in stops) if stops and code >= 0 else None, lines
@@ -265,7 +274,7 @@ class GateJudge:
 
     def _forget_verdicts(self) -> None:
         self._folders.forget_answers()
-        self._archives = {}
+        self._archives, self._bystanders = set(), set()
         self._forget()
 
     def _deny(self, stop: Stop, pid: int) -> bool:
