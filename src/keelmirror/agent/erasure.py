@@ -60,7 +60,7 @@ async def _erase_stopped(
         return []
     refusals, places = await client.verdicts([*targets.values()]), [*targets]
     stopped = {places[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
-    known.update({targets[digest]: it for digest, it in stopped.items()})
+    known.update({targets[digest].with_digest(digest): it for digest, it in stopped.items()})
     await _erase(store, [*stopped])
     refused = {places[it.position] for it in refusals}
     return [target for digest, target in targets.items() if digest not in refused]

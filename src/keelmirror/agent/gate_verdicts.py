@@ -15,7 +15,6 @@ from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
 
@@ -96,9 +95,7 @@ class Verdicts:
 
     def known_among(self, pins: Sequence[Pin]) -> dict[Pin, Refusal]:
         """The stops that this machine has met, for when it can get no verdict."""
-        known = self._known.among([Holding(Path(), tuple(pins))])
-        found = {pin: known.get(pin.release.release) for pin in pins if pin.release}
-        return {pin: it for pin, it in found.items() if it}
+        return self._known.on(pins)
 
     async def _patiently(
         self, work: Awaitable[dict[Pin, Refusal]], to_install: bool
@@ -129,7 +126,9 @@ class Verdicts:
         if (record != self.record and not is_recent) or len(self._found) > _REMEMBERED:
             self.record, self._found, self._found_since = record, {}, now
         found = self._found
-        found.update(dict.fromkeys(await self._served({it for it in pins if it not in found})))
+        served = await self._served({it for it in pins if it not in found})
+        found.update(dict.fromkeys(served))
+        self._known.note(served, {})
         if new := list({it for it in pins if it not in found}):
             # A holding each, since an installed package may be judged as other versions too.
             holdings = [Holding(Path(str(at)), (pin,)) for at, pin in enumerate(new)]
@@ -138,7 +137,7 @@ class Verdicts:
             stopped = await judge.stopped(listed, every_digest=False)
             refusals = {new[int(it.holding.path.name)]: it.refusal for it in stopped}
             found.update(dict.fromkeys(new) | refusals)
-            self._note(new, refusals)
+            self._known.note(new, refusals)
         return {pin: refusal for pin in pins if (refusal := found[pin])}
 
     async def _served(self, pins: set[Pin]) -> list[Pin]:
@@ -151,9 +150,3 @@ class Verdicts:
         refusals = await self._client.verdicts([*files.values()]) if files else []
         refused = {it.position for it in refusals}
         return [pin for at, pin in enumerate(files) if at not in refused]
-
-    def _note(self, pins: list[Pin], refusals: dict[Pin, Refusal]) -> None:
-        """Bytes that are stopped say nothing of a release whose name they state."""
-        named = {it: it.release for it in pins if it.release and not it.digests}
-        stopped: dict[Target, Refusal] = {named[it]: refusals[it] for it in named if it in refusals}
-        self._known.update(stopped, cleared=self._known.among([Holding(Path(), tuple(named))]))

@@ -17,8 +17,10 @@ from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
 from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience
-from keelmirror.containers.known import KnownImages, message, remember
+from keelmirror.containers.known import KnownImages, remember
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
+from keelmirror.install.known_stops import known_stops, message
 from keelmirror.machine.oci.verdict import image_targets
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry
@@ -74,10 +76,11 @@ class StoredImages:
         for config, manifests in alike.items():
             for manifest in sorted(manifests & stops.keys()):
                 stops.setdefault(config, stops[manifest])
-        try:  # without a pause, or an older verdict could overwrite a newer one
-            self._known.save(stops, (it for it in digests if it not in stops))
-        except OSError as error:
-            logging.warning("cannot save the stops of stored images: %s", error)
+        # Without a pause, or an older verdict could overwrite a newer one.
+        keys = {it: Target(digest=bytes.fromhex(it)) for it in digests}
+        stopped = {keys[digest]: it for digest, it in stops.items()}
+        if not known_stops(self._home).update(stopped, keys.values()):
+            logging.warning("cannot save the stops that are known, until the disk takes them")
         return stops
 
     async def keep_current(self, max_age: float) -> None:

@@ -7,13 +7,13 @@ import sys
 from keelmirror.containers.bundles import image_of
 from keelmirror.containers.image import (
     SOCKET,
-    STOPPED,
+    UNREADABLE,
     Image,
     UnknownImage,
     parse_json,
     patience,
-    read_json,
 )
+from keelmirror.install.stop_files import DAMAGED, read_stop
 from keelmirror.run.launcher import at_socket
 
 TYPE_CHECKING = False
@@ -54,8 +54,11 @@ def _refusal(bundle: str, home: str, strict: bool) -> str:
     except (OSError, ValueError) as error:
         trouble = str(error)
     for digest in image.digests:
-        if os.path.exists(f"{home}/{STOPPED}/{digest}"):
-            return str(read_json(home, STOPPED, digest)["message"])
+        if (saved := read_stop(home, digest)) is not None:
+            try:
+                return str(parse_json(saved)["message"])
+            except UNREADABLE:
+                return f"refused sha256:{digest}: {DAMAGED}"
     if strict:
         name = [*image.names, image.key][0]
         return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"

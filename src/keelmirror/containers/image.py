@@ -9,8 +9,7 @@ if TYPE_CHECKING:
 
 # What reading another program's files may raise, where they are not as expected.
 UNREADABLE = (OSError, ValueError, LookupError, TypeError, AttributeError)
-# In KEEL_HOME: an `Image` under each key, and a refusal under each stopped digest.
-KNOWN, STOPPED = "images/known", "images/stopped"
+KNOWN = "images/known"  # in KEEL_HOME: an `Image` under each key
 SOCKET = "starts"  # at which the agent answers the hook
 
 

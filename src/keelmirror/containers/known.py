@@ -1,21 +1,13 @@
-"""The images that this machine has pulled or started, and their stops, in KEEL_HOME."""
+"""The images that this machine has pulled or started, in KEEL_HOME."""
 
-import json
 import os
-from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.containers.image import KNOWN, STOPPED, UNREADABLE, Image, read_json
-from keelmirror.disk import make_folders, replace_file
-from keelmirror.errors import Refusal, inert
+from keelmirror.containers.image import KNOWN, UNREADABLE, Image, read_json
+from keelmirror.disk import replace_file
 
 MAX_IMAGES = 2000
-
-
-def message(refusal: Refusal) -> str:
-    """In one line, since runtimes quote it."""
-    return inert(str(refusal).replace("\nnext: ", "; next: "))
 
 
 def remember(home: Path, image: Image) -> None:
@@ -52,16 +44,3 @@ class KnownImages:
                 found[key] = self._read.get(key) or Image(**read_json(file.path))
         self._read = found
         return list(found.values())
-
-    def save(self, stops: Mapping[str, Refusal], allowed: Iterable[str]) -> None:
-        """By digest. Only a hold can have ended."""
-        folder = self._home / STOPPED
-        for digest, refusal in stops.items():
-            data = json.dumps({"state": refusal.state, "message": message(refusal)}).encode()
-            if not (path := folder / digest).exists() or path.read_bytes() != data:
-                make_folders(folder)
-                replace_file(path, data)
-        for digest in allowed:
-            with suppress(FileNotFoundError):
-                if read_json(str(folder), digest)["state"] == "held":
-                    (folder / digest).unlink()

@@ -1,61 +1,136 @@
-"""The stopped releases that this machine has met, for when it has no fresh metadata."""
+"""The stops that this machine has met, by release and by digest, for when it has no fresh metadata.
 
-import time
+The agent, `keel install` and `keel check` write them. The gate and the container hook read them.
+"""
+
+import os
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
+from hashlib import sha256
 from pathlib import Path
 
 import msgspec
 
-from keelmirror.disk import locked, replace_file
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.disk import make_folders, replace_file, sync_folder
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Refusal
+from keelmirror.errors import Cause, Refusal, inert
+from keelmirror.install.stop_files import DAMAGED, FOLDER, read_stop
 
-_REMEMBERED = 10_000
-_LOCK_SECONDS = 1
+_FORMER = "run/caches/stopped.json"  # where earlier releases kept the stops of packages
+_SYNCED_FILES = 16  # of one batch. The folder's sync saves the others' names, which are enough
+
+
+class _Saved(msgspec.Struct):
+    state: str
+    message: str  # all that the hook reads
+    refusal: Refusal | None = None
+
+
+def message(refusal: Refusal) -> str:
+    """In one line, since runtimes quote it."""
+    return inert(str(refusal).replace("\nnext: ", "; next: "))
 
 
 class KnownStops:
-    """The agent, `keel install` and `keel check` share the file."""
+    """A target stands for its release if it has a version, and for its bytes if it has a digest."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._data, self._saved = b"", dict[Target, Refusal]()
-        self._unsaved: dict[Target, Refusal | None] = {}  # None for one that is cleared
+    def __init__(self, home: Path) -> None:
+        self._home = home
+        self._unsaved: dict[str, Refusal | None] = {}  # None for one that has ended
+        with suppress(OSError, ValueError):
+            former = (home / _FORMER).read_bytes()
+            if self.update(dict(msgspec.json.decode(former, type=list[tuple[Target, Refusal]]))):
+                (home / _FORMER).unlink()
+
+    def get(self, target: Target) -> Refusal | None:
+        return next(filter(None, map(self._read, _keys(target))), None)
+
+    def on(self, pins: Iterable[Pin]) -> dict[Pin, Refusal]:
+        """Those whose release is stopped, or all the files that they may be."""
+        found = {}
+        for pin in pins if self._has_any() else ():
+            files = [self._read(Target(digest=it)) for it in pin.digests]
+            by_name = self.get(pin.release) if pin.release else None
+            if refusal := by_name or (files[0] if files and all(files) else None):
+                found[pin] = refusal
+        return found
 
     def among(self, holdings: Iterable[Holding]) -> dict[Target, Refusal]:
-        refusals = self._refusals()
-        pins = (pin for it in holdings for pin in it.pins) if refusals else ()
-        releases = (pin.release.release for pin in pins if pin.release)
-        return {it: refusals[it] for it in releases if it in refusals}
+        """The stopped releases."""
+        pins = (pin for it in holdings for pin in it.pins) if self._has_any() else ()
+        releases = {pin.release.release for pin in pins if pin.release}
+        return {it: refusal for it in releases if (refusal := self.get(it))}
 
-    def update(self, stopped: Mapping[Target, Refusal], cleared: Iterable[Target] = ()) -> None:
-        refusals = self._refusals()
-        changes: dict[Target, Refusal | None] = {it.release: None for it in cleared if refusals}
-        changes |= {key.release: it for key, it in stopped.items() if key.version}
-        self._unsaved |= {key: it for key, it in changes.items() if refusals.get(key) != it}
+    def note(self, pins: Iterable[Pin], refusals: Mapping[Pin, Refusal]) -> bool:
+        """As `update`, of a fresh verdict. Bytes say nothing of a release whose name they state."""
+        stopped, cleared = dict[Target, Refusal](), list[Target]()
+        for pin in pins:
+            keys = [Target(digest=it) for it in pin.digests] or [*filter(None, [pin.release])]
+            if pin not in refusals:
+                cleared += keys
+            elif len(keys) == 1:  # of several files, it is not said which is stopped
+                stopped[keys[0]] = refusals[pin]
+        return self.update(stopped, cleared)
+
+    def update(self, stopped: Mapping[Target, Refusal], cleared: Iterable[Target] = ()) -> bool:
+        """Returns whether all is on disk. A full disk must not hide a refusal, so what is not stays
+        in memory, and each later call tries again. The revocation of a digest is never cleared.
+        """
+        new = {key: it._replace(position=-1) for each, it in stopped.items() for key in _keys(each)}
+        ended = (key for it in cleared for key in _keys(it)) if self._has_any() else ()
+        for key, refusal in (dict.fromkeys(ended) | new).items():
+            old = self._read(key)
+            if old != refusal and not (old and old.state == "revoked" and key.digest):
+                self._unsaved[_name(key)] = refusal
         if self._unsaved:
-            with suppress(OSError):  # a full disk must not hide the refusal
+            with suppress(OSError):
                 self._save()
+        return not self._unsaved
 
     def _save(self) -> None:
-        for folder in (self._path.parents[1], self._path.parent):
-            folder.mkdir(mode=0o700, exist_ok=True)
-        with locked(self._path.with_suffix(".lock"), deadline=time.monotonic() + _LOCK_SECONDS):
-            pairs = [*self._refusals().items()][-_REMEMBERED:]
-            replace_file(self._path, msgspec.json.encode(pairs), sync=False)
-        self._unsaved = {}
+        changes = [*self._unsaved.items()]
+        for each in (self._home, (folder := self._home / FOLDER).parent, folder):
+            make_folders(each)
+        for at, (name, refusal) in enumerate(changes):
+            if refusal:
+                data = msgspec.json.encode(_Saved(refusal.state, message(refusal), refusal))
+                replace_file(folder / name, data, sync=at < _SYNCED_FILES)
+            else:
+                (folder / name).unlink(missing_ok=True)
+        sync_folder(folder)
+        self._unsaved = dict(self._unsaved.items() - changes)
 
-    def _refusals(self) -> dict[Target, Refusal]:
-        with suppress(OSError, ValueError):
-            if (data := self._path.read_bytes()) != self._data:
-                self._saved = dict(msgspec.json.decode(data, type=list[tuple[Target, Refusal]]))
-                self._data = data
-        return {key: it for key, it in (self._saved | self._unsaved).items() if it}
+    def _has_any(self) -> bool:
+        return bool(self._unsaved) or os.path.lexists(self._home / FOLDER)
+
+    def _read(self, key: Target) -> Refusal | None:
+        if (name := _name(key)) in self._unsaved:
+            return self._unsaved[name]
+        if (data := read_stop(str(self._home), name)) is None:
+            return None
+        try:
+            saved = msgspec.json.decode(data, type=_Saved)
+        except ValueError:
+            saved = _Saved("held", DAMAGED)  # so that the next verdict replaces it
+        step = "try again once a mirror answers"
+        return saved.refusal or Refusal(str(key), Cause.REVOKED, saved.state, saved.message, step)
+
+
+def _keys(target: Target) -> list[Target]:
+    keys = [target.release] if target.version else []
+    return [*keys, Target(digest=target.digest)] if target.digest else keys
+
+
+def _name(key: Target) -> str:
+    if key.digest:
+        return key.digest.hex()
+    release = ecosystem(key.ecosystem).release_id(key.version or "")
+    return f"{sha256(msgspec.json.encode([key.ecosystem, key.project, release])).hexdigest()}.name"
 
 
 @cache
 def known_stops(home: Path) -> KnownStops:
-    return KnownStops(home / "run/caches/stopped.json")
+    return KnownStops(home)
