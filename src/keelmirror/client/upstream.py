@@ -39,6 +39,7 @@ HEDGE_SECONDS = 2.0
 RETRY_SECONDS = 0.5
 MAX_MIRRORS = 4
 OPINIONS = 2  # of a failure
+TRIES = 3  # while the catalog changes under the answers
 SEAL_BEATS = 3  # by which intake's catalog may be behind the client's
 LONGEST_SECONDS = 3600
 # A listing that has admitted files is of use as it is, so an outage must not hold it up for long.
@@ -210,10 +211,10 @@ class Upstream:
         return lacking
 
     async def _bring(
-        self, lookup: Lookup, asked: list[int], patience: float, even_held: bool
+        self, lookup: Lookup, asked: list[int], patience: float, even_held: bool, tries: int = TRIES
     ) -> None:
         lacking, misses, troubles = asked, {}, ["no answer in time"]
-        want = Want([str(lookup.targets[at]) for at in asked])
+        want = Want([str(lookup.targets[at]) for at in asked], version=self._version())
         asked_at, mirrors, opinions = self._link.trusted.head, in_order(self._link.mirrors), 0
         async with aclosing(self._answers(want, patience, troubles, mirrors)) as answers:
             async for answer in answers:
@@ -221,6 +222,13 @@ class Upstream:
                 lookup.evidence.require_head()
                 await lookup.prove()
                 if not (lacking := self._lacking(lookup, lacking, even_held)):
+                    return
+                missed = {it.position for it in answer.misses}
+                brought = (at for position, at in enumerate(asked) if position not in missed)
+                if tries > 1 and self._version() > want.version and set(lacking) & set(brought):
+                    # A later write may have dropped what intake brought.
+                    await answers.aclose()
+                    await self._bring(lookup, lacking, patience, even_held, tries - 1)
                     return
                 signed = await self.is_sealed(
                     answer.seal, subject_of(want, answer.misses), asked_at
@@ -243,6 +251,9 @@ class Upstream:
                 lookup.misses[at] = unavailable(target, "it from upstream", why, at)
             elif refusal := refusal_of(target, Verdict(State.UNLISTED), at):
                 lookup.misses[at] = refusal._replace(reason=why)
+
+    def _version(self) -> int:
+        return head.version if (head := self._link.trusted.head) else 0
 
     async def _answers(
         self, want: Want, patience: float, troubles: list[str], waiting: list[Endpoint]

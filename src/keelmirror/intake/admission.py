@@ -4,7 +4,7 @@ import asyncio
 import re
 import time
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -20,20 +20,19 @@ from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.copies import Copies
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
-from keelmirror.intake.refresh import AWAITED_SECONDS, Refresher
+from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.schedule import Tier
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Absent, Trouble
-from keelmirror.intake.work import Flights
+from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
 from keelmirror.verify.seals import FEED_SETTINGS
 from keelmirror.verify.verdict import is_revoked, may_be_namesake
 from keelmirror.wire.wants import AT_DEFAULT, HAS_PROJECTS, MARK_START, MAX_MARKS
 from keelmirror.wire.writes import AnyOp, Describe, FeedRead, Take
 
-LINGER_SECONDS = 1.0  # for this node's own catalog to catch up, and against repeated misses
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
 CACHED_FILES = 100_000
 SPOOLED_FILES = 500
@@ -63,8 +62,8 @@ class Admitter:
         self._screened, self._spare, self._refreshers = screened, spare, refreshers
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._copies = Copies(reconciler, registries, saver, screened, self._forget)
-        self.wants: Flights[int] = Flights(LINGER_SECONDS)
-        self._files: Flights[int] = Flights(LINGER_SECONDS)
+        self.wants = Rounds(GAP_SECONDS)
+        self._files = Rounds(0)
         self._fetches: Flights[_Found] = Flights(0)
         self._pages: OrderedDict[Target, tuple[float, _Found]] = OrderedDict()
         self._cached_files = 0
@@ -82,37 +81,70 @@ class Admitter:
         if self._registries.is_private(target):
             raise Absent("its name is published here, so it is never taken from upstream")
         owners = self._registries.owners(target)
-        is_anothers = project and all(it.registry.source != project.source for it in owners)
-        if owners and is_anothers and self._reconciler.has_files(target):
-            index = await self.wants.run(
-                (target.whole, "owners"), lambda: self._give_to(target.whole, owners)
+
+        def is_misplaced() -> bool:
+            leaf = self._reconciler.project(target)
+            is_anothers = leaf and all(it.registry.source != leaf.source for it in owners)
+            return bool(owners and is_anothers and self._reconciler.has_files(target))
+
+        if is_misplaced():
+            index = await self._share(
+                (target.whole, "owners"), lambda: self._give_to(target.whole, owners), is_misplaced
             )
             if not target.version:
                 return index
         if target.version:
-            return await self.wants.run(target, lambda: self._admit_or_hand_back(target))
+            return await self._share(
+                target, lambda: self._admit_or_hand_back(target), lambda: self._lacks(target)
+            )
         preferred = self._registries.named(target.ecosystem, source) if source else None
         if preferred and not preferred.may_have(target.project):
             preferred = None
         if preferred and project and project.listed and not project.source:
-            return await self.wants.run((target, source), lambda: self._move(target, [preferred]))
-        if not (project and project.listed) or target in self.wants:
-            looks: list[Awaitable[int]] = [self.wants.run(target, lambda: self._list(target))]
-        else:
-            registry = self._registries.candidates(target)[0].registry
-            looks = [self._refreshers[registry.name].revalidate(target)]
+            return await self._share(
+                (target, source),
+                lambda: self._move(target, [preferred]),
+                lambda: not ((leaf := self._reconciler.project(target)) and leaf.source),
+            )
+        looks = [self._look(target)]
         if project and project.source not in ("", source):
             looks.append(self._briefly_hand_back(target, asked_there=source == AT_DEFAULT))
         return max(await asyncio.gather(*looks))
+
+    async def _share(
+        self, key: Hashable, work: Callable[[], Awaitable[int]], is_needed: Callable[[], object]
+    ) -> int:
+        if not is_needed() and key not in self.wants:
+            return 0
+        return await self.wants.run(key, lambda: self._applied(work()), is_needed)
+
+    async def _applied(self, saving: Awaitable[int]) -> int:
+        await self._reconciler.signed_catalog.briefly(APPLY_SECONDS, index := await saving)
+        return index
+
+    def _lacks(self, target: Target) -> bool:
+        return _has_work(target, self._reconciler.known(target))
+
+    async def _look(self, project: Target) -> int:
+        def is_unlisted() -> bool:
+            return not ((leaf := self._reconciler.project(project)) and leaf.listed)
+
+        index = await self._share(project, lambda: self._list(project), is_unlisted)
+        if index or is_unlisted():
+            return index
+        registry = self._registries.candidates(project)[0].registry
+        return await self._refreshers[registry.name].revalidate(project)
 
     async def _mark(self, name: str) -> int:
         """On any reader's word, since a false mark only lets an index's 404 through."""
         if not re.fullmatch(f"(?={MARK_START})[0-9a-f]{{64}}", name):
             raise UsageError("that is no mark of an index")
-        marks = self._reconciler.signed_catalog.view().settings(FEED_SETTINGS)
-        if name in marks or sum(it.startswith(MARK_START) for it in marks) >= MAX_MARKS:
-            return 0
-        return await self.wants.run(name, lambda: self._saver.save([FeedRead(name)]))
+
+        def is_needed() -> bool:
+            marks = self._reconciler.signed_catalog.view().settings(FEED_SETTINGS)
+            return name not in marks and sum(it.startswith(MARK_START) for it in marks) < MAX_MARKS
+
+        return await self._share(name, lambda: self._saver.save([FeedRead(name)]), is_needed)
 
     async def _give_to(self, project: Target, owners: list[Followed]) -> int:
         """It came from another upstream before `upstream-names` had it. That supplies no more."""
@@ -226,8 +258,11 @@ class Admitter:
         return max([index, *indexes])
 
     async def _file(self, registry: Registry, remote: Remote, more: list[Describe]) -> int:
+        file = Target.of(remote.seen)
         return await self._files.run(
-            Target.of(remote.seen), lambda: self._take(registry, remote, [*more])
+            file,
+            lambda: self._applied(self._take(registry, remote, [*more])),
+            lambda: self._lacks(file),
         )
 
     async def _take(self, registry: Registry, remote: Remote, more: list[AnyOp]) -> int:
@@ -261,6 +296,7 @@ class Admitter:
         upstreams = self._registries.candidates(project)
         if isinstance(first := upstreams[0].registry, AddressedRegistry):
             return await self._by_address(target, upstreams)
+        await self._fetches.end_of(project)
         when, cached = self._pages.get(project, (0, None))
         if cached and time.monotonic() - when < PAGE_SECONDS and narrowed(*cached).page.files:
             return narrowed(*cached)
@@ -306,6 +342,7 @@ class Admitter:
                 self._forget(next(iter(self._pages)))
             return found
 
+        await self._fetches.end_of(project)  # that page may be older than this request
         return await self._fetches.run(project, fetch)
 
     async def _first_with(self, project: Target, upstreams: list[Followed]) -> _Found:

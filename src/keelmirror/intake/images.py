@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,18 +18,20 @@ from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.intake.admission import ADMITTED, LINGER_SECONDS
+from keelmirror.intake.admission import ADMITTED
 from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.reconcile import Reconciler
-from keelmirror.intake.refresh import AWAITED_SECONDS
+from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent, NotFound, Trouble
-from keelmirror.intake.work import Flights
+from keelmirror.intake.work import Rounds
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Release
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
 SPOOLED_BLOBS = 16
+
+_Step = Callable[[Target, bytes], Awaitable[int]]
 
 
 class _OwnName(Absent):
@@ -45,12 +48,11 @@ class ImageAdmitter:
         self._registries = {it.source: it for it in registries}
         self._names = upstream_names(reconciler.config)
         self._first_seen = reconciler.memory.folder / "first-seen"
-        self._flights: Flights[int] = Flights(LINGER_SECONDS)
-        self._looks: Flights[int] = Flights(0)
+        self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
         self._turns = asyncio.Semaphore(SPOOLED_BLOBS)
 
     def __len__(self) -> int:
-        return len(self._flights) + len(self._looks)
+        return len(self._takes) + len(self._looks)
 
     def _place(self, target: Target) -> tuple[ImageRegistry, str]:
         """Runtimes put a host before a short name, so the company's own is no host's either."""
@@ -120,15 +122,29 @@ class ImageAdmitter:
 
     async def _admit(self, project: Target, digest: bytes, filename: str) -> int:
         file = file_by_digest(project, digest, filename).with_digest(digest)
+
+        async def take() -> int:
+            step = self._step_for(file, digest)
+            return await step(file, digest) if step else 0
+
+        if not self._step_for(file, digest):
+            return 0
+        return await self._takes.run(file, take, lambda: self._step_for(file, digest))
+
+    def _step_for(self, file: Target, digest: bytes) -> _Step | None:
+        """What is left to do for a file, by the catalog as it is now. Raises Absent."""
         leaves, view = self._leaves(file), self._reconciler.signed_catalog.view()
         is_listed = any(type(it) is Entry and file.names(it) for it in leaves)
-        if filename == MANIFEST and view.tombstone(digest) and not is_listed:
+        if file.filename == MANIFEST and view.tombstone(digest) and not is_listed:
             # It may be an index, whose platforms are to be stopped with it.
-            return await self._flights.run(file, lambda: self._store_manifest(file, digest))
+            return self._store_manifest
         if (verdict := file.verdict(leaves)).files or verdict.stopped:
-            return 0
-        take = self._take_blob if filename == BLOB else self._take_manifest
-        return await self._flights.run(file, lambda: take(file, digest))
+            return None
+        if file.filename != BLOB:
+            return self._take_manifest
+        if not self._is_within_allowed(file, digest):
+            raise Absent("no allowed image that has been pulled from that repository has it")
+        return self._take_blob
 
     def _is_within_allowed(self, file: Target, digest: bytes) -> bool:
         """Whether an allowed manifest of its repository has it."""
@@ -175,9 +191,8 @@ class ImageAdmitter:
             )
 
     async def _take_blob(self, file: Target, digest: bytes) -> int:
-        if not self._is_within_allowed(file, digest):
-            raise Absent("no allowed image that has been pulled from that repository has it")
-        index = await self._store_blob(file, digest)
+        await self._reconciler.signed_catalog.beat_at(index := await self._store_blob(file, digest))
+        self._step_for(file, digest)  # the leader leaves it out if its image was stopped meanwhile
         ADMITTED.inc()
         return index
 

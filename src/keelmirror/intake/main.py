@@ -79,6 +79,7 @@ log = logging.getLogger(__name__)
 
 MAX_WANTS = 20_000
 REPORT_SECONDS = 0.5
+CATCH_UP_SECONDS = 20.0
 SHOWN_ALERTS = 10
 
 ALERTS = Gauge("keel_intake_alerts", "Alerts that nobody has dismissed")
@@ -315,6 +316,8 @@ class Intake:
 
         async def bring(position: int, text: str) -> int:
             try:
+                if self._catalog_writer.view().version < want.version:
+                    raise KeelError("intake's catalog is behind this machine's")
                 admitter = (
                     self._images if is_linked(target := parse_target(text)) else self._admitter
                 )
@@ -331,6 +334,7 @@ class Intake:
                 del unfinished[position]
 
         async def bring_all() -> list[int]:
+            await self._catalog_writer.briefly(CATCH_UP_SECONDS, version=want.version)
             return await asyncio.gather(*(bring(*pair) for pair in enumerate(texts)))
 
         response = await start_stream(request)

@@ -16,7 +16,7 @@ from keelmirror.intake.removals import Returns, missing_from, removed_in
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed
 from keelmirror.intake.web import Absent, Trouble
-from keelmirror.intake.work import Flights
+from keelmirror.intake.work import Rounds
 from keelmirror.verify.leaves import Blob, Entry, Hold, State
 from keelmirror.wire.writes import Removal
 
@@ -26,7 +26,8 @@ AT_ONCE = 16
 PAUSE_SECONDS = 0.02  # between looks that no client waits for: 50 a second at most
 CONFIRM_SECONDS = 5.0
 FEW_MISSING = 3
-FRESH_SECONDS = 1.0  # a look serves the clients that ask within so long
+GAP_SECONDS = 1.0  # between the requests upstream that clients cause for one project or file
+APPLY_SECONDS = 1.0  # for this node to apply what it has saved, which the next round starts from
 MAX_AWAITED = 200
 AWAITED_SECONDS = 3.0
 REST_SECONDS = 10.0  # no client waits for an upstream that has just kept one waiting in vain
@@ -70,8 +71,9 @@ class Refresher:
         self._suspects: dict[Target, _Suspicion] = {}
         self._unsettled: set[Target] = set()  # whose look under way calls for another
         self._failures: dict[Target, str] = {}
-        self._looks: Flights[int] = Flights(0)
-        self._awaited: Flights[int] = Flights(FRESH_SECONDS)
+        self._looks = Rounds(0)
+        self._awaited = Rounds(GAP_SECONDS)
+        self._began: dict[Target, float] = {}  # of the looks under way
         self._resting_until = 0.0
 
     async def run(self) -> None:
@@ -98,12 +100,17 @@ class Refresher:
     async def revalidate(self, project: Target) -> int:
         """Look now, for a client that waits. Returns the index of a beat that has it, or 0."""
         self._schedule.use(project, now := time.monotonic())
-        if now < self._resting_until or len(self._looks) >= MAX_AWAITED:
+        is_full = len(self._looks) >= MAX_AWAITED and project not in self._looks
+        if now < self._resting_until or is_full:
             return 0
         with suppress(TimeoutError):
             async with asyncio.timeout(AWAITED_SECONDS):
                 return await self._awaited.run(project, lambda: self._look(project))
-        self._resting_until = time.monotonic() + REST_SECONDS
+        # Time that went on waiting for its turn says nothing about upstream.
+        if (now := time.monotonic()) - self._began.get(
+            project, now
+        ) > AWAITED_SECONDS - GAP_SECONDS:
+            self._resting_until = now + REST_SECONDS
         return 0
 
     async def _look(self, project: Target) -> int:
@@ -112,6 +119,7 @@ class Refresher:
     async def _refresh(self, project: Target) -> int:
         index, failure, name = 0, "", self._registry.name
         self._schedule.looked(project, time.monotonic())
+        self._began[project] = time.monotonic()
         try:
             index = await self._compare(project)
         except KeelError as error:
@@ -119,6 +127,7 @@ class Refresher:
         except Exception as error:  # one strange project must not end the node
             log.exception("cannot refresh %s", project)
             failure = f"{project}: {error!r}"
+        del self._began[project]
         is_open = bool(failure) or project in self._unsettled
         self._unsettled.discard(project)
         self._schedule.ended(project, time.monotonic(), settled=not is_open)
@@ -129,6 +138,7 @@ class Refresher:
                 f"{name}'s listings are not refreshed, so its removals are not noticed: {failure}"
             )
         self._reconciler.memory.trouble(name, next(reversed(self._failures.values()), ""))
+        await self._reconciler.signed_catalog.briefly(APPLY_SECONDS, index)
         return index
 
     async def _compare(self, project: Target) -> int:

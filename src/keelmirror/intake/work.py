@@ -5,6 +5,7 @@ import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import asynccontextmanager, suppress
+from itertools import count
 from multiprocessing import get_context
 from typing import Any, Generic, TypeVar
 
@@ -18,7 +19,10 @@ MAX_WORKERS = 6
 
 
 class Flights(Generic[T]):
-    """Work goes on if its askers leave, and its result or error is theirs for a little longer."""
+    """Work goes on if its askers leave, and its result or error is theirs for a little longer.
+
+    So an asker may get a result that is older than its question. Where that matters, use Rounds.
+    """
 
     def __init__(self, linger: float) -> None:
         self._linger = linger
@@ -36,6 +40,15 @@ class Flights(Generic[T]):
             task = asyncio.create_task(activity.run(work))
             self._tasks[key] = task, activity
             task.add_done_callback(lambda _: self._landed(key, task))
+        return self._join(key)
+
+    async def end_of(self, key: Hashable) -> None:
+        """Wait for the work under way, if there is any, whatever comes of it."""
+        if key in self._tasks:
+            with suppress(Exception):
+                await self._join(key)
+
+    def _join(self, key: Hashable) -> Awaitable[T]:
         task, activity = self._tasks[key]
         Activity.current().wait_for(activity, result := asyncio.shield(task))
         return result
@@ -43,7 +56,64 @@ class Flights(Generic[T]):
     def _landed(self, key: Hashable, task: asyncio.Task[T]) -> None:
         if not task.cancelled():
             task.exception()  # nobody may be left to look
-        task.get_loop().call_later(self._linger, self._tasks.pop, key)
+        if self._linger:
+            task.get_loop().call_later(self._linger, self._tasks.pop, key)
+        else:
+            del self._tasks[key]
+
+
+class Rounds:
+    """Work whose result can go out of date. Callers share only a round that begins after they came.
+
+    The rounds of one key run one at a time, and begin at least `gap` seconds apart. A round goes
+    on if its callers leave.
+    """
+
+    def __init__(self, gap: float) -> None:
+        self._gap = gap
+        self._flights: Flights[int] = Flights(0)
+        self._numbers = count()
+        self._open: dict[Hashable, int] = {}  # the round that has not begun
+        self._last: dict[Hashable, int] = {}  # the newest that has not ended
+        self._gaps: dict[Hashable, asyncio.Event] = {}
+
+    def __len__(self) -> int:
+        return len(self._last)
+
+    def __contains__(self, key: Hashable) -> bool:
+        return key in self._last
+
+    def run(
+        self,
+        key: Hashable,
+        work: Callable[[], Coroutine[Any, Any, int]],
+        is_needed: Callable[[], object] = lambda: True,
+    ) -> Awaitable[int]:
+        """Gives 0 at once if the work is no longer needed when the round before it ends."""
+        earlier = self._last.get(key)
+        number = self._last[key] = self._open.setdefault(key, next(self._numbers))
+
+        async def one_round() -> int:
+            try:
+                try:
+                    await self._flights.end_of(earlier)
+                    if not is_needed():
+                        return 0
+                    await self._keep_gap(key)
+                finally:
+                    del self._open[key]
+                return await work()
+            finally:
+                if self._last.get(key) == number:
+                    del self._last[key]
+
+        return self._flights.run(number, one_round)
+
+    async def _keep_gap(self, key: Hashable) -> None:
+        if gap := self._gaps.get(key):
+            await gap.wait()
+        self._gaps[key] = asyncio.Event()
+        asyncio.get_running_loop().call_later(self._gap, lambda: self._gaps.pop(key).set())
 
 
 class Turns:

@@ -31,6 +31,7 @@ class Want(Packed, frozen=True):
 
     targets: Batch[str]
     source: str = ""  # the upstream at which an installer has asked for projects that are listed
+    version: Count = 0  # of the catalog that lacks them. Intake judges by none that is older
 
 
 class Permit(Packed, frozen=True):
