@@ -13,6 +13,7 @@ import pytest
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
 from tests.support.images import Repository, docker_registry, image, index, layer
+from tests.support.registry_gateway import issue_token
 
 LOGIN = "Basic " + base64.b64encode(b"me:secret").decode()
 
@@ -230,3 +231,59 @@ def test_the_minimum_age_counts_from_the_first_request(make_cluster, hub, theirs
     assert ours.served(*old.within) and ours.has_whole(old)
     young = theirs.push(image(), "v1")
     assert ours.get("manifests/v1").body == old.data and not ours.served(young)
+
+
+@pytest.mark.parametrize("by", ["tag", "name", "bytes"])
+@pytest.mark.parametrize("held", [False, True])
+def test_a_revocation_reaches_the_platforms_of_an_unpulled_index(agent, theirs, ours, by, held):
+    whole = theirs.push(index(index(platform := image())), "v1")
+    assert ours.served(platform) and (by != "bytes" or ours.served(whole))
+    if held:
+        agent.cluster.keel("hold", str(ours), "--reason=x")
+    target = {"tag": f"{ours}@v1", "name": f"{ours}@{whole.digest}", "bytes": whole.digest}[by]
+    agent.revoke(target, reason="a backdoor")
+    agent.cluster.keel("release", str(ours), code=None)
+    agent.catch_up()
+    assert "revoked (a backdoor" in ours.refusal(platform.path)
+
+
+def test_a_stop_says_that_it_could_not_read_an_index(agent, hub, theirs, ours):
+    whole = theirs.push(index(inner := index(image())))
+    assert ours.served(whole)
+    hub.pages[f"/v2/{theirs.name}/{inner.path}"] = {}, b"other bytes"
+    assert "are not known" in str(agent.cluster.revoke(whole.digest, code=6))
+    agent.catch_up()
+    assert not ours.served(whole, inner)
+
+
+def test_an_unpulled_image_comes_whole_once_it_is_released_in_a_held_repository(
+    agent, theirs, ours
+):
+    whole = theirs.push(index(image()))
+    assert ours.served(whole)
+    agent.cluster.keel("hold", str(ours), "--reason=x")
+    agent.cluster.keel("hold", f"{ours}@{whole.digest}", "--reason=x", "--dry-run")
+    agent.cluster.keel("release", f"{ours}@{whole.digest}")
+    agent.catch_up()
+    assert ours.served(*whole.within) and ours.has_whole(whole)
+
+
+def test_a_digest_that_is_not_known_to_be_an_image_is_not_revoked(agent, theirs, ours, repository):
+    own, unknown = repository.push(image(base := layer())), layer()
+    assert ours.served(theirs.push(image(base, layer())))
+    assert "is a layer" in agent.cluster.revoke(f"{ours}@{base.digest}", code=2)["message"]
+    assert "only held" in str(agent.cluster.revoke(f"{ours}@{unknown.digest}", code=5))
+    agent.catch_up()
+    assert repository.has_whole(own) and repository.put(unknown).status == 403
+    agent.cluster.keel("release", unknown.digest)
+    agent.catch_up()
+    repository.push(image(unknown))
+
+
+def test_a_teams_token_revokes_no_upstreams_index_through_a_layer(agent, theirs, ours, repository):
+    whole = theirs.push(index(copied := image(part := layer()), image()))
+    assert ours.served(whole) and repository.push(copied)
+    issue_token(agent.cluster, "team", "--scope", "revoke", "--prefix", "oci/acme/")
+    done = agent.cluster.revoke(part.digest, config=agent.cluster.base / "team.toml", code=None)
+    agent.catch_up()
+    assert ours.served(whole) and repository.has_whole(copied) and ours.name in done["message"]

@@ -1,10 +1,12 @@
 """Random pushes and stops against a plain model of the rules, also across a merge of histories."""
 
+import itertools
 import random
 from contextlib import suppress
 
 import pytest
 
+from keelmirror.authority import marking, stopping
 from keelmirror.authority.overlay import Tally
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Objection, step_of
@@ -15,7 +17,7 @@ from keelmirror.verify.leaves import Blob, State, own_key
 from keelmirror.wire.writes import Publish, PublishManifest, Stop
 from tests.authority.test_merge import History, both_ways
 from tests.support.images import image, index, layer
-from tests.support.plans import ADMIN, NOW, ROOT
+from tests.support.plans import ADMIN, NOW, ROOT, Offline
 
 
 def kind_of(content):
@@ -51,10 +53,11 @@ class Model:
         live = [it for it in self.pushed[name] if not self.is_revoked(it)]
         if not content.within:
             return any(content in it.within and self.is_allowed(name, it) for it in live)
-        above = [it for it in live if content in it.everything]
+        above = [it for it in self.pushed[name] if content in it.everything]
         return (
             content in live
-            and not any((by, it) in self.held for it in above for by in (name, None))
+            and not any((name, it) in self.held for it in above)
+            and not any(by is None and content in it.everything for by, it in self.held)
             and not any((None, it) in self.held for it in content.within)
             and all(self.is_allowed(name, it) for it in content.within if it.within)
         )
@@ -107,6 +110,45 @@ def test_exactly_what_the_rules_allow_is_allowed_and_kept(tmp_path, seed):
     for _ in range(50):
         act(chance, history, model, contents, ["push", "push", "hold", "release"] * 3 + ["revoke"])
         compare(history, model, contents)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_same_holds_where_every_stop_takes_many_versions(tmp_path, monkeypatch, seed):
+    for module in (marking, stopping):
+        monkeypatch.setattr(module, "ENTRY_FILES", 2 + seed)
+    chance, catalog, model = random.Random(seed), Offline(tmp_path / "catalog"), Model()
+    contents = contents_for(chance)
+    for _ in range(50):
+        act(chance, catalog, model, contents, ["push", "push", "hold", "release"] * 3 + ["revoke"])
+        compare(catalog, model, contents)
+
+
+@pytest.mark.parametrize("target", ["layer", "repository", "versions"])
+def test_a_stop_of_many_builds_is_sliced_and_takes_linear_work(tmp_path, monkeypatch, target):
+    def reads_for(count):
+        catalog, base, ops = Offline(tmp_path / str(count)), [layer() for _ in range(8)], []
+        push(catalog, "a", first := image(*base))
+        for it in (image(*base, annotations={"n": str(n)}) for n in range(count)):
+            entry = describe(Target("oci", "a"), "manifest", Blob.of(it.data)).entry
+            ops.append(PublishManifest(entry, contents=read_manifest(it.data).contents))
+        catalog.write(*ops)
+        named, version = base[0].digest if target == "layer" else "pkg:oci/a", catalog.version
+        versions = [f"pkg:oci/a@{it}" for it in (first.digest, *(op.entry.version for op in ops))]
+        with monkeypatch.context() as patch:
+            reads, at = itertools.count(), DeltaPlan.at
+            patch.setattr(DeltaPlan, "at", lambda *args: (next(reads), at(*args))[1])
+            assert catalog.write(Stop("hold", named, "why")).changed == count + 10
+            assert catalog.version > version + (count > 500)
+            if target == "repository":
+                assert catalog.write(Stop("release", named)).changed == count + 10
+            else:
+                revoked = [named] if target == "layer" else versions
+                catalog.write(*(Stop("revoke", it, "why") for it in revoked))
+                assert state_in(catalog, "a", first) is State.REVOKED
+                assert not catalog.catalog.view().blob(Blob.of(base[1].data).digest)
+            return next(reads)
+
+    assert reads_for(800) < 6 * reads_for(200)
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -1,5 +1,6 @@
 """A tag moves and a digest does not: what revoking and holding images stops, and what it spares."""
 
+import json
 from socket import gethostname
 
 import pytest
@@ -8,13 +9,14 @@ from keelmirror.authority.survey import FEWEST
 from keelmirror.errors import UsageError
 from keelmirror.wire.writes import Stop
 from tests.support import authority
+from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
-from tests.support.images import digest_of, image, index, layer
+from tests.support.images import IMAGE, Content, Repository, digest_of, image, index, layer
 from tests.support.registry_gateway import issue_token
 
 
-def decide(agent, action, target):
-    agent.cluster.keel(action, target, "--reason", "a suspicion")
+def decide(agent, action, target, code=0):
+    agent.cluster.keel(action, target, "--reason", "a suspicion", code=code)
     agent.catch_up()
 
 
@@ -144,3 +146,96 @@ def test_the_leader_takes_no_stop_of_a_tag_and_an_unknown_one_voids_no_other(age
 def test_who_names_the_machine_that_pulled_a_tag(agent, repository):
     assert repository.has_whole(repository.push(image(), "v1"))
     eventually(lambda: gethostname() in agent.cluster.keel("who", f"{repository}@v1").stdout)
+
+
+def test_who_names_the_machine_that_pulled_only_a_platform(agent, repository):
+    whole = repository.push(index(index(platform := image())), "v1")
+    assert repository.served(platform)
+    for target in (f"{repository}@v1", whole.digest):
+        eventually(lambda it=target: gethostname() in agent.cluster.keel("who", it).stdout)
+
+
+def test_a_hold_of_an_indexs_bytes_covers_a_platforms_copy(agent, new_repository):
+    built, copy = new_repository(), new_repository()
+    whole = built.push(index(index(platform := copy.push(image()))))
+    decide(agent, "hold", whole.digest)
+    assert "a suspicion" in copy.refusal(platform.path)
+    decide(agent, "release", whole.digest)
+    assert copy.has_whole(platform)
+
+
+@pytest.mark.parametrize("by", ["name", "bytes"])
+def test_revoking_one_platform_ends_no_hold_on_the_other(agent, repository, by):
+    whole = repository.push(index(image(bad := layer()), other := image()))
+    decide(agent, "hold", target := f"{repository}@" * (by == "name") + whole.digest)
+    agent.revoke(bad.digest)
+    assert "a suspicion" in repository.refusal(other.path)
+    decide(agent, "release", target, code=None)
+    assert repository.has_whole(other)
+
+
+@pytest.mark.parametrize("by", ["name", "bytes"])
+def test_a_platform_can_be_released_within_a_held_index(agent, repository, by):
+    whole = repository.push(index(sound := image(), other := image()))
+    start = f"{repository}@" * (by == "name")
+    decide(agent, "hold", start + whole.digest)
+    decide(agent, "release", start + sound.digest)
+    assert repository.served(*whole.everything) == sound.everything
+    decide(agent, "hold", start + whole.digest)
+    assert not repository.served(sound, other)
+
+
+def test_an_index_can_be_released_within_a_held_repository(agent, repository):
+    whole, other = repository.push(index(index(image()), image()), "v1"), repository.push(image())
+    decide(agent, "hold", str(repository))
+    decide(agent, "release", f"{repository}@v1")
+    assert repository.has_whole(whole) and not repository.served(other)
+    decide(agent, "hold", str(repository))
+    assert not repository.served(*whole.everything)
+
+
+def test_a_preview_lists_the_indexes_that_a_layer_takes_along(agent, repository):
+    whole = repository.push(index(index(image(bad := layer()))))
+    assert (
+        whole.digest in agent.cluster.keel("revoke", bad.digest, "--reason=x", "--dry-run").output
+    )
+
+
+def test_a_second_person_confirms_the_image_that_was_meant_and_not_its_fix(make_cluster):
+    agent = RunningAgent(cluster := make_cluster())
+    app, copy = (Repository(agent, it, cluster.admin_config.token) for it in ("app", "copy"))
+    bad = app.push(index(platform := copy.push(image())), "v1")
+    issue_token(cluster, "ben", "--scope", "revoke")
+    cluster.keel("admin", "second-person", "0", "--dir", cluster.folder)
+    advice = cluster.keel("revoke", f"{app}@v1", "--reason=bad", "-y").stdout
+    assert advice.rstrip().endswith(f"{app}@{bad.digest}") and "same command" not in advice
+    agent.catch_up()
+    assert "second person" in copy.refusal(platform.path)
+    fix, ben = app.push(image(), "v1"), cluster.base / "ben.toml"
+    assert bad.digest in cluster.revoke(f"{app}@v1", config=ben, code=2)["message"]
+    agent.revoke(f"{app}@{bad.digest}", config=ben)
+    assert app.has_whole(fix) and "revoked" in copy.refusal(platform.path)
+
+
+def test_bytes_that_everybody_shares_spread_no_stop(agent, repository, tmp_path):
+    empty = Content("application/vnd.oci.empty.v1+json", b"{}")
+    fields = {"schemaVersion": 2, "config": empty.descriptor, "layers": []}
+    artifact = repository.push(Content(IMAGE, json.dumps(fields).encode(), (empty,)))
+    for name, data in {
+        "settings": b"{}",
+        "empty": b"",
+        "LICENSE": b"terms",
+        "tool": b"code",
+    }.items():
+        (tmp_path / name).write_bytes(data)
+    for version in "12":
+        agent.publish("--as", f"pkg:generic/tool@{version}", *tmp_path.iterdir())
+    agent.revoke("pkg:generic/tool@1")
+    assert "hold nothing" in str(agent.cluster.revoke(empty.digest, code=5))
+    stopped = [
+        it.name
+        for it in tmp_path.iterdir()
+        if agent.get(f"/generic/tool/2/{it.name}").status != 200
+    ]
+    assert stopped == ["tool"] and repository.has_whole(artifact)
+    assert agent.get("/generic/tool/1/settings").status == 403

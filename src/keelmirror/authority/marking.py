@@ -4,14 +4,15 @@ An install proves only the file's own entry, so a stop counts as saved once this
 `deferral.py` has the one exception.
 """
 
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from keelmirror.authority import images
+from keelmirror.authority import image_holds, images
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.sparing import was_spared
-from keelmirror.ecosystems.linked import is_linked
+from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
     Blob,
@@ -36,17 +37,22 @@ DEFERRALS = "deferrals"  # by version: who has been saving tombstones ahead of t
 
 def add(plan: Overlay, key: bytes, entry: Entry) -> None:
     """As `mark`, for a file whose attachments may be new."""
-    mark(plan, key, _without_stopped(plan, entry))
+    entry = _without_stopped(plan, entry)
+    if images.is_part(entry) and not entry.dropped:  # its manifest may be still to come
+        ruling = images.part_ruling(plan, key, entry) or images.of_bytes(plan, entry.digest)
+        plan.amend(key, _in_state(entry, ruling))
+    else:
+        mark(plan, key, entry)
 
 
 def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     """Store a file in the state that its stops give it, and pass those on to its bytes."""
-    if is_linked(entry) and not entry.dropped:
-        _mark_linked(plan, key, entry)
-        return
     leaves = [entry, *plan.judging(file := Target.of(entry), key)]
     if entry.state is State.SEEN and _is_internal(plan.project(entry, key)[1]):
         plan.amend(key, dropped(entry))  # its name has been taken over
+        return
+    if is_linked(entry) and not entry.dropped:
+        _mark_linked(plan, key, entry)
         return
     old = plan.stop_of(entry.digest) if entry.digest else None
     by_name = file.ruling(leaves)
@@ -70,34 +76,82 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
 
 
 def _mark_linked(plan: Overlay, key: bytes, entry: Entry) -> None:
-    """And all that follows by the rules of `images`, in the same version."""
-    waiting = {Target.of(entry): (key, entry)}
+    """And what follows by the rules of `images`: all that fits in this version, and the rest later.
+
+    Each target that waits is a file, a digest for all that name it, or a version for its users.
+    """
+    if images.is_part(entry):
+        _mark_part(plan, key, entry)
+        return
+    full = plan.files + ENTRY_FILES
+    waiting = OrderedDict.fromkeys(_mark_manifest(plan, key, entry, full))
     while waiting:
-        key, entry = waiting.pop(next(iter(waiting)))
-        ruling, is_part = images.ruling(plan, key, entry), images.is_part(entry)
-        copies = []
-        if not is_part:
-            leaves = [entry, *plan.owners(key)]
-            stop = _stop_of_bytes(entry, ruling, leaves, plan.stop_of(entry.digest))
-            if stop and plan.amend(tombstone_key(entry.digest), stop):
-                copies, ruling = plan.others_naming(key, entry), images.ruling(plan, key, entry)
-        changed = plan.amend(key, entry := _in_state(entry, ruling))
-        for at, other in images.affected(plan, key, entry, changed=changed):
-            if images.is_part(other) and not images.is_used(plan, at, other):
-                waiting.pop(Target.of(other), None)
-                drop_part(plan, at, other)
+        target = waiting.popitem(last=False)[0]
+        swept = (
+            target if target.filename else Target(digest=target.digest or digest_in(target.version))
+        )
+        for at, other in _following(plan, target):
+            if plan.files >= full:
+                put_off(plan, swept, b"" if target.project else at)
+                break
+            plan.files += 1
+            if is_linked(other) and not images.is_part(other):
+                waiting |= dict.fromkeys(_mark_manifest(plan, at, other, full))
             else:
-                copies.append((at, other))
-        plan.files += len(copies)
-        waiting |= {Target.of(row[1]): row for row in copies if is_linked(row[1])}
-        if others := [row for row in copies if not is_linked(row[1])]:
-            sweep(plan, Target(digest=entry.digest), others)
+                _mark_for(plan, swept, at, other)
+
+
+def _following(plan: Overlay, target: Target) -> Iterator[tuple[bytes, Entry]]:
+    if target.digest:
+        yield from plan.naming_from(target.digest, b"")
+        return
+    key = (file := replace(target, filename=MANIFEST)).prefix
+    for entry in (it for it in plan.at(key) if type(it) is Entry and file.names(it)):
+        yield from [(key, entry)] if target.filename else images.users(plan, key, entry)
+
+
+def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[Target]:
+    """With its blobs. Returns what to mark next."""
+    file, bytes_, following = Target.of(entry), Target(digest=entry.digest), []
+    links, ruling = images.links_of(plan, key, entry), images.ruling(plan, key, entry)
+    plan.files += 2 + len(links.contents) // 4
+    stop = _stop_of_bytes(entry, ruling, [entry, *plan.owners(key)], plan.stop_of(entry.digest))
+    if stop and plan.amend(tombstone_key(entry.digest), stop):
+        following += [bytes_] * (plan.count_naming(entry.digest) > bool(plan.find(key, entry)))
+        ruling = ruling if type(stop) is Tombstone else images.ruling(plan, key, entry)
+    if plan.amend(key, entry := _in_state(entry, ruling)):
+        following.append(file.release)
+        for at, part in images.beside(plan, entry, links.parts, BLOB):
+            if entry.state is State.ALLOWED:  # so nothing in it is stopped
+                plan.amend(at, _in_state(part, ruling))
+            elif plan.files < full:
+                _mark_part(plan, at, part, stopped=key)
+            else:
+                put_off(plan, Target.of(part))
+    elif plan.setting(SWEEPS, str(bytes_)):
+        plan.unfinished.append(bytes_)  # as an earlier attempt at this stop may have left it
+    if image_holds.was_decided_on(plan, (key, entry)):
+        image_holds.pass_exemption(plan, (key, entry), links)
+        if type(stop) is HeldBytes:
+            passed = image_holds.pass_to_bytes(plan, entry.digest, links, image_holds.peoples(stop))
+            following += [Target(digest=it) for it in passed]
+        following += [Target.of(it) for _, it in images.variants_beside(plan, key, entry)]
+    return following
+
+
+def _mark_part(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") -> None:
+    if ruling := images.part_ruling(plan, key, part, stopped):
+        plan.amend(key, _in_state(part, ruling))
+    elif any(plan.containing(part.digest, key)):
+        drop_part(plan, key, part)
+    else:  # a push in several parts has yet to bring its manifest
+        plan.amend(key, _in_state(part, images.of_bytes(plan, part.digest)))
 
 
 def drop_part(plan: Overlay, key: bytes, part: Entry) -> None:
     """One that no manifest needs any more. If its own bytes are revoked, its entry says so."""
     plan.files += 1
-    if (ruling := images.ruling(plan, key, part)).state is State.REVOKED:
+    if State.REVOKED in (part.state, (ruling := images.of_bytes(plan, part.digest)).state):
         plan.amend(key, _in_state(part, ruling))
     else:
         plan.put(key, dropped(part))
@@ -218,25 +272,34 @@ def sweep(
 ) -> None:
     """Mark all of a target's files: as many as fit in this version, and the rest in later ones."""
     if files is None:
-        files = plan.files_of(target) if target.project else plan.naming(target.digest or b"")
+        files = plan.naming_from(target.digest, b"") if target.digest else plan.files_of(target)
     last, full = b"", plan.files + ENTRY_FILES - 1
     for key, entry in files:
         if plan.files >= full and last and key != last:
-            # In the catalog, so that the next leader finishes what this one could not.
-            earlier = plan.setting(SWEEPS, str(target))
-            plan.put_setting(SWEEPS, str(target), min(key, earlier or key))
-            plan.unfinished.append(target)
+            put_off(plan, target, key)
             return
         plan.files += bool(last)
         entry, last = plan.find(key, entry) or entry, key  # a twin may have changed it since
-        if target.project:
-            mark(plan, key, entry)
-        elif is_linked(entry):
-            add(plan, key, entry)
-        elif entry.digest == target.digest:
-            plan.amend(key, _restated(plan, key, entry))
-        else:  # the file itself is not stopped, so no count or line of the log has it
-            plan.put(key, _without_stopped(plan, entry))
+        _mark_for(plan, target, key, entry)
+
+
+def _mark_for(plan: Overlay, target: Target, key: bytes, entry: Entry) -> None:
+    if target.project:
+        mark(plan, key, entry)
+    elif is_linked(entry):
+        mark(plan, key, _without_stopped(plan, entry))
+    elif entry.digest == target.digest:
+        plan.amend(key, _restated(plan, key, entry))
+    else:  # the file itself is not stopped, so no count or line of the log has it
+        plan.put(key, _without_stopped(plan, entry))
+
+
+def put_off(plan: Overlay, target: Target, start: bytes = b"") -> None:
+    """Leave a sweep from a key on to later versions. It is in the catalog, for the next leader."""
+    start = start or (target.prefix if target.project else b"\0")
+    earlier = plan.setting(SWEEPS, str(target))
+    plan.put_setting(SWEEPS, str(target), min(start, earlier or start))
+    plan.unfinished.append(target)
 
 
 def free_bytes(plan: Overlay, entry: Entry) -> None:
@@ -274,7 +337,7 @@ def resume(plan: Overlay, target: Target) -> None:
         if target.project:
             sweep(plan, target, plan.files_from(target, start))
         else:
-            sweep(plan, target, [it for it in plan.naming(target.digest or b"") if it[0] >= start])
+            sweep(plan, target, plan.naming_from(target.digest or b"", start))
 
 
 def unfinished(plan: Overlay) -> Iterator[Target]:

@@ -1,11 +1,12 @@
 """A version of the catalog, read together with changes that are not saved yet."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from heapq import merge
-from itertools import groupby
+from itertools import chain, groupby
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
@@ -17,6 +18,7 @@ from keelmirror.ecosystems.linked import MANIFEST
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.private_names import secrets_of
 from keelmirror.verify.leaves import (
+    KEY_BYTES,
     PROJECT_BYTES,
     RELEASE_BYTES,
     AuditEvent,
@@ -31,6 +33,7 @@ from keelmirror.verify.leaves import (
     Tombstone,
     Value,
     encode_value,
+    file_key,
     leaves_in,
     own_key,
     setting_key,
@@ -85,7 +88,7 @@ class Overlay:
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._saved: dict[bytes, list[Leaf]] = {}
-        self._indexed: dict[bytes, list[bytes]] = {}
+        self._indexed: dict[bytes, tuple[list[bytes], int]] = {}  # and how many of them are new
         self._proved: tuple[bytes, list[tuple[bytes, Leaf]]] = b"", []  # the last prefix
 
     @cached_property
@@ -134,7 +137,7 @@ class Overlay:
         if type(leaf) is Entry and not (type(old) is Entry and _BLOBS(old) == _BLOBS(leaf)):
             for digest in digests_of(leaf):
                 self._by_digest[digest].add(key)
-        elif type(leaf) is Release and leaf.links:
+        elif type(leaf) is Release and leaf.links and leaf.links != getattr(old, "links", None):
             for digest in leaf.links.contents:
                 self._by_digest[digest].add(key)
         return old
@@ -233,23 +236,44 @@ class Overlay:
         """Those at the keys of a project where the plan has added one."""
         return [it for key in self._by_project.get(project.prefix, ()) for it in self.at(key)]
 
-    def naming(self, digest: bytes) -> Files:
-        """The entries with these bytes as their file, an attachment or a part, in key order."""
-        rows: Files = []
-        for key in sorted(self._keys_naming(digest)):
-            for leaf in self.at(key):
-                if type(leaf) is Release:
-                    rows += self._manifest_with(digest, leaf)
-                elif type(leaf) is Entry and (leaf.digest == digest or digest in digests_of(leaf)):
-                    rows.append((key, leaf))
-        return rows
+    def naming(self, digest: bytes, manifests: int = -1) -> Files:
+        """The entries with these bytes as their file, an attachment or a part, in key order.
 
-    def containing(self, digest: bytes, within: bytes) -> Iterator[tuple[bytes, Entry]]:
-        """The manifests that have these bytes in them, in the project of a key."""
-        project = within[:PROJECT_BYTES]
-        for key in sorted(it for it in self._keys_naming(digest) if it.startswith(project)):
+        Of those that have them as a part, only so many `manifests`, if that is given.
+        """
+        return list(self.naming_from(digest, b"", manifests))
+
+    def naming_from(
+        self, digest: bytes, start: bytes, manifests: int = -1
+    ) -> Iterator[tuple[bytes, Entry]]:
+        """As `naming`, from a key on. Each is read in its turn."""
+        keys = self._keys_naming(digest)
+        for key in keys[bisect_left(keys, start[:RELEASE_BYTES]) :]:
             for leaf in self.at(key):
-                yield from self._manifest_with(digest, leaf)
+                if type(leaf) is Release and manifests:
+                    manifests -= 1
+                    yield from (it for it in self._manifest_with(digest, leaf) if it[0] >= start)
+                elif type(leaf) is Entry and (leaf.digest == digest or digest in digests_of(leaf)):
+                    yield from [(key, leaf)] * (key >= start)
+
+    def entries_of(self, digest: bytes) -> Files:
+        return [row for row in self.naming(digest, manifests=0) if row[1].digest == digest]
+
+    def count_naming(self, digest: bytes) -> int:
+        """At most, and without reading them."""
+        return len(self._keys_naming(digest))
+
+    def containing(self, digest: bytes, near: bytes) -> Iterator[tuple[bytes, Entry]]:
+        """The manifests that may have these bytes in them, in the project of a key. Those after
+        that key come first, since a sweep has yet to reach them.
+        """
+        keys, project = self._keys_naming(digest), near[:PROJECT_BYTES]
+        first, start, end = (bisect_left(keys, it) for it in (project, near, project + _LAST))
+        for count, at in enumerate(chain(range(start, end), range(first, start)), 1):
+            self.files += count % 8 == 0
+            if keys[at] == own_key(version := keys[at][:RELEASE_BYTES]):
+                key = version + _MANIFEST_KEY
+                yield from ((key, it) for it in self.at(key) if type(it) is Entry)
 
     def _manifest_with(self, digest: bytes, leaf: Leaf) -> Files:
         if not (type(leaf) is Release and leaf.links and digest in leaf.links.contents):
@@ -259,19 +283,22 @@ class Overlay:
 
     def others_naming(self, key: bytes, entry: Entry) -> Files:
         """As `naming`, of one file's bytes, and without that file."""
-        if self._keys_naming(entry.digest) == {key} and len(self.at(key)) == 1:
+        if self._keys_naming(entry.digest) == [key] and len(self.at(key)) == 1:
             return []
         return [row for row in self.naming(entry.digest) if not same_name(row[1], entry)]
 
-    def _keys_naming(self, digest: bytes) -> set[bytes]:
-        if (saved := self._indexed.get(digest)) is None:
-            saved = self._indexed[digest] = self.view.keys_naming(digest)
-        return {*saved, *self._by_digest.get(digest, ())}
+    def _keys_naming(self, digest: bytes) -> list[bytes]:
+        """In order."""
+        new, (keys, counted) = self._by_digest.get(digest, ()), self._indexed.get(digest, ([], -1))
+        if counted != len(new):
+            keys = sorted({*(self.view.keys_naming(digest) if counted < 0 else keys), *new})
+            self._indexed[digest] = keys, len(new)
+        return keys
 
     def files_of(self, target: Target) -> Files:
         if target.project:
             return [(key, it) for key, it in self.within(target) if type(it) is Entry]
-        return [row for row in self.naming(target.digest or b"") if target.names(row[1])]
+        return self.entries_of(target.digest or b"")
 
     def some_files(self, target: Target) -> Iterator[tuple[bytes, Entry]]:
         """Saved ones, unchecked: damage may hide any."""
@@ -332,5 +359,7 @@ def same_name(one: Leaf, other: Leaf) -> bool:
 
 
 _BLOBS = attrgetter("digest", "manifest", "metadata", "manifest_stopped")
+_MANIFEST_KEY = file_key("", "", "", MANIFEST)[RELEASE_BYTES:]  # how each of theirs ends
+_LAST = b"\xff" * KEY_BYTES
 _NAMED = Entry, Release, Project
 _OF_BYTES = Tombstone, HeldBytes

@@ -41,8 +41,12 @@ class DeltaPlan(Overlay):
         """From the same version, without this one's changes."""
         return DeltaPlan(self.view, self._root, self.now)
 
-    def take(self, step: Step) -> list[Step]:
-        """Returns the steps that finish this one, in later versions."""
+    def take(self, step: Step, *, trial: bool = False) -> list[Step]:
+        """Returns the steps that finish this one, in later versions.
+
+        Those raise an Objection only in a `trial`, since half a stop helps nobody.
+        """
+        amended = len(self.amended)
         self.files += 1
         self.unfinished, self.oversized, more = [], False, False
         if isinstance(step, Add) and not step.upstream:
@@ -80,7 +84,10 @@ class DeltaPlan(Overlay):
         if self.changes and not len(self.view):
             migration.set_format(self)
         cause = step.cause if isinstance(step, Sweep) else step
-        return [*(Sweep(target, cause) for target in self.unfinished), *[step] * more]
+        if isinstance(cause, StopStep):
+            limited = cause.limited if trial or cause is step else None
+            stopping.count_images(self, cause.op, limited, self.amended[amended:])
+        return [*(Sweep(it, cause) for it in dict.fromkeys(self.unfinished)), *[step] * more]
 
     def left_over(self) -> list[Step]:
         """What earlier leaders or releases have left to do."""

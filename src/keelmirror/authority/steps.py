@@ -289,7 +289,10 @@ def _linked(step: Add, op: writes.Publish | writes.Take) -> Add:
     has = op.contents if isinstance(op, writes.PublishManifest | writes.TakeManifest) else None
     if (has is not None) != (by_digest and entry.filename == MANIFEST):
         raise KeelError("an image's manifest must say what it has, and no other file may")
-    if by_digest and (entry.version != version_of(entry.digest) or entry.state is State.SEEN):
+    if by_digest and (
+        entry.version != version_of(entry.digest)
+        or (entry.state is State.SEEN and not (has and step.upstream))
+    ):
         raise KeelError(f"the version {entry.version} is not the digest of its file")
     if has is None:
         return step._replace(tag="") if by_digest else step

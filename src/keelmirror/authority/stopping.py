@@ -5,20 +5,22 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from keelmirror.authority import images, sparing
+from keelmirror.authority import image_holds, images, sparing
 from keelmirror.authority.marking import (
     active,
     free_former,
     holds_for_bytes,
     is_disputed,
     mark,
+    put_off,
     set_aside,
     sweep,
 )
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Objection, StopStep, out_of_reach, require_name
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.linked import digest_in, is_linked, is_tag, tagged
+from keelmirror.ecosystems.generic import GENERIC
+from keelmirror.ecosystems.linked import digest_in, is_linked, is_tag, tagged, variants_below
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
@@ -40,7 +42,7 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.verify.verdict import Verdict, is_stopped
 from keelmirror.wire import writes
-from keelmirror.wire.writes import MAX_REASON
+from keelmirror.wire.writes import ENTRY_FILES, MAX_LISTED, MAX_REASON
 
 Holder = TypeVar("Holder", bound=Entry | Release | Project | HeldBytes)
 Holders = list[tuple[bytes, Entry | Release | Project | HeldBytes]]
@@ -55,8 +57,9 @@ def presence(plan: Overlay, step: StopStep, files: Files) -> Presence:
         return "listed"
     if not target.project:
         digest = target.digest or b""
-        known = op.action == "revoke" or op.proposer or plan.stop_of(digest)
-        if known or any(digest in images.contents_of(plan, *it) for it in plan.naming(digest)):
+        known = op.action == "revoke" or op.proposer or op.even_unknown or plan.stop_of(digest)
+        rows = plan.naming_from(digest, b"")
+        if known or any(digest in images.contents_of(plan, *it) for it in rows):
             return "listed"
         return "unlisted"
     if is_tag(target) or target.filename or (op.action == "revoke" and target.version is None):
@@ -69,6 +72,13 @@ def presence(plan: Overlay, step: StopStep, files: Files) -> Presence:
     )
     if advised or (op.action == "release" and any(map(target.includes, owners))):
         return "named"
+    own = is_linked(target) and project and project.upstream and digest_in(target.version)
+    if (
+        own
+        and op.action != "release"
+        and images.is_manifest(plan, own, plan.naming(own, MAX_LISTED))
+    ):
+        return "named"  # an index has it, or another repository
     series = target.version and ecosystem(target.ecosystem).is_series(target.version)
     if series and project and project.upstream and op.action != "release":
         return "named"  # its files are those of its builds
@@ -89,31 +99,88 @@ def refuse_unclear_image(plan: Overlay, target: Target) -> None:
     """
     if is_tag(target) and (image := tagged(target, plan.owners(target.prefix))):
         raise Objection("usage", f"{target} is a tag, which can move: name {image}")
-    files = plan.files_of(target) if target.version and is_linked(target) else []
-    if files and all(images.is_part(it) for _, it in files):
+    if not (is_linked(target) and (digest := digest_in(target.version))):
+        return
+    files = plan.files_of(target)
+    if all(images.is_part(it) for _, it in files) and (files or images.is_only_part(plan, digest)):
         advice = f"to stop every image that has it, name it as {target.version}"
         raise Objection("usage", f"{target} is a layer or a config, and no image: {advice}")
+
+
+def as_hold(step: StopStep) -> StopStep:
+    """For the revocation of an image that nobody could read: its digest may be a layer's."""
+    target = step.target if step.limited else Target(digest=digest_in(step.target.version))
+    op = replace(step.op, action="hold", target=str(target), even_unknown=True)
+    return StopStep(op, target, target.prefix, step.limited)
 
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
     op, target, _, limited = step
-    within = plan.naming(target.digest) if target.digest else plan.files_of(target)
-    is_new = is_linked(target) and presence(plan, step, within) in ("new", "named")
+    within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
+    is_named = is_linked(target) and presence(plan, step, within) == "named"
+    full = plan.files + ENTRY_FILES
     _stop(plan, step, within)
-    is_image = (is_new and not limited) or any(is_linked(it) for _, it in within)
-    if op.action == "revoke" and is_image and (own := target.digest or digest_in(target.version)):
-        for digest in [own] * is_new + images.variants_below(plan, own):
-            bytes_ = Target(digest=digest)
-            _stop(plan, StopStep(op, bytes_, bytes_.prefix, limited), plan.naming(digest))
+    if not (own := target.digest or (is_linked(target) and digest_in(target.version))):
+        return
+    if op.action != "revoke":
+        _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
+    elif (is_named and not limited) or images.is_manifest(plan, own, within):
+        for digest in [own] * is_named + variants_below(plan, target).digests:
+            _revoke_variant(plan, step, digest, has_room=plan.files < full)
 
 
-def _stop(plan: Overlay, step: StopStep, within: Files) -> None:
+def _revoke_variant(plan: Overlay, step: StopStep, digest: bytes, *, has_room: bool) -> None:
+    if type(plan.stop_of(digest)) is Tombstone and plan.count_naming(digest) > MAX_LISTED // 10:
+        return  # or each of the many indexes that share it would have all of them marked again
+    step = step._replace(target=(bytes_ := Target(digest=digest)), prefix=bytes_.prefix)
+    _stop(plan, step, plan.naming(digest, MAX_LISTED if has_room else 1), has_room=has_room)
+
+
+def _hold_or_release_image(plan: Overlay, step: StopStep, files: Files) -> None:
+    """What marking cannot derive from the leaves of an image."""
+    op, target, *_ = step
+    manifests = [it for it in files if is_linked(it[1]) and not images.is_part(it[1])]
+    if not manifests or op.overrule:
+        return
+    key, entry = manifests[0]
+    if target.project and op.action == "hold":
+        variants = images.variants_beside(plan, key, entry)
+        image_holds.end_exemptions(plan, entry, (it.digest for _, it in variants), op.seen)
+    if type(plan.stop_of(entry.digest)) is not Tombstone:
+        return
+    # A tombstone has no holds, so those on the bytes of its other platforms stand for them.
+    proposals = [it for it in plan.release(entry, key)[1].holds if it.proposer]
+    if target.digest or any(it.since == plan.version for it in proposals):
+        holds = active(proposals)
+        if target.digest and op.action == "hold":
+            holds.append(Hold(HoldSource.PERSON, "", op.reason, since=plan.version))
+        links = images.links_of(plan, key, entry)
+        for digest in image_holds.pass_to_bytes(plan, entry.digest, links, holds):
+            sweep(plan, Target(digest=digest))
+            plan.tally.released.update([target] * (op.action == "release"))
+
+
+def count_images(
+    plan: Overlay, op: writes.Stop, limited: Grant | None, amended: list[tuple[bytes, Leaf]]
+) -> None:
+    """Those that a stop has changed, by whatever way. A limited token must have all their names."""
+    for key, leaf in amended:
+        if type(leaf) is Entry and is_linked(leaf) and not images.is_part(leaf):
+            if limited:
+                require_name(limited, leaf, f", whose image {leaf.version} this would reach")
+            if op.action != "release" and is_stopped(leaf):
+                plan.tally.hit([(key, leaf)])
+
+
+def _stop(plan: Overlay, step: StopStep, within: Files, *, has_room: bool = True) -> None:
     op, target, prefix, limited = step
     files = [row for row in within if row[1].digest == target.digest] if target.digest else within
     users = [it for it in within if target.digest in images.contents_of(plan, *it)]
     if presence(plan, step, files) == "unlisted":
         return
+    if target.ecosystem == GENERIC.name:
+        within = files = [(key, _with_role(plan, key, entry)) for key, entry in files]
     if limited:
         _check_reach(plan, step, limited, within)
     if target.project and not files and not (found := plan.project(target, prefix))[1]:
@@ -137,7 +204,10 @@ def _stop(plan: Overlay, step: StopStep, within: Files) -> None:
         (_revoke if op.action == "revoke" else _hold)(plan, step, files)
     if op.proposer and target.project:
         _count_held_copies(plan, [(key, plan.find(key, entry) or entry) for key, entry in files])
-    sweep(plan, target, within)
+    if has_room:
+        sweep(plan, target, None if users else within)  # `within` may lack some of the users
+    else:
+        put_off(plan, target)
     if op.overrule and builds:
         sweep(plan, target.whole, builds)
 
@@ -173,6 +243,13 @@ def files_of_builds(plan: Overlay, project: Target, versions: Iterable[Target]) 
     series = {it for it in versions if it.is_series}
     rows = plan.files_of(project) if series else ()
     return [row for row in rows if Target.of(row[1]).series in series]
+
+
+def _with_role(plan: Overlay, key: bytes, entry: Entry) -> Entry:
+    """Earlier releases took every plain file for code."""
+    if entry.role is FileRole.CODE and entry.state is not State.REVOKED:
+        plan.put(key, entry := replace(entry, role=GENERIC.role(entry)))
+    return entry
 
 
 def _as_revocable(plan: Overlay, op: writes.Stop, key: bytes, entry: Entry) -> Entry:
@@ -295,7 +372,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         for hold in leaf.holds
     )
     if target.digest and files and not held_itself:
-        done = False
+        done = not op.overrule and image_holds.release_bytes(plan, target.digest, op.seen)
         for key, entry in files:
             done |= _release(plan, StopStep(op, Target.of(entry), key), [(key, entry)])
             mark(plan, key, plan.find(key, entry) or entry)
@@ -334,6 +411,10 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
                     leaf, Hold(*hold.owner, status=HoldStatus.EXEMPT, since=plan.version)
                 )
                 plan.amend(key, leaf)
+    is_variant = target.version and is_linked(target) and not (held_itself or op.overrule)
+    for file in (it for it in files if is_variant and not images.is_part(it[1])):
+        if image_holds.release_name(plan, file, images.indexes_above(plan, *file), op.seen):
+            return True
     return plan.tally.leaves > before or any(
         is_meant(hold) and hold.status is not HoldStatus.ACTIVE and _is_later(hold, op)
         for _, leaf in inside

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
+from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, UsageError
@@ -59,7 +60,7 @@ def plain_targets(view: View, first: int, texts: Sequence[str]) -> Iterator[Plai
             target = parse_target(text)
         except UsageError:
             continue
-        if is_linked(target):
+        if is_linked(target) or target.digest in UBIQUITOUS:
             continue
         if target.digest:
             found = _digest(view, position, target.digest)

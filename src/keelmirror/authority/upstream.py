@@ -34,6 +34,7 @@ from keelmirror.authority.steps import (
 )
 from keelmirror.authority.stopping import files_of_builds, holders, is_published_here
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.linked import variants_below
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     EVERYTHING,
@@ -156,7 +157,7 @@ def _hold_late_variants(plan: Overlay, index: Entry, variants: tuple[bytes, ...]
     held, and not revoked. That is done once, so that a person's release stands.
     """
     revoked = plan.stop_of(index.digest)
-    if type(revoked) is Tombstone and not images.variants_below(plan, index.digest):
+    if type(revoked) is Tombstone and not variants_below(plan, Target.of(index)).digests:
         reason = f"part of the revoked {index.version}: {revoked.reason}"[: writes.MAX_REASON]
         for digest in variants:
             if isinstance(stop := plan.stop_of(digest) or HeldBytes(digest), HeldBytes):

@@ -10,7 +10,7 @@ from typing import TypeGuard, TypeVar
 from aiohttp import web
 from msgspec.structs import astuple, replace
 
-from keelmirror.authority import late_publishes, migration, reservations, stopping, survey
+from keelmirror.authority import images, late_publishes, migration, reservations, stopping, survey
 from keelmirror.authority.deferral import Deferral, count
 from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
@@ -23,6 +23,8 @@ from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.steps import Add, DescribeStep, Objection, Step, StopStep, step_of
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
+from keelmirror.ecosystems.generic import UBIQUITOUS
+from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.server import (
     GRANT,
@@ -333,7 +335,7 @@ class Writing:
     async def _try(self, plan: DeltaPlan, steps: list[Step]) -> None:
         waiting = steps[::-1]
         while waiting:
-            waiting += plan.take(waiting.pop())
+            waiting += plan.take(waiting.pop(), trial=True)
             if self._pace.due():
                 await self._pace.rest()
 
@@ -355,6 +357,13 @@ class Writing:
     def _survey(self, plan: DeltaPlan, position: int, step: StopStep, write: Write) -> list[Step]:
         """Note what the catalog has of a stop's target. Returns the steps that stop it."""
         op, target, prefix, _ = step
+        if op.action == "revoke" and target.digest in UBIQUITOUS:
+            if not write.partial:
+                raise Objection("usage", f"{target} holds nothing, and is never revoked")
+            self._report.unlisted.append(position)
+            return []
+        if op.action != "release" and (image := images.partly_unread(plan, target)):
+            self._report.unread.append((position, str(image)))
         if target.digest and op.action == "revoke" and len(write.ops) <= writes.ENTRY_FILES:
             return [step]  # listed or not, and too few to sort
         # One file shows that it is listed, and only absence has to be checked against the root.
@@ -367,6 +376,9 @@ class Writing:
             if not write.partial:
                 raise Objection("unlisted", str(target))
             self._report.unlisted.append(position)
+        if presence == "new" and op.action == "revoke" and is_linked(target):
+            self._report.only_held.append(position)
+            return [stopping.as_hold(step)]
         if presence in ("new", "named"):
             self._report.by_name.append(position)
         if presence == "unlisted":

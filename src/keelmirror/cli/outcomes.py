@@ -6,6 +6,8 @@ from keelmirror.cli.report import count
 from keelmirror.cli.targets import SHOWN, file_fields, file_lines
 from keelmirror.cli.who import bundler_lines
 from keelmirror.client.writer.stopping import SavedStops, undigested
+from keelmirror.ecosystems.generic import UBIQUITOUS
+from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.incident.results import DONE, RESULTS, results
@@ -61,12 +63,15 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
         found += [f"  {it}" for it in outcome.spared]
     if outcome.awaiting:
         targets = count(len(outcome.awaiting), "target")
+        awaiting = [parse_target(ops[at].target) for at in outcome.awaiting]
+        has_images = any(map(is_linked, awaiting))  # whose tags may have moved by then
+        command = "revoke the targets below" if has_images else "run the same command"
         found.append(
             f"That is more than one token may revoke in a day, so {targets}"
             f" {'would wait' if preview else 'will wait'} under a hold."
-            " Someone else must run the same command, or `keel release` of the same target ends"
-            " the hold."
+            f" Someone else must {command}, or `keel release` of the same target ends the hold."
         )
+        found += [f"  {it}" for it in awaiting if has_images]
     if saved.held:
         found.append(
             f"Upstream may have other releases, so {count(len(saved.held), 'project')}"
@@ -109,7 +114,16 @@ def shortfalls(ops: Sequence[Stop], saved: SavedStops, *, preview: bool) -> Iter
         if at in by_name:
             done = f"{'would be' if preview else 'is'} {DONE[op.action]}"
             step = f"check the name and the version; it {done} by name, should upstream have had it"
-        if at in unasked:
+        if at in outcome.only_held:
+            digest, verb = parse_target(op.target).version, "would be" if preview else "is"
+            step = (
+                f"no image of that digest could be read, so it {verb} only held, as `keel review`"
+                f" shows; `keel revoke {digest}` revokes those bytes, even if they are a layer"
+            )
+        if op.action == "revoke" and parse_target(op.target).digest in UBIQUITOUS:
+            reason = "not revoked: these bytes hold nothing, and unrelated releases have them"
+            yield Refusal(op.target, Cause.UNLISTED, "unlisted", reason, "name the release instead")
+        elif at in unasked:
             reason = f"its upstream's files are not known: {unasked[at]}"
             step = _AGAIN.format("`keel revoke` on it" if op.advised else "it again")
             yield Refusal(op.target, Cause.UNAVAILABLE, "unavailable", reason, step)

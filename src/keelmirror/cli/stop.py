@@ -93,7 +93,7 @@ def revoke(
                 "good, or use `keel hold`, which can be undone and covers future releases"
             )
     start = starting_version(seen) if all_versions and yes and not dry_run else 0
-    targets = with_builds(targets, timeout, stopping=True)
+    targets = with_builds(targets, timeout, stopping=True, revoking=True)
     ops = [
         Stop("revoke", str(target), reason, all_versions=not (target.digest or target.version))
         for target in targets

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from keelmirror.cli.options import FILE
+from keelmirror.cli.report import note
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
 from keelmirror.ecosystems.targets import Target
@@ -46,12 +47,14 @@ def gather(
     return list(dict.fromkeys(targets))
 
 
-def with_builds(targets: list[Target], timeout: float, *, stopping: bool = False) -> list[Target]:
+def with_builds(
+    targets: list[Target], timeout: float, *, stopping: bool = False, revoking: bool = False
+) -> list[Target]:
     """A snapshot stands for its builds. It stays as well if it has files, or an upstream.
 
     For `stopping`, an upstream's builds so far take its place, if upstream can say what they are.
     """
-    targets = _with_images(targets, timeout, stopping)
+    targets = _with_images(targets, timeout, stopping, revoking)
     series = [it for it in targets if it.is_series]
     if not series:
         return targets
@@ -73,14 +76,23 @@ def with_builds(targets: list[Target], timeout: float, *, stopping: bool = False
     return list(dict.fromkeys(it for target in targets for it in meant.get(target, [target])))
 
 
-def _with_images(targets: list[Target], timeout: float, stopping: bool) -> list[Target]:
+def _with_images(
+    targets: list[Target], timeout: float, stopping: bool, revoking: bool
+) -> list[Target]:
     """A tag stands for the image that it names now, wherever it moves before the write is saved."""
     if not any(is_tag(it) or (stopping and it.version and is_linked(it)) for it in targets):
         return targets
     from keelmirror.cli.connecting import run_with_client
     from keelmirror.client.tags import images_meant
 
-    meant = run_with_client(lambda client, _: images_meant(client, targets, stopping), timeout)
+    meant = run_with_client(
+        lambda client, _: images_meant(client, targets, stopping, revoking), timeout
+    )
+    tags = [
+        (it, image) for it, image in zip(targets, meant, strict=True) if is_tag(it) and it != image
+    ]
+    for tag, image in tags[:SHOWN] if stopping else ():
+        note(f"{tag} is {image}. A tag can move, so name that in any further command.")
     return list(dict.fromkeys(meant))
 
 

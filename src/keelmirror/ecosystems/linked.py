@@ -1,11 +1,12 @@
 """The names of files in formats whose versions are digests: see `Ecosystem.by_digest`."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, Leaf, Links, Release
+from keelmirror.verify.leaves import Entry, Leaf, Links, Release, State, own_key
 
 MANIFEST, BLOB = "manifest", "blob"
 _DIGEST = re.compile("sha256:([0-9a-f]{64})")
@@ -42,3 +43,43 @@ def tagged(tag: Target, leaves: Iterable[Leaf]) -> Target | None:
     """The release that a tag points to."""
     version = links_in(tag, leaves).points_to
     return Target(tag.ecosystem, tag.project, version) if version else None
+
+
+def formerly_tagged(tag: Target, leaves: Iterable[Leaf]) -> Target | None:
+    """The release that a tag pointed to before. The tag's leaf has that as its `reason`."""
+    own = (it.reason for it in leaves if type(it) is Release and tag.release.includes(it))
+    version = next(own, "")
+    return Target(tag.ecosystem, tag.project, version) if digest_in(version) else None
+
+
+def awaits_second_person(release: Target, leaves: Sequence[Leaf]) -> bool:
+    is_proposed = any(it.proposer for it in release.holds(leaves))
+    return is_proposed and release.ruling(leaves).state is not State.REVOKED
+
+
+class Leaves(Protocol):
+    """A version of the catalog, saved or planned."""
+
+    def at(self, key: bytes) -> list[Leaf]: ...
+
+    def entries_of(self, digest: bytes) -> Sequence[tuple[bytes, Entry]]: ...
+
+
+class Variants(NamedTuple):
+    digests: list[bytes]  # each index comes before what it has
+    unread: list[bytes]  # those that the catalog lacks, and that may be indexes in turn
+
+
+def variants_below(catalog: Leaves, target: Target) -> Variants:
+    """The manifests within an index at any depth, as any repository knows them, in any state."""
+    own = digest_in(target.version) if is_linked(target) else target.digest
+    waiting, found, unread = [own] if own else [], dict[bytes, None](), []
+    for digest in waiting:
+        files = (Target.of(it) for _, it in catalog.entries_of(digest) if is_linked(it))
+        if not (file := next((it for it in files if it.filename == MANIFEST), None)):
+            unread += [digest] * (digest != own)
+            continue
+        variants = links_in(file, catalog.at(own_key(file.release.prefix))).variants
+        waiting += (new := [it for it in variants if it not in found])
+        found |= dict.fromkeys(new)
+    return Variants(list(found), unread)

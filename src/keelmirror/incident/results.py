@@ -10,6 +10,7 @@ RESULTS = {
     "by_name": "{} by name: it has no files here",
     "unlisted_by_name": "not in the catalog; {} by name",
     "unlisted": "not in the catalog; nothing changes",
+    "only_held": "not in the catalog; held, and not revoked",
     "unheld": "no hold to end",
     "blocked": "still stopped, wholly or in part",
     "overtaken": "not held: someone has released it since, or a part of it",
@@ -20,7 +21,15 @@ RESULTS = {
 def results(ops: Sequence[Stop], outcome: Outcome) -> list[str]:
     """What became of each op, as a key of RESULTS."""
     found = ["done"] * len(ops)
-    for result in ("by_name", "unheld", "blocked", "overtaken", "unlisted", "awaiting"):
+    for result in (
+        "by_name",
+        "unheld",
+        "blocked",
+        "overtaken",
+        "unlisted",
+        "awaiting",
+        "only_held",
+    ):
         for at in getattr(outcome, result):
             found[at] = (
                 "unlisted_by_name" if (found[at], result) == ("by_name", "unlisted") else result

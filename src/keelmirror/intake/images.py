@@ -12,7 +12,16 @@ from msgspec.structs import replace
 
 from keelmirror.client.writer import Source
 from keelmirror.ecosystems.archives import hash_file
-from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, file_by_digest, is_tag, tagged
+from keelmirror.ecosystems.linked import (
+    BLOB,
+    MANIFEST,
+    digest_in,
+    file_by_digest,
+    is_tag,
+    links_in,
+    tagged,
+    version_of,
+)
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
@@ -25,11 +34,14 @@ from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.intake.work import Rounds
-from keelmirror.verify.leaves import Blob, Entry, Leaf, Release
+from keelmirror.node.lanes import each
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Release, State
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
 SPOOLED_BLOBS = 16
+MANIFESTS_AT_ONCE = 8
+MAX_MANIFESTS = 2000  # within one image, at any depth
 
 _Step = Callable[[Target, bytes], Awaitable[int]]
 
@@ -164,14 +176,16 @@ class ImageAdmitter:
         (self._first_seen / file.prefix.hex()).unlink(missing_ok=True)
         return index
 
-    async def _store_manifest(self, file: Target, digest: bytes) -> int:
+    async def _read_manifest(self, file: Target, digest: bytes) -> tuple[TakeManifest, bytes]:
         registry, name = self._place(file)
         blob = Blob.of(body := await registry.manifest(name, digest))
         self._compare(file, blob)
         entry, contents = describe(file, MANIFEST, blob).entry, read_manifest(body).contents
-        index = await self._saver.save(
-            [TakeManifest(entry, registry.source, contents=contents)], {blob: body}
-        )
+        return TakeManifest(entry, registry.source, contents=contents), body
+
+    async def _store_manifest(self, file: Target, digest: bytes) -> int:
+        op, body = await self._read_manifest(file, digest)
+        index = await self._saver.save([op], {op.entry.blob: body})
         await self._reconciler.signed_catalog.beat_at(index)  # before its blobs are asked for
         return index
 
@@ -222,6 +236,42 @@ class ImageAdmitter:
         else:
             await self._store_manifest(file, entry.digest)
 
+    async def _contents(self, image: Target) -> bytes | None:
+        """Its version, once the catalog knows all that is within it."""
+        with suppress(Absent):
+            registry, name = self._place(image)
+            digest = digest_in(image.version) or await registry.resolve(name, image.version or "")
+            await self._list_within(image, digest)
+            return version_of(digest).encode()
+        return None
+
+    async def _list_within(self, project: Target, top: bytes) -> int:
+        """List a manifest and those in it, in whatever state, so that a stop reaches them all."""
+        level, seen, index = [top], {top}, 0
+        ops: list[TakeManifest] = []
+        below: list[bytes] = []
+
+        async def read(digest: bytes) -> None:
+            leaves = self._leaves(file := file_by_digest(project, digest, MANIFEST))
+            if any(type(it) is Entry and file.names(it) for it in leaves):
+                below.extend(links_in(file, leaves).variants)
+                return
+            with suppress(*[NotFound] * (digest != top)):  # a copy may leave platforms out
+                op, _ = await self._read_manifest(file.with_digest(digest), digest)
+                ops.append(replace(op, entry=replace(op.entry, state=State.SEEN, inspected=True)))
+                below.extend(op.contents.variants)
+
+        while level:
+            if len(seen) > MAX_MANIFESTS:
+                raise Trouble(f"the image has over {MAX_MANIFESTS:,} manifests")
+            await each(level, read, MANIFESTS_AT_ONCE)
+            if ops:
+                index = await self._saver.save([*ops])
+                await self._reconciler.signed_catalog.beat_at(index)
+            seen.update(level := sorted({*below} - seen))
+            del ops[:], below[:]
+        return index
+
     async def answer(self, kind: str, subjects: list[Target]) -> bytes | None:
         """Upstream's list of tags or of referrers. None if it has none, or is not to be asked."""
         match kind, subjects:
@@ -229,6 +279,8 @@ class ImageAdmitter:
                 path, field = "tags/list", "tags"
             case "referrers", [subject] if digest_in(subject.version):
                 path, field = f"referrers/{subject.version}", "manifests"
+            case "contents", [subject] if subject.version:
+                return await self._contents(subject)
             case _:
                 raise UsageError(f"this intake node cannot ask for {kind}: upgrade it")
         with suppress(Absent):

@@ -297,6 +297,8 @@ class Outcome(msgspec.Struct, frozen=True):
     twins: list[Entry] = []  # the first thousand hits that only have the same bytes as a target
     spared: list[str] = []  # the first thousand versions that were published after `all_versions`
     own: list[int] = []  # the Stop ops of `all_versions` whose projects are published here
+    only_held: list[int] = []  # unlisted revocations of images, which are holds instead
+    unread: list[tuple[int, str]] = []  # ops, with an upstream's image that may have more in it
     # Commands of 0.4.0 ask for the ages of the latest decisions, by version, in an empty preview.
     decided: list[tuple[int, float]] = []
     least_ages: list[tuple[int, float]] = []

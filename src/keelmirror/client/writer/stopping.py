@@ -56,7 +56,15 @@ def _joined(first: SavedStops, second: SavedStops, offset: int) -> SavedStops:
     stopped = [replace(it, position=it.position + offset) for it in other.stopped]
     positions = {
         name: [*getattr(one, name), *(at + offset for at in getattr(other, name))]
-        for name in ("unlisted", "by_name", "unheld", "blocked", "overtaken", "awaiting")
+        for name in (
+            "unlisted",
+            "by_name",
+            "unheld",
+            "blocked",
+            "overtaken",
+            "awaiting",
+            "only_held",
+        )
     }
     outcome = replace(
         other,
@@ -108,6 +116,11 @@ async def _save(
             if whole[at] in upstream
         ]
         outcome = await writer.write(ops, preview, partial=True)
+    unread: dict[int, str] = {}
+    if first.unread:
+        unread = await _read_images(config, home, writer.timeout, dict(first.unread))
+        ops = ops if preview else [replace(op, seen=op.seen or first.version) for op in ops]
+        outcome = await writer.write(ops, preview, partial=True)
     if preview and ops[0].action == "revoke" and (files := undigested(outcome)):
         await _learn_digests(writer.config, writer.timeout, files)
         outcome = await writer.write(ops, preview, partial=True)
@@ -123,7 +136,7 @@ async def _save(
         held = await writer.write(holds, preview, partial=True)
         outcome = replace(outcome, version=held.version, index=held.index)
         holds = [op for at, op in enumerate(holds) if at not in held.overtaken]
-    unasked = {at: troubles[it] for at, it in projects.items() if it in troubles}
+    unasked = {at: troubles[it] for at, it in projects.items() if it in troubles} | unread
     return SavedStops(outcome, unasked, held=tuple(op.target for op in holds))
 
 
@@ -141,6 +154,19 @@ async def _learn_digests(config: ClientConfig, timeout: float, files: list[str])
                 return
     finally:
         await caller.close()
+
+
+async def _read_images(
+    config: ClientConfig, home: Path, timeout: float, images: dict[int, str]
+) -> dict[int, str]:
+    """Have intake read what is within them. Gives why it could not, by position."""
+    from keelmirror.client.client import Client
+    from keelmirror.client.tags import read_images
+
+    targets = {at: parse_target(it) for at, it in images.items()}
+    async with Client(config, home, timeout=timeout) as client:
+        troubles = (await read_images(client, {*targets.values()}))[1]
+    return {at: troubles[it] for at, it in targets.items() if it in troubles}
 
 
 async def _list(

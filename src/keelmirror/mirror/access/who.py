@@ -11,6 +11,7 @@ from typing import NamedTuple
 from aiohttp import web
 from msgspec.structs import replace
 
+from keelmirror.ecosystems.linked import variants_below
 from keelmirror.ecosystems.targets import Target
 from keelmirror.mirror.access import segments
 from keelmirror.mirror.access.gaps import Gap
@@ -49,6 +50,9 @@ class WhoHandler:
         unlisted = []
         for target in read_targets(ask.targets):
             entries = self._entries(target)
+            variants = variants_below(self._signed_catalog.view(), target).digests
+            entries += [it for each in variants for it in self._entries(Target(digest=each))]
+            entries.sort(key=lambda it: it.project == target.project)  # so that it has that name
             names.update((entry.digest, str(Target.of(entry))) for entry in entries if entry.digest)
             if target.digest:
                 names.setdefault(target.digest, str(target))

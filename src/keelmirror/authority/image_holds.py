@@ -1,0 +1,147 @@
+"""How people's holds on an index reach its variants, and how their releases do.
+
+- A hold on its name covers them in that repository. Each looks for it in the indexes above.
+- A hold on its bytes is stored on the bytes of each, with the index's digest as its `via`.
+- An exemption from the repository's hold is stored on all that the image has.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from msgspec.structs import replace
+
+from keelmirror.authority.overlay import Overlay
+from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, version_of
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import (
+    Entry,
+    HeldBytes,
+    Hold,
+    HoldSource,
+    HoldStatus,
+    Leaf,
+    Links,
+    Release,
+    tombstone_key,
+)
+from keelmirror.wire.writes import MAX_REASON
+
+File = tuple[bytes, Entry]
+
+
+def peoples(*leaves: Leaf | None, status: HoldStatus = HoldStatus.ACTIVE) -> list[Hold]:
+    holds: Iterator[Hold] = (hold for leaf in leaves for hold in getattr(leaf, "holds", ()))
+    return [it for it in holds if it.source is HoldSource.PERSON and it.status is status]
+
+
+def _named(plan: Overlay, file: File) -> tuple[Entry, Release]:
+    return file[1], plan.release(file[1], file[0])[1]
+
+
+def was_decided_on(plan: Overlay, file: File) -> bool:
+    """Whether it has ever had a hold or an exemption of its own."""
+    stop = plan.stop_of(file[1].digest)
+    return any(it.holds for it in _named(plan, file)) or type(stop) is HeldBytes
+
+
+def reaching(plan: Overlay, index: File, variant: File) -> list[Hold]:
+    """The holds on an index that cover a variant beside it, and are not stored on that."""
+    if not was_decided_on(plan, index):
+        return []
+    ended = peoples(*_named(plan, variant), status=HoldStatus.ENDED)
+    released = max((it.since for it in ended if it.via == index[1].version), default=0)
+    holds = Target.of(index[1]).holds(_named(plan, index))
+    holds = [it for it in holds if it.proposer or it.since >= released]
+    own = plan.stop_of(variant[1].digest)
+    if not (type(own) is HeldBytes and any(digest_in(it.via) for it in own.holds)):
+        holds += peoples(plan.stop_of(index[1].digest))  # earlier releases stored none below
+    return holds
+
+
+def pass_to_bytes(plan: Overlay, index: bytes, links: Links, holds: list[Hold]) -> list[bytes]:
+    """Give each variant's bytes one hold for all of these. Returns the variants that it changed.
+
+    That of a proposed revocation has no date, so no release of the variant comes after it.
+    """
+    via, changed = version_of(index), []
+    reason = "; ".join(dict.fromkeys(it.reason for it in holds))[:MAX_REASON]
+    is_dated = all(it.since and not it.proposer for it in holds)
+    since = max((it.since for it in holds if is_dated), default=0)
+    new = [Hold(HoldSource.PERSON, "", reason, via=via, since=since)] if holds else []
+    for digest in links.variants:
+        if type(stop := plan.stop_of(digest) or HeldBytes(digest)) is not HeldBytes:
+            continue
+        old = [it for it in stop.holds if it.via == via]
+        is_released = any(it.status is HoldStatus.ENDED and 0 < since < it.since for it in old)
+        if old != new and not is_released:
+            others = (it for it in stop.holds if it.via != via)
+            plan.amend(tombstone_key(digest), replace(stop, holds=(*others, *new)))
+            changed.append(digest)
+    return changed
+
+
+def pass_exemption(plan: Overlay, file: File, links: Links) -> None:
+    """An upstream's blobs get it too, or those that nobody has pulled could not be admitted."""
+    (key, entry), named = file, _named(plan, file)
+    if not (exemptions := peoples(*named, status=HoldStatus.EXEMPT)):
+        return
+    project, exemption = plan.project(entry, key)[1], max(exemptions, key=lambda it: it.since)
+    if not (project and peoples(project)) or Target.of(entry).holds([*named, project]):
+        return
+    for at, release in _releases(
+        plan, entry, links.contents if project.upstream else links.variants
+    ):
+        own = [it for it in release.holds if it.source is HoldSource.PERSON and not it.via]
+        if all(it.status is HoldStatus.ENDED and it.since < exemption.since for it in own):
+            others = (it for it in release.holds if it not in own)
+            plan.amend(at, replace(release, holds=(*others, exemption)))
+
+
+def end_exemptions(plan: Overlay, index: Entry, variants: Iterable[bytes], seen: int) -> None:
+    """For a hold on an index, as of the version `seen`: what was released in it is held again."""
+    for key, release in _releases(plan, index, variants):
+        ended = [it for it in peoples(release, status=HoldStatus.EXEMPT) if not 0 < seen < it.since]
+        if ended:
+            kept = tuple(it for it in release.holds if it not in ended)
+            plan.amend(key, replace(release, holds=kept))
+
+
+def _releases(
+    plan: Overlay, beside: Entry, digests: Iterable[bytes]
+) -> Iterator[tuple[bytes, Release]]:
+    for digest in digests:
+        file = file_by_digest(Target.of(beside), digest, MANIFEST)
+        yield plan.release(file, file.prefix)
+
+
+def release_bytes(plan: Overlay, digest: bytes, seen: int) -> bool:
+    """End what indexes have passed to a variant. Returns whether any has ended since `seen`."""
+    if type(stop := plan.stop_of(digest)) is not HeldBytes:
+        return False
+    ending = [
+        it for it in peoples(stop) if digest_in(it.via) and 0 < it.since <= (seen or it.since)
+    ]
+    holds = (
+        replace(it, status=HoldStatus.ENDED, since=plan.version) if it in ending else it
+        for it in stop.holds
+    )
+    plan.amend(tombstone_key(digest), stop := replace(stop, holds=tuple(holds)))
+    return bool(ending) or _has_ended_since(stop, seen)
+
+
+def release_name(plan: Overlay, variant: File, indexes: Iterable[File], seen: int) -> bool:
+    """As `release_bytes`, for holds on the names of indexes. An ended hold records each."""
+    key, release = plan.release(variant[1], variant[0])
+    before = release
+    for index in indexes:
+        named, via = peoples(*_named(plan, index)), index[1].version
+        holds = [it for it in reaching(plan, index, variant) if it in named]
+        if holds and not any(it.proposer or 0 < seen < it.since for it in holds):
+            record = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, via=via, since=plan.version)
+            others = (it for it in release.holds if it.via != via)
+            plan.amend(key, release := replace(release, holds=(*others, record)))
+    return release != before or _has_ended_since(release, seen)
+
+
+def _has_ended_since(leaf: Leaf, seen: int) -> bool:
+    ended = peoples(leaf, status=HoldStatus.ENDED)
+    return any(digest_in(it.via) and 0 < seen < it.since for it in ended)
