@@ -143,10 +143,12 @@ def test_tls_works_whatever_the_wall_clocks_show(make_cluster, tmp_path, years):
         cluster.keel("fetch", *publish(cluster, tmp_path, name), "--to", "out", home="machine")
 
 
-@pytest.mark.parametrize("flaw", ["expired", "another name", "another CA"])
+@pytest.mark.parametrize(
+    "flaw", ["expired", "expired, by a slow clock", "another name", "another CA"]
+)
 async def test_certificates_are_still_checked(tmp_path, monkeypatch, flaw):
     ca = certificates.new_ca()
-    if flaw == "expired":
+    if flaw.startswith("expired"):
         monkeypatch.setattr(certificates, "NODE_LIFETIME", timedelta(days=-1))
     issuer = certificates.new_ca() if flaw == "another CA" else ca
     host = "127.0.0.2" if flaw == "another name" else "127.0.0.1"
@@ -155,7 +157,10 @@ async def test_certificates_are_still_checked(tmp_path, monkeypatch, flaw):
     server = await asyncio.get_running_loop().create_server(
         asyncio.Protocol, "127.0.0.1", 0, ssl=context
     )
-    caller = Caller("t", certificates.public_part(ca), signed_time=lambda: int(time.time() * 1000))
+    now = time.time()
+    caller = Caller("t", certificates.public_part(ca), signed_time=lambda: int(now * 1000))
+    if flaw.endswith("slow clock"):
+        monkeypatch.setattr(time, "time", lambda: now - 2 * 86400)
     with closing(server), pytest.raises(ConnectionError, match="certificate"):
         await caller.read(
             f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", "/", patience=60

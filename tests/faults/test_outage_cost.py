@@ -76,6 +76,7 @@ async def test_waiting_for_an_overloaded_fleet_holds_few_connections(start, lock
             with pytest.raises(Refused):
                 await install(client, lockfile)
     assert median(counts) <= 20, "without hints of load, it comes to hold all 120"
+    assert crowd.requests.total() <= 1.5 * 120, "a refusal asks each mirror about once"
 
 
 async def test_a_busy_mirror_that_works_is_found_behind_119_that_stall(start, lockfile):

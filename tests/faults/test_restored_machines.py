@@ -158,3 +158,18 @@ async def test_a_third_partys_date_is_an_answer_if_it_agrees(start, ahead, age, 
             (outcome,) = await asyncio.gather(client.fetch(targets), return_exceptions=True)
     assert getattr(outcome, "cause", None) is (None if counts else Cause.STALE)
     assert counts is not isinstance(outcome, BaseException)
+
+
+def test_a_cut_off_mirror_that_restarted_does_not_take_its_beat_for_new(start, valve):
+    cluster = start(max_age=2 * MAX_AGE, signers=0)
+    clock, uplink = WrongClock(cluster, HOME), valve(cluster.url("authority-0"))
+    cluster.detour("mirror-0", {"authority-0": uplink.url})
+    fetch(cluster, cluster.url("mirror-0"), 0)
+    uplink.holds = "all"
+    fetch(cluster, cluster.url("mirror-0"), 0)  # so that it has the mirror's last beat
+    paused = time.monotonic()
+    time.sleep(MAX_AGE / 2)
+    cluster.restart("mirror-0")
+    time.sleep(max(0, paused + MAX_AGE - time.monotonic()))
+    restore_after_revocation(cluster, clock, paused)
+    fetch(cluster, cluster.url("mirror-0"), 4, timeout=3)

@@ -146,3 +146,14 @@ def test_a_loops_seconds_count_its_work_and_not_its_sleep():
         pass
     time.sleep(0.5)
     assert 0.45 < load.loop_seconds() - before < time.monotonic() - began - 0.25
+
+
+async def test_retries_go_in_order_of_age_and_share_the_turns_with_newcomers(monkeypatch):
+    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: 0))
+    admission, order = Admission(), []
+
+    def ask(name):
+        return download(admission, lambda: order.append(name), late=name != "new")
+
+    await asyncio.gather(*map(ask, ["new", "a", "b", "c", *["new"] * 19]))
+    assert order[17:] == ["a", "new", "b", "new", "c", "new"]

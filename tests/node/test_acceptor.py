@@ -167,3 +167,8 @@ async def test_a_mirror_shakes_hands_with_hedges_and_retries_last(monkeypatch):
 async def test_listeners_wait_for_installs_but_are_not_kept_out(monkeypatch):
     order = await order_of_handshakes(monkeypatch, ["listener"] * 30 + ["late", "new"] * 7)
     assert order == ["new"] * 7 + ["listener"] + ["late"] * 7 + ["listener"] * 29
+
+
+async def test_retries_share_the_handshakes_with_a_stream_of_newcomers(monkeypatch):
+    order = await order_of_handshakes(monkeypatch, ["new"] * 30 + ["late"] * 5)
+    assert order == ["new"] * 16 + ["late", "new"] * 5 + ["new"] * 9

@@ -38,3 +38,22 @@ def test_no_turn_is_wasted_and_waits_are_normal_soon_after_a_surge(seed, times, 
 def test_nobody_times_out_if_the_turns_that_newcomers_leave_can_clear_the_backlog(seed):
     """It is 16 s of work, and in the 30 s after the surge they leave 21."""
     assert math.inf not in surge(seed, 3, 8).values()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_nobody_starves_in_a_mild_overload(seed):
+    """Its whole backlog is about 7 s of work."""
+    assert math.inf not in surge(seed, 1.15, 45).values()
+
+
+def test_a_fallback_gets_in_beside_a_queue_that_never_empties():
+    queue = CallerQueue(lambda _: False)
+    for _ in range(5):
+        queue.add("new", 0)
+    served = []
+    for turn in range(100):
+        queue.add("new", turn * TURN)
+        if turn == 50:
+            queue.add("fallback", turn * TURN, late=True)
+        served.append(queue.take_next(turn * TURN))
+    assert "fallback" in served[50:52]

@@ -8,9 +8,8 @@ from aiohttp import web
 
 from keelmirror.agent.attachments import attachments
 from keelmirror.agent.keepalive import interim_answers
-from keelmirror.agent.requests import PROXIED
+from keelmirror.agent.requests import FINAL_CHECK, PROXIED
 from keelmirror.agent.service import Service
-from keelmirror.client.bundles import check_bundled
 from keelmirror.client.cache import Bytes
 from keelmirror.ecosystems import WITH_INSTALLERS
 from keelmirror.ecosystems.manifest import CHUNK
@@ -39,9 +38,10 @@ async def serve_file(
     with interim_answers(request):
         delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
-    bundled = await check_bundled(client, [entry])
+    await (check := delivery.final_check).confirm()
     if _may_be_cached(request, target):
-        await service.caches[entry.ecosystem].note([entry], bundled)
+        await service.caches[entry.ecosystem].note([entry], [*check.carriers])
+        await check.confirm()
     headers = _headers(request, target) | {
         "Accept-Ranges": "bytes",
         "ETag": f'"{entry.digest.hex()}"',
@@ -56,13 +56,15 @@ async def serve_file(
         return web.Response(status=status, headers=headers)
     if entry.size <= INLINE_LIMIT and not isinstance(content := delivery.content(entry), Path):
         return web.Response(status=status, headers=headers, body=bytes(content[start:stop]))
-    response = web.StreamResponse(status=status, headers=headers)
+    response, request[FINAL_CHECK] = web.StreamResponse(status=status, headers=headers), check
     async with aclosing(_chunks(service, entry, start, stop)) as chunks:
         # The status waits for the first chunk, so that a failure by then can give its cause.
         chunk = await anext(chunks, b"")
+        await check.confirm()
         await response.prepare(request)
         await response.write(chunk)
         async for chunk in chunks:
+            await check.confirm()
             await response.write(chunk)
     return response
 
@@ -100,12 +102,14 @@ async def read_metadata(exchange: Exchange, service: Service, file: Target) -> b
         return None
 
     if metadata := await service.listings.with_leaves(file, read):
+        await exchange.require(file)
         return metadata
     # Upstream's listing offers it, also for a file that intake could not read.
     if not (metadata := await exchange.ask_upstream("metadata", [file])):
         raise Problem(404, f"{file.filename} has no separate metadata")
     if stops := await exchange.stops([Target(digest=Blob.of(metadata).digest)]):
         raise Refused(stops)
+    await exchange.require(file)
     return metadata
 
 

@@ -6,11 +6,13 @@ from contextlib import suppress
 from aiohttp import web
 
 from keelmirror.agent.service import Service
+from keelmirror.client.final_check import FinalCheck
 from keelmirror.machine.registry import Problem
 
 SERVICE = web.RequestKey("service", Service)
 PROXIED = web.RequestKey("proxied", bool)  # as the requests of installers under `keel run` are
 REMOTE = web.RequestKey("remote", bool)  # set by a gateway, whose callers are other machines
+FINAL_CHECK = web.RequestKey("final_check", FinalCheck)  # of the file that is being streamed
 
 
 def token_of(request: web.Request) -> str:

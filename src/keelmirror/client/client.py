@@ -3,18 +3,19 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncGenerator, Awaitable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 
 from keelmirror.client import installs
-from keelmirror.client.bundles import carriers_of, refuse_carriers
+from keelmirror.client.bundles import carriers_of
 from keelmirror.client.cache import Cache, Progress
 from keelmirror.client.delivery import Delivery
 from keelmirror.client.downloads import CachedDownloads, Downloads, Receiver, StreamedDownloads
 from keelmirror.client.fetcher import Fetcher
+from keelmirror.client.final_check import FinalCheck
 from keelmirror.client.freshness import Link
 from keelmirror.client.head_start import HeadStart
 from keelmirror.client.listening import Listener
@@ -211,7 +212,7 @@ class Client:
         lookup = Lookup(self._link, self._fetcher, targets, downloads, wasted=wasted)
         head, files, _ = await self._release(lookup, from_upstream=True)
         lookup.downloads = None
-        return Delivery(head, files, downloads, partial(self._verdict, lookup, files))
+        return Delivery(head, files, downloads, self._final_check(lookup, files))
 
     def begin(self) -> Beginning:
         """Connect, and ask for the time and a beat, while the caller works out what it wants."""
@@ -269,7 +270,7 @@ class Client:
             downloads.expected = expected
             files = (await self._release(lookup, from_upstream=True)).files
             lookup.downloads = None
-            return await self._verdict(lookup, files, receiver.prepare(files), looking)
+            return await self._final_check(lookup, files).run(receiver.prepare(files), looking)
         except Refused:
             receiver.erase(lookup.revoked())
             raise
@@ -277,26 +278,16 @@ class Client:
             for task in downloads.ahead:
                 task.cancel()
 
-    async def _verdict(
-        self, lookup: Lookup, files: list[list[Entry]], *before: Awaitable[object]
-    ) -> Statement:
-        """One beat that allows some files and all that they bundle, once other work has ended."""
-        work = asyncio.gather(*before)
-        try:
+    def _final_check(self, lookup: Lookup, files: list[list[Entry]]) -> FinalCheck:
+        async def bundles() -> tuple[dict[Target, Entry], Lookup]:
             with installs.part_of(lookup.install):
                 carriers = await carriers_of(self, (entry for each in files for entry in each))
-                bundled = Lookup(self._link, self._fetcher, [*carriers], since=lookup.started)
-            await bundled.prove()
-            await work
-        finally:
-            work.cancel()
-        while True:
-            head = (await self._release(lookup, again=True)).head
-            if carriers:
-                head, _, refusals = await self._decide(bundled)
-                refuse_carriers(carriers, refusals)
-            if lookup.evidence.permits_release(head):
-                return head
+                return carriers, Lookup(
+                    self._link, self._fetcher, [*carriers], since=lookup.started
+                )
+
+        release = partial(self._release, lookup, again=True)
+        return FinalCheck(self._link, lookup.evidence, release, bundles, self._decide)
 
     async def allowed(self, targets: Sequence[Target]) -> list[list[Entry]]:
         """As `fetch`, without the bytes."""

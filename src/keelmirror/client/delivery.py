@@ -4,7 +4,6 @@ import os
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +12,7 @@ from urllib.parse import quote
 from keelmirror.blobs.packs import write_all
 from keelmirror.client.cache import Bytes
 from keelmirror.client.downloads import CachedDownloads
+from keelmirror.client.final_check import FinalCheck
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError
 from keelmirror.verify.beats import Statement
@@ -26,7 +26,7 @@ class Delivery:
     head: Statement  # the beat that it was judged by
     files: list[list[Entry]]  # for each target
     _downloads: CachedDownloads
-    _judge_again: Callable[[], Awaitable[Statement]]
+    final_check: FinalCheck
 
     def content(self, entry: Entry) -> Bytes | Path:
         """A small file's bytes, or a path by which this process can read a large one."""
@@ -70,7 +70,7 @@ class Delivery:
             folder.mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryDirectory(prefix=".keel-", dir=folder) as staging:
                 self._write(named, staging)
-                self.head = await self._judge_again()  # copying can take long
+                self.head = await self.final_check.run()  # copying can take long
                 with os.scandir(folder) as present:
                     if clashes := [it.path for it in present if it.name in named and it.is_dir()]:
                         raise KeelError(f"cannot write {clashes[0]}: a folder has that name")

@@ -78,6 +78,7 @@ class Link:
         # The last head that could not be shown to be current, and when (monotonic).
         self.unconfirmed: tuple[float, Statement] | None = None
         self._in_vain: Statement | None = None  # the head after the last try, if that failed
+        self._booted = 0  # when this machine did, by the lowest of the mirrors' unsigned dates
         self._late = 0  # new beats in a row that seemed old when they came
         self.period = beats.period(config.max_age)
         self._looked = -(1 << 60)  # since boot: when it last looked around for a newer beat
@@ -177,8 +178,11 @@ class Link:
         else:  # a mirror of 0.4.0, which tells the time only if it is asked apart
             self.nonces.settle(place)
         place.heard = time.monotonic()
-        says, date = self.take(content), reply.headers.get(messages.DATE_HEADER.lower(), "")
-        self.note_date(nonce.asked, max(says.dated, int(date[:20]) if date.isdecimal() else 0))
+        says, text = self.take(content), reply.headers.get(messages.DATE_HEADER.lower(), "")
+        date = int(text[:20]) if text.isdecimal() else 0
+        if 0 < date < messages.NO_DATE:
+            self._booted = min(booted := date - self.clock.since_boot(), self._booted or booted)
+        self.note_date(nonce.asked, max(says.dated, date))
         self.heard = max(self.heard, nonce.sent.since_boot)
         return says
 
@@ -320,8 +324,19 @@ class Link:
         """Send a nonce beside whatever else is going on, if the bound on the time needs it."""
         if (self._timing is None or self._timing.done()) and self._wants_time():
             job = self._timing_job(lambda: not self._wants_time())
-            self._latest, self._timed = self.race(job, self._tells_time), self.clock.since_boot()
-            self._timing = asyncio.create_task(self.run_in_full(self._latest, HOPELESS))
+            race: Race = self.race(
+                job, lambda it: self._tells_time(it) or (it.busy and race.has_hope())
+            )
+            race.has_hope = self._lacks_only_time
+            self._latest, self._timed = race, self.clock.since_boot()
+            self._timing = asyncio.create_task(self.run_in_full(race, HOPELESS))
+
+    def _lacks_only_time(self) -> bool:
+        """By a mirror's date, or else the wall clock. That decides only how long to keep asking."""
+        if (head := self.trusted.head) is None or self.trusted.now() is not None:
+            return False
+        likely = self._booted + self.clock.since_boot() if self._booted else self.clock.wall()
+        return likely < self.trusted.end_of(head)
 
     def check_time(self) -> None:
         """Send a nonce with this call: a mirror that replays old answers may still relay it."""

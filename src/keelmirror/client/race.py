@@ -58,6 +58,7 @@ class Race:
         self._job, self._places, self._timeout = job, places, timeout
         self._hedging, self._survey, self._adopt = hedging, survey, adopt
         self._probes = probes
+        self.has_hope: Callable[[], bool] = lambda: False  # while so, only the timeout ends it
         self._probing: asyncio.Task[Endpoint | None] | None = None
         self._troubled = self._has_winner = False
         self._running: dict[asyncio.Task[None], Attempt] = {}
@@ -366,6 +367,9 @@ class Race:
         if (answers := self._answers() + self._survey.answers) > self._most_answers:
             self._most_answers, self._newly_answered = answers, now
         if after is None or now - self._started < after or self._survey.busy:
+            return False
+        is_awaited = any(it.place in self._survey.promising for it in self._running.values())
+        if is_awaited or self.has_hope():
             return False
         if now - self._newly_answered < min(after, WAKING):
             return False

@@ -5,7 +5,7 @@ import re
 from aiohttp import web
 
 from keelmirror.agent import routing
-from keelmirror.agent.requests import PROXIED, REMOTE, SERVICE, token_of, unauthorized
+from keelmirror.agent.requests import FINAL_CHECK, PROXIED, REMOTE, SERVICE, token_of, unauthorized
 from keelmirror.agent.server import with_refusals
 from keelmirror.agent.service import Service
 from keelmirror.client import installs
@@ -13,12 +13,12 @@ from keelmirror.gateway.beats import SharedBeats
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of
 from keelmirror.gateway.tokens import Reader, Tokens
-from keelmirror.machine.registry import Problem
 from keelmirror.node.connections import connection_of
 from keelmirror.wire.gateways import GatewayCaller
 from keelmirror.wire.incidents import MACHINE_HEADER
 
 _READER = web.RequestKey("reader", Reader)
+_RECORDED = web.RequestKey("recorded", str)
 _DIGEST = re.compile(r'"?(?:sha256:)?([0-9a-f]{64})"?')
 
 
@@ -37,30 +37,41 @@ def application(service: Service, reports: Reports) -> web.Application:
         request[_READER] = await tokens.reader(token, head.record)
         (connection := connection_of(request)).serving()
         response: web.StreamResponse | None = cache.get(key := key_of(request), head)
-        if response is None or not client.is_fresh(head):
-            with installs.part_of(install), connection.waiting():
-                response = await routing.answer(request, own=True)
-            cache.put(key, head, response)
-        await record(request, response)  # here, where a failure can still become the answer
-        return response
+        while True:
+            if response is None or not client.is_fresh(head):
+                with installs.part_of(install), connection.waiting():
+                    response = await routing.answer(request, own=True)
+                cache.put(key, head, response)
+            if await stands_once_recorded(request, response):
+                return response
+            response = None
 
     async def registry(request: web.Request) -> web.StreamResponse:
         request[SERVICE], request[PROXIED], request[REMOTE] = service, False, True
         return await with_refusals(request, answer)
 
-    async def record(request: web.Request, response: web.StreamResponse) -> None:
-        """Once, before any byte goes out. Every route names a file's digest in these headers."""
+    async def record_stream(request: web.Request, response: web.StreamResponse) -> None:
+        if not await stands_once_recorded(request, response):
+            await request[FINAL_CHECK].confirm()
+
+    async def stands_once_recorded(request: web.Request, response: web.StreamResponse) -> bool:
+        """Record a file once, before any byte goes out. False if it then has to be judged again.
+
+        Every route names a file's digest in these headers.
+        """
         if request.method == "GET" and response.status in (200, 206) and _READER in request:
-            headers, reader = response.headers, request.pop(_READER)
+            headers, reader = response.headers, request[_READER]
             named = headers.get("Docker-Content-Digest") or headers.get("ETag", "")
-            if digest := _DIGEST.fullmatch(named):
+            if (digest := _DIGEST.fullmatch(named)) and request.get(_RECORDED) != named:
+                request[_RECORDED] = named
                 machine = request.headers.get(MACHINE_HEADER, "").encode(errors="replace").decode()
                 address, name = request.remote or "", reader.name
                 caller = GatewayCaller(reader.token, name, address, machine[:255])
                 judged = client.head
                 await reports.tell(caller, bytes.fromhex(digest[1]))
-                if not client.is_fresh(judged):
-                    raise Problem(503, "its metadata grew stale while it recorded the download")
+                is_same = judged and client.head and judged.record == client.head.record
+                return bool(is_same) and client.is_fresh(judged)
+        return True
 
     async def health(request: web.Request) -> web.Response:
         if client.is_fresh(client.head):
@@ -70,5 +81,5 @@ def application(service: Service, reports: Reports) -> web.Application:
     app = web.Application()
     app.router.add_get("/healthz", health)
     app.router.add_route("*", "/{path:(?s:.*)}", registry)
-    app.on_response_prepare.append(record)  # for routes that stream
+    app.on_response_prepare.append(record_stream)
     return app

@@ -41,7 +41,9 @@ from keelmirror.node.signed_catalog import (
     is_sound,
 )
 from keelmirror.node.stamps import StampCollector
+from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify.beats import Beat, period
+from keelmirror.verify.bounds import Bound
 from keelmirror.verify.leaves import Blob
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.messages import Popular, Time
@@ -52,6 +54,8 @@ log = logging.getLogger(__name__)
 ASK_AGAIN_SECONDS = 0.1
 CATCH_UP_SECONDS = 5
 OUTAGE_SECONDS = 1  # without a majority at the start, before the marker has to do
+RENEW_MS = 600_000
+DATE_STEP_MS = 250  # a smaller correction reaches the workers with the next beat
 SHRINK_SECONDS = 2
 PREFETCH_SECONDS = 2  # between looks for new and popular blobs
 CHECKPOINT_SECONDS = 60
@@ -75,6 +79,7 @@ class Mirror:
         misses = Misses(self._guarded, self._caller, self._ranks, self._tasks, self._note_write)
         dispatcher = Dispatcher(self._tasks)
         self._stamps = StampCollector(self._caller, catalog_writer.root, config.max_age)
+        self._stamps.on_bound = self._on_bound
         self._doubt = asyncio.Event()
 
         self._popularity, self._tracker = Popularity(), Tracker()
@@ -160,13 +165,14 @@ class Mirror:
                 await self._catch_up()
                 beat = await self._catalog_writer.beat_at()
                 self._front.access_log.gaps = await asyncio.to_thread(self._gaps.start, beat)
-                self._marker.write(self._catalog_writer.beat or beat)
+                self._marker.write(self._catalog_writer.beat or beat, self._catalog_writer.bound)
                 self._front.serving = True
                 self._tell_workers()
                 log.info("serving version %d", self._catalog_writer.view().version)
                 for later in (
                     self._finish_catching_up,
                     self._hints.run,
+                    self._renew_bound,
                     partial(self._hints.watch_load, self._pass_on_news),
                     self._guarded.enforce,
                     self._checkpoints,
@@ -191,8 +197,7 @@ class Mirror:
         catalog, index, began = self._catalog_writer, math.inf, time.monotonic()
         while not catalog.beat or catalog.beat.says.index < index:
             if found := await self.time(nonce := secrets.token_bytes(NONCE_BYTES), False):
-                reading = self._stamps.read(nonce, found)
-                said, catalog.told_time = reading.index, reading.time
+                said = self._stamps.read(nonce, found).index
                 assert said is not None
                 index = min(index, said)  # one may be too high
                 await catalog.briefly(CATCH_UP_SECONDS, index=int(index))
@@ -208,10 +213,14 @@ class Mirror:
 
     def _resume(self) -> bool:
         """Take up the beat in the marker, if the catalog has its version."""
-        catalog, beat = self._catalog_writer, self._marker.read()
-        record = catalog.view().record_of(beat.says.version) if beat else None
-        if not (beat and record and record.hash == beat.says.record):
+        if not (noted := self._marker.read()):
             return False
+        catalog, beat = self._catalog_writer, noted.beat
+        record = catalog.view().record_of(beat.says.version)
+        if not (record and record.hash == beat.says.record):
+            return False
+        if noted.bound:
+            catalog.take_bound(noted.bound)
         if not catalog.beat or catalog.beat.says.index < beat.says.index:
             self._on_beat(beat)
         self._front.resumed = True
@@ -226,11 +235,27 @@ class Mirror:
     def _on_beat(self, beat: Beat) -> None:
         known = self._catalog_writer.beat
         if self._front.serving and not (known and known.says.index >= beat.says.index):
-            self._marker.write(beat)
+            self._marker.write(beat, self._catalog_writer.bound)
         self._front.announce(beat)
         self._hints.note_beat()
         self._tell_workers()
         self._ranks.follow(self._catalog_writer.view())
+
+    def _on_bound(self, bound: Bound) -> None:
+        catalog = self._catalog_writer
+        before = catalog.date() or 0
+        catalog.take_bound(bound)
+        if abs((catalog.date() or 0) - before) > DATE_STEP_MS:
+            self._pass_on_news()
+
+    async def _renew_bound(self) -> None:
+        """For a mirror that has no signers, and whose clients send no nonces."""
+        catalog = self._catalog_writer
+        while True:
+            await asyncio.sleep(period(catalog.config.max_age))
+            age = SYSTEM.since_boot() - catalog.bound.sent if catalog.bound else 0
+            if age > RENEW_MS or not catalog.date():
+                await self.time(secrets.token_bytes(NONCE_BYTES), True)
 
     def _on_reach(self, relaying: bool, receiving: bool) -> None:
         told = self._front.relaying, self._front.receiving, self._told_feeder
@@ -248,7 +273,10 @@ class Mirror:
         beat, gaps = self._catalog_writer.beat, front.access_log.gaps
         hint, reach = self._hints.hint(), (front.relaying, front.receiving, front.resumed)
         feeder = self._told_feeder = self._ranks.feeder
-        self._workers.tell(News(beat, front.serving, front.warnings, gaps, hint, *reach, feeder))
+        bound = self._catalog_writer.bound
+        self._workers.tell(
+            News(beat, front.serving, front.warnings, gaps, hint, *reach, feeder, bound)
+        )
 
     def _refetch(self, digests: list[bytes]) -> None:
         view = self._catalog_writer.view()

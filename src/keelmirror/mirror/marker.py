@@ -16,16 +16,18 @@ from keelmirror.disk import replace_file, seal, unseal
 from keelmirror.errors import KeelError
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify.beats import Beat
+from keelmirror.verify.bounds import Bound
 
 log = logging.getLogger(__name__)
 
 FORMAT = 1
 
 
-class _Noted(msgspec.Struct):
+class Noted(msgspec.Struct):
     beat: Beat
     boot: str  # it is not synced, so one from an earlier boot may not be the last
     since_boot: int
+    bound: Bound | None = None
 
 
 class BeatMarker:
@@ -34,20 +36,20 @@ class BeatMarker:
         self.path = Path(config.marker_dir, f"keel-{config.name}-{whose}-beat")
         self._failing = False
 
-    def read(self) -> Beat | None:
+    def read(self) -> Noted | None:
         """Only while it is fresh: the mirror may have run on another machine since."""
         with suppress(OSError, KeelError, msgspec.DecodeError):
             if self.path.lstat().st_uid == os.geteuid():  # its folder may be everyone's
                 content = unseal(FORMAT, self.path.read_bytes(), self.path)
-                noted = msgspec.msgpack.decode(content, type=_Noted)
+                noted = msgspec.msgpack.decode(content, type=Noted)
                 age = SYSTEM.since_boot() - noted.since_boot
                 if noted.boot == SYSTEM.boot() and age < noted.beat.says.lifetime:
-                    return noted.beat
+                    return noted
         return None
 
-    def write(self, beat: Beat) -> None:
+    def write(self, beat: Beat, bound: Bound | None) -> None:
         """Call it before the beat is passed on."""
-        noted = msgspec.msgpack.encode(_Noted(beat, SYSTEM.boot(), SYSTEM.since_boot()))
+        noted = msgspec.msgpack.encode(Noted(beat, SYSTEM.boot(), SYSTEM.since_boot(), bound))
         try:
             replace_file(self.path, seal(FORMAT, noted), sync=False)
             self._failing = False

@@ -177,7 +177,7 @@ async def _work() -> None:
 
     def on_news(news: News) -> None:
         nonlocal hint
-        hint = news.hint
+        hint, signed_catalog.bound = news.hint, news.bound
         if news.beat:
             front.announce(news.beat)
             ranks.follow(signed_catalog.view())

@@ -15,6 +15,7 @@ from keelmirror.mirror.sync.stamping import Batcher
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.serving import Arrival
 from keelmirror.verify.beats import Beat
+from keelmirror.verify.bounds import Bound
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.messages import Popular, Time, encode
 from keelmirror.wire.site import Announce, Introduction
@@ -41,6 +42,7 @@ class News(WorkerMessage):
     receiving: bool = False
     resumed: bool = False
     feeder: str = ""
+    bound: Bound | None = None
 
 
 class Call(WorkerMessage):

@@ -24,7 +24,8 @@ from keelmirror.node.crashes import CRASHES
 from keelmirror.node.membership import Membership
 from keelmirror.node.watchdog import watch_audit
 from keelmirror.trust.clock import SYSTEM
-from keelmirror.verify.beats import Beat, decode_beat, signers
+from keelmirror.verify.beats import Beat, allowance_ms, decode_beat, lifetime_ms, signers
+from keelmirror.verify.bounds import Bound, Moment
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.http import Caller
@@ -48,7 +49,7 @@ class SignedCatalog:
         self.membership = Membership(config)
         self._roots = {1: Root(config.root.encode())}
         self._changed = asyncio.Event()
-        self.told_time: int | None = None  # by the replicas, since this node started
+        self.bound: Bound | None = None  # from signed answers to this node's own nonces
         self._came = 0  # when the newest beat did, by the time since boot
 
     def view(self) -> View:
@@ -59,7 +60,7 @@ class SignedCatalog:
 
     def caller(self, *, any_clock: bool = False) -> Caller:
         """For this node's calls to others. It follows replicas that move."""
-        signed_time = (lambda: self.beat_time() or self.told_time) if any_clock else None
+        signed_time = (lambda: self._told_time() or self.beat_time() or None) if any_clock else None
         return Caller(self.config.token, self.config.ca, self.membership.moved, signed_time)
 
     def tuf_file(self, role: str, version: int) -> bytes | None:
@@ -125,6 +126,19 @@ class SignedCatalog:
     def beat_time(self) -> int:
         """The newest beat's date plus the time since it came, or 0. No wall clock has a say."""
         return self.beat.says.dated + SYSTEM.since_boot() - self._came if self.beat else 0
+
+    def take_bound(self, bound: Bound) -> None:
+        old = self.bound if self.bound and self._told_time() else bound
+        self.bound = old.joined(bound, allowance_ms(self.config.max_age))
+
+    def _told_time(self) -> int | None:
+        """A jump of the wall clock may be a suspension, so it is added."""
+        most = lifetime_ms(self.config.max_age)
+        return self.bound.at(Moment.on(SYSTEM), most) if self.bound else None
+
+    def date(self) -> int | None:
+        """No earlier than the true time, or None. A beat gives none: it may have come late."""
+        return (told := self._told_time()) and max(told, self.beat_time())
 
     def clock_error(self) -> float:
         """The seconds by which this machine's wall clock is ahead of the newest beat's signers'.

@@ -160,17 +160,15 @@ class Validity:
         self._end = _seconds(self._until)
 
     def doubt(self, signed_time: SignedTime) -> str:
-        """Why it may have expired, if so. A wall clock outside of its dates shows only that one of
-        the two is wrong, and then the signed time decides.
-        """
+        """Why it may have expired, if so. The wall clock has a say only without a signed time."""
+        if (now := signed_time()) is not None:
+            return f"its certificate expired on {self._until}" if self._end < now / 1000 else ""
         if self._start <= time.time() <= self._end:
             return ""
-        if (now := signed_time()) is None:
-            return (
-                f"its certificate ends on {self._until}, this machine's clock is outside of"
-                " its dates, and nobody has told the time"
-            )
-        return f"its certificate expired on {self._until}" if self._end < now / 1000 else ""
+        return (
+            f"its certificate ends on {self._until}, this machine's clock is outside of"
+            " its dates, and nobody has told the time"
+        )
 
 
 def ignore_given_up_connections() -> None:

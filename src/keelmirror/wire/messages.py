@@ -29,6 +29,7 @@ STATUS = "/v1/status"  # GET; Status, as JSON
 BLOB = "/blobs/sha256/"  # GET, with the digest in hex; takes ?recheck, ?direct and ?version=N
 # On an answer to FETCH: the date of the mirror's newest beat plus the time since it came, in ms.
 DATE_HEADER = "Keel-Date"
+NO_DATE = (1 << 63) - 1  # from a mirror that has no signed time. No beat is fresh by it
 HINT_HEADER = "Keel-Hint"  # likewise. A mirror of 0.4.0 sends none, and ignores an Ask's nonce
 
 MAX_BATCH = 2000  # prefixes and digests in one request

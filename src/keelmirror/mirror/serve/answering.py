@@ -27,10 +27,11 @@ from keelmirror.verify import merkle
 from keelmirror.wire import frames, hints
 from keelmirror.wire.frames import INLINE_LIMIT, frame
 from keelmirror.wire.hints import Hint
-from keelmirror.wire.messages import DATE_HEADER, HINT_HEADER, Ask, Time, TimeAsk, encode
+from keelmirror.wire.messages import DATE_HEADER, HINT_HEADER, NO_DATE, Ask, Time, TimeAsk, encode
 
 INDEX_SECONDS = 1
 TIME_SECONDS = 1  # for which an answer waits for the time. Its asker can still ask apart
+BUSY_TIME_SECONDS = 4  # since that would add to the load. Less than any caller's patience
 CACHED_FRAMES = 150_000
 NIL = msgspec.Raw(encode(None))
 
@@ -92,7 +93,7 @@ class Answerer:
                 timing.cancel()
 
     def _headers(self) -> dict[str, str]:
-        headers = {DATE_HEADER: str(self._signed_catalog.beat_time())}
+        headers = {DATE_HEADER: str(self._signed_catalog.date() or NO_DATE)}
         if hint := self._hint():
             if hint[:2] < self._last_sent:  # a worker can read a version before it is told of it
                 hint = Hint(*self._last_sent, *hint[2:])
@@ -104,7 +105,9 @@ class Answerer:
         found, hint = None, self._hint()
         if not hint or hint.has_time or (ask.nearby and hint.has_signers):
             with suppress(TimeoutError):
-                async with asyncio.timeout(TIME_SECONDS):
+                async with asyncio.timeout(
+                    BUSY_TIME_SECONDS if hint and hint.busy else TIME_SECONDS
+                ):
                     found = await self._time(TimeAsk(ask.nonce, ask.known.keys, nearby=ask.nearby))
         return frame(frames.TIME, encode(found) if found else b"")
 

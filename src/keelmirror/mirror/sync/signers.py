@@ -31,7 +31,7 @@ class RegionSigners:
         self._unanswered = -math.inf  # when the first question since the last answer was sent
 
     def in_reach(self) -> bool:
-        return time.monotonic() - self._unanswered < OVERDUE
+        return time.monotonic() - self._unanswered < self._stamps.stretched(OVERDUE)
 
     async def time(
         self, nonce: bytes, from_replicas: Callable[[], Coroutine[Any, Any, Time | None]]
@@ -40,7 +40,9 @@ class RegionSigners:
         if not self._urls:
             return await from_replicas()
         nearby = self._tasks.start(self._batcher.time(nonce))
-        await asyncio.wait([nearby], timeout=OVERDUE if self.in_reach() else 0)
+        await asyncio.wait(
+            [nearby], timeout=self._stamps.stretched(OVERDUE) if self.in_reach() else 0
+        )
         if nearby.done() and nearby.result():
             return nearby.result()
         for call in asyncio.as_completed([nearby, self._tasks.start(from_replicas())]):
@@ -64,6 +66,7 @@ class RegionSigners:
             listed = self._catalog.view().setting(CLUSTER_SETTINGS, SIGNERS_SETTING)
             peers = msgspec.json.decode(listed, type=tuple[Peer, ...]) if listed else config.signers
             self._urls = [peer.url for peer in peers if peer.region == config.region]
-            if time.monotonic() - self._asked >= CHECK_SECONDS:
+            is_awaited = self._unanswered <= self._asked and self.in_reach()
+            if time.monotonic() - self._asked >= CHECK_SECONDS and not is_awaited:
                 self._tasks.start(self._ask(secrets.token_bytes(NONCE_BYTES)))
             await asyncio.sleep(CHECK_SECONDS)

@@ -11,6 +11,8 @@ from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.node.stamps import StampCollector
 from keelmirror.trust import signing
+from keelmirror.trust.clock import SYSTEM
+from keelmirror.verify.bounds import Moment
 from keelmirror.wire import messages
 from keelmirror.wire.messages import Time
 
@@ -71,9 +73,10 @@ class Stamper:
         return await self._stamps.collect(self._ranks.replicas, nonce)
 
     async def _from_peer(self, url: str, nonce: bytes) -> Time | None:
+        sent = Moment.on(SYSTEM)
         if answer := await self._stamps.call(url, messages.TIME, nonce):
             with suppress(BadAnswer):
-                self._stamps.read(nonce, answer)
+                self._stamps.read(nonce, answer, sent)
                 return answer
         self._failures[url] += 1  # so that other peers get a turn
         return None
@@ -82,7 +85,8 @@ class Stamper:
         """The replicas, or else the peer that brings the beats and some `others`."""
         direct = self._tasks.start(self._from_replicas(nonce))
         direct.add_done_callback(self._note_reach)
-        await asyncio.wait([direct], timeout=0 if self._cut_off else RELAY_AFTER_SECONDS)
+        alone = 0 if self._cut_off else self._stamps.stretched(RELAY_AFTER_SECONDS)
+        await asyncio.wait([direct], timeout=alone)
         if direct.done() and direct.result():
             return direct.result()
         self._cut_off = True
