@@ -416,6 +416,13 @@ def site_address(text: str) -> tuple[str, range]:
     )
 
 
+def placeholder_origins(env: Mapping[str, str]) -> list[str]:
+    urls = [base_url(it, "KEEL_PLACEHOLDERS") for it in _listed(env, "KEEL_PLACEHOLDERS")]
+    if any(urlsplit(it).path for it in urls):  # which would seem to spare the host's other indexes
+        raise UsageError("KEEL_PLACEHOLDERS takes whole origins, as in https://empty.example")
+    return urls
+
+
 def _listed(env: Mapping[str, str], variable: str) -> list[str]:
     return [item for item in env.get(variable, "").split(",") if item.strip()]
 
@@ -469,6 +476,7 @@ def load_client_config(
     }
     urls = [base_url(item, "KEEL_MIRRORS") for item in _listed(env, "KEEL_MIRRORS")] or known
     sources = tuple(parse_source(item, "KEEL_SOURCES") for item in _listed(env, "KEEL_SOURCES"))
+    placeholder_origins(env)  # the agent reads it from each command
     mirrors = tuple(known.get(url, Peer(url)) for url in dict.fromkeys(urls))
     if not mirrors:
         raise KeelError(f"{path} names no mirror")

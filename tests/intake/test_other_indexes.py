@@ -307,7 +307,7 @@ def test_an_index_may_redirect_to_an_upstream_that_is_out_of_reach(site, upstrea
 
 
 @pytest.mark.parametrize("way", ["default", "project", "option", "scope", "login", "down"])
-def test_only_the_machines_default_index_may_lack_a_name(site, upstream, team, way):
+def test_only_a_placeholder_may_lack_a_name(site, upstream, team, way):
     name, home, url = f"@lacked/{way}", site.folder(), f"{team.url}/npm/"
     upstream.add_npm(name, "1.0.0")
     more = {
@@ -323,8 +323,10 @@ def test_only_the_machines_default_index_may_lack_a_name(site, upstream, team, w
         team.twists[".*"] = lambda _: Said(503)
     env = {"PATH": js_path(site.cluster.base / "js"), "HOME": str(home)}
     command = "run", "--", "npm", "install", *[f"--registry={url}"] * (way == "option")
-    site.keel(*command, cwd=project, env=env, code=int(way != "default"))
-    assert (project / "node_modules" / name).exists() == (way == "default")
+    site.keel(*command, cwd=project, env=env, code=1)
+    assert not (project / "node_modules" / name).exists()
+    site.keel(*command, cwd=project, env=env | {"KEEL_PLACEHOLDERS": team.url})
+    assert (project / "node_modules" / name).exists()
 
 
 def install_by_default(site, index, name, machine, **options):

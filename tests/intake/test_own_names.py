@@ -7,8 +7,10 @@ import pytest
 from tests.intake.test_upstreams import reconfigure
 from tests.support import packages
 from tests.support.cluster import running_cluster
+from tests.support.operating import token
 
 TYPOS = "pypi/acme-,npm/@acme/", "npm/%40acme/", "npm/acme/", "pypi/ acme-", "npm/@ac me"
+TYPOS += "npm/@acme/**", "npm/@acme-*/*", "npm/*-acme", "maven/com/acme"
 
 
 @pytest.mark.parametrize("prefix", TYPOS)
@@ -24,6 +26,25 @@ def test_such_a_prefix_in_a_saved_file_gives_a_warning_and_the_others_count(make
     reconfigure(site, reserved=(TYPOS[1], "npm/@acme*"))
     site.warns("protects nothing")
     assert "reserved" in site.fetch("pkg:npm/@acme-labs/lib@1.0.0", code=5).json["reason"]
+
+
+@pytest.mark.parametrize("pattern", ["@acme-*/*", "@acme/**", "acme-*-ui"])
+def test_a_star_that_is_not_last_is_refused_in_every_pattern(site, pattern):
+    upstreams = (f"--upstream={it}={site.upstream.url}/{it}" for it in ("npm", "npm:team"))
+    names = f"--upstream-names=npm:team={pattern}"
+    assert (
+        pattern in site.keel("up", "--dir", site.cluster.folder, *upstreams, names, code=2).output
+    )
+    words = "issue", "ci", "--scope", "publish", "--prefix", f"npm/{pattern}"
+    assert "only at the end" in token(site.cluster, *words, code=2).output
+
+
+def test_a_saved_pattern_with_an_inner_star_covers_all_that_starts_like_it(make_site):
+    site = make_site()
+    site.upstream.add_npm("@acme-web/ui")
+    reconfigure(site, reserved=("npm/@acme-*/*",))
+    site.warns("counts as 'npm/@acme-*'")
+    assert "reserved" in site.fetch("pkg:npm/@acme-web/ui@1.0.0", code=5).json["reason"]
 
 
 def test_a_reserved_crate_is_reserved_in_both_spellings(make_site, team):

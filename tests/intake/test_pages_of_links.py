@@ -28,7 +28,8 @@ def test_its_own_file_is_never_replaced_by_a_public_namesake(site, upstream, tea
     upstream.add_python(name, "0.1")
     link(team, path, [team.add_python(name, "3.0"), team.add_python("taken", "1")])
     assert installed(site, installer, team.url + path, name) == []
-    assert installed(site, installer, team.url + path, f"{name}<3") == [f"{name}-0.1"]
+    assert installed(site, installer, team.url + path, f"{name}<3") == []
+    assert installed(site, installer, team.url + path, "taken") == ["taken-1"]
 
 
 def test_its_allowed_files_install_and_its_stopped_ones_are_left_out(

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from keelmirror.client.client import Client
@@ -20,6 +21,8 @@ from keelmirror.ecosystems.upstream import (
 )
 from keelmirror.verify.leaves import Entry, Leaf, Project
 from keelmirror.verify.verdict import is_stopped
+
+MOST_DOWNLOADED = 50  # of one project's files, for want of a hash to compare
 
 
 class Known(NamedTuple):
@@ -99,7 +102,8 @@ def passed_on(project: Target, leaves: list[Leaf], known: Known, page: IndexPage
 
 def difference(project: Target, known: Known, page: IndexPage, *, exact: bool) -> str:
     """What shows that an index has a project of its own, if anything. Unless it must be an `exact`
-    copy of part of the catalog's, one file in common is enough.
+    copy of part of the catalog's, one file that may be in common is enough: the installer gets that
+    index's own listing, and `own_file` decides whether it may have another's as well.
     """
     kind = ecosystem(project.ecosystem)
     if not exact:
@@ -112,6 +116,29 @@ def difference(project: Target, known: Known, page: IndexPage, *, exact: bool) -
     for file in page.files:
         if not known.surely_is(file):
             return f"no hash shows that its {file.filename} is the same"
+    return ""
+
+
+async def own_file(
+    known: Known, files: Sequence[Remote], digest: Callable[[str, str], Awaitable[str | None]]
+) -> str:
+    """Why the source's other files may be a stranger's to an index with these, if they may.
+
+    Only equal bytes make a file a copy. `digest` downloads an address, and hashes it as told.
+    """
+    if other := next((it for it in files if not known.may_be(it)), None):
+        if not known.hashes.keys() <= {it.filename for it in files if known.may_be(it)}:
+            return f"its {other.filename} is not the upstream's"
+        files = [it for it in files if known.may_be(it)]  # so the source may have nothing more
+    unproved = [it for it in files if not known.surely_is(it)]
+    if len(unproved) > MOST_DOWNLOADED:
+        return f"no hash shows that {len(unproved):,} of its files are the upstream's"
+    for file in unproved:
+        algorithm, start = next(iter(known.hashes[file.filename].items()), ("", ""))
+        if not algorithm:
+            return f"no hash shows that its {file.filename} is the upstream's"
+        if not (await digest(file.url, algorithm) or "").startswith(start):
+            return f"its {file.filename} is not the upstream's"
     return ""
 
 

@@ -23,6 +23,7 @@ from keelmirror.containers.known import remember
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import Remote
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.machine.installer import unsafe
 from keelmirror.machine.registry import REVALIDATE, PassOn, Problem, Publisher
@@ -154,7 +155,7 @@ class AgentExchange:
             try:
                 file = target if target.filename else await service.listings.find(target, address)
                 if file:
-                    service.indexes.check(file, url)
+                    await service.indexes.check(file, url)
                     listed = file.digest or service.addresses.file_at(address, Witness.LISTING)
                     if not (self.own or listed):
                         query = self.request.rel_url.raw_query_string  # which may be a signature
@@ -174,9 +175,14 @@ class AgentExchange:
     async def serve_exactly(self, file: Target, headers: dict[str, str]) -> web.StreamResponse:
         return await serve_file(self, self._service, file, headers)
 
-    async def hosts_page(self, *, needed: bool) -> tuple[str, bytes]:
+    async def hosts_page(self, *, needed: bool, may_be_source: bool) -> tuple[str, bytes]:
         url = origin_of(self.request) + self.request.rel_url.raw_path_qs
-        return await self._service.indexes.page_at(url, self.request.headers, needed=needed)
+        return await self._service.indexes.page_at(
+            self.ecosystem, url, self.request.headers, needed=needed, may_be_source=may_be_source
+        )
+
+    async def note_links(self, files: Sequence[Remote]) -> None:
+        await self._service.indexes.note_links(url_of(self.request), files, self.request.headers)
 
     async def stopped_entries(self, files: Sequence[Target]) -> list[Entry]:
         stopped = [files[it.position] for it in await self.stops(files)]

@@ -7,7 +7,7 @@ same bytes.
 
 import asyncio
 import time
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from typing import NamedTuple
@@ -15,9 +15,10 @@ from urllib.parse import urlsplit
 
 from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.callers import CALLER, Process
-from keelmirror.agent.comparison import Known, difference, known_of, listed_by, passed_on
+from keelmirror.agent.comparison import Known, difference, known_of, listed_by, own_file, passed_on
 from keelmirror.agent.listings import Listings
-from keelmirror.agent.placeholders import Placeholders
+from keelmirror.agent.namesakes import Comparisons, RequireCopy
+from keelmirror.agent.placeholders import is_at_placeholder
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.client.upstream import REVALIDATED_AT_ONCE
@@ -25,14 +26,19 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import AddressedUpstream, UpstreamProtocol, plain_address
+from keelmirror.ecosystems.upstream import (
+    AddressedUpstream,
+    Remote,
+    UpstreamProtocol,
+    plain_address,
+)
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.machine.installer import Plan, unsafe
 from keelmirror.machine.problems import HostFailed
 from keelmirror.verify.leaves import Entry, Leaf, Project
 from keelmirror.wire.wants import AT_DEFAULT
 
-REMEMBERED = 10_000  # refusals
+REMEMBERED = 10_000  # projects of batches
 INSTALLERS = 256  # whose lockfiles are remembered
 MAYBE_ELSEWHERE = "check the name; if only"  # begins the next step for an index that is no upstream
 
@@ -52,22 +58,29 @@ class _Installer(NamedTuple):
     hashed: dict[Target, list[Pin]]  # what it checks by its lockfiles' hashes, by project
     plan: Plan
     began: float
-    end: Callable[[Refused], None] | None
+    end: Callable[[Refused], None]
+    skips_indexes: bool
     compared: set[tuple[str, bytes]]  # addresses at which it has met the catalog's bytes
     listed: set[Target]  # projects of which some index has given it a listing
+
+
+class _Answer(NamedTuple):
+    offered: Offered
+    require_copy: RequireCopy | None = None
+    is_settled: bool = False  # it is published here or locked by hash, so no other index matters
 
 
 class Indexes:
     def __init__(self, client: Client, listings: Listings, withheld: Withheld) -> None:
         self._client, self._listings, self._withheld = client, listings, withheld
-        self._placeholders = Placeholders(client)
-        # By command and project, and then by the address that was refused.
-        self._refused: OrderedDict[tuple[str, Target], dict[str, Sequence[Refusal]]] = OrderedDict()
+        self._comparisons = Comparisons()
         self._installers: deque[_Installer] = deque()
         self._batches: dict[Target, tuple[float, asyncio.Task[None]]] = {}  # and when each began
 
-    def learn(self, process: Process, plan: Plan, end: Callable[[Refused], None] | None) -> None:
-        """Note an installer's lockfiles. With `end`, a refused index must end that installer."""
+    def learn(
+        self, process: Process, plan: Plan, end: Callable[[Refused], None], skips_indexes: bool
+    ) -> None:
+        """Note an installer's lockfiles, and how to end it."""
         hashed: dict[Target, list[Pin]] = {}
         for pin in (
             pin for it in plan.locked for pin in it.pins if not (pin.local or pin.installed)
@@ -76,9 +89,9 @@ class Indexes:
                 hashed.setdefault(pin.release.whole, []).append(pin)
         self._installers = deque((it for it in self._installers if it.process.alive), INSTALLERS)
         if not self._installers:  # a build's daemon lives on, and must not keep its refusals
-            self._refused.clear()
+            self._comparisons.forget_refusals()
         self._installers.append(
-            _Installer(process, hashed, plan, time.monotonic(), end, set(), set())
+            _Installer(process, hashed, plan, time.monotonic(), end, skips_indexes, set(), set())
         )
 
     def _calling(self) -> list[_Installer]:
@@ -134,6 +147,8 @@ class Indexes:
         from keelmirror.agent.index_probe import IndexProbe, Unreachable
 
         index = url.rpartition("/")[0]
+        if is_at_placeholder(url):
+            return
         if await self._source_at(Target(ecosystem_name), index) is None:
             try:
                 with suppress(Unreachable):
@@ -143,50 +158,63 @@ class Indexes:
                 if error.status == 401:
                     raise
 
-    def check(self, target: Target, address: str) -> None:
+    async def check(self, file: Target, address: str) -> None:
         """Some pass over an index that refuses or fails. So that holds at every other address for
         the rest of a command, unless its own is asked again with another result.
         """
-        caller = CALLER.get() if self._refused else None
-        refused = self._refused.get((caller.command, target.whole)) if caller else None
-        if refused and address not in refused:
-            raise Refused(next(iter(refused.values())))
+        await self._comparisons.finish(project := file.whole)
+        refused = self._comparisons.refused(project)
+        lasting = [it for it in refused.values() if any(no.state not in _EVERYWHERE for no in it)]
+        if lasting and address not in refused and not self._is_locked(file):
+            (leaves,) = await self._client.lookup([project], from_upstream=False)
+            if not (leaf := _project(project, leaves)) or leaf.upstream:
+                raise Refused(lasting[0])
+
+    def _is_locked(self, file: Target) -> bool:
+        locked = (pin.release.release for pin in self._pins(file.whole) if pin.release)
+        return file.release in locked or file in self._plan().hashed
 
     @contextmanager
     def _lasting(self, project: Target, address: str) -> Iterator[None]:
-        """Keeps the outcome of a comparison for `check`."""
-        key = caller.command if (caller := CALLER.get()) else "", project
-
-        def keep(refusals: Sequence[Refusal]) -> None:
-            if key[0] and any(it.state not in _EVERYWHERE for it in refusals):
-                self._refused.setdefault(key, {})[address] = refusals
-                if len(self._refused) > REMEMBERED:
-                    self._refused.popitem(last=False)
-            else:
-                self._refused.get(key, {}).pop(address, None)
-
+        """Around a comparison, which counts as refused unless it gets to its end."""
+        why = f"{address} may have its own by that name, and"
+        outcome: Refused | None = unsafe(str(project), f"{why} was not compared", _WHEN_DOWN)
         try:
-            yield
+            with self._comparisons.under_way(project):
+                yield
+            outcome = None
         except Refused as error:
-            keep(error.refusals)
+            outcome = error
             raise
         except HostFailed as error:
+            outcome = None
             self._pass_over_if_optional(address, error)
             if error.hides_names:
-                why = f"{address} may have its own by that name, and {error}"
-                keep((refusal := unsafe(str(project), why, _WHEN_DOWN)).refusals)
-                if any(project in it.listed for it in self._calling()):  # or else it may try again
-                    self._end_skipping(refusal)
+                outcome = unsafe(str(project), f"{why} {error}", _WHEN_DOWN)
             raise
         except NotAtIndex:
-            keep(())
+            outcome = None
             raise
-        keep(())
+        finally:
+            self._comparisons.keep(project, address, outcome.refusals if outcome else ())
+            # With no other listing, it may try again.
+            if outcome and self._comparisons.listed(project).keys() - {address}:
+                self._end_unless_stopped(project, outcome)
+
+    def _end_unless_stopped(self, project: Target, error: Refused) -> None:
+        """An installer that asks for each file by its address is refused there."""
+        is_addressed = isinstance(ecosystem(project.ecosystem).upstream(), AddressedUpstream)
+        is_everywhere = all(it.state in _EVERYWHERE for it in error.refusals)
+        if not (is_addressed or is_everywhere or ecosystem(project.ecosystem).names_by_registry):
+            self._end(error)
 
     async def offered(self, project: Target, index: str, headers: Headers) -> Offered:
         """`index` is "" for the agent's own. An upstream's project is brought up to date."""
+        index = "" if index and is_at_placeholder(index) else index.rstrip("/")
         try:
-            offered = await self._offered(project, index, headers)
+            offered = await self._beside_others(
+                project, index, await self._offered(project, index, headers)
+            )
         except NotAtIndex as error:
             step = f"{MAYBE_ELSEWHERE} an upstream has it, {_name_an_upstream(project, index)}"
             if not any(project in it.listed for it in self._calling()):
@@ -198,10 +226,79 @@ class Indexes:
             self._withheld.forget(str(project), Cause.UNLISTED)
         return offered
 
-    async def _offered(self, project: Target, index: str, headers: Headers) -> Offered:
-        self.check(project, index := index.rstrip("/"))
-        kind = ecosystem(project.ecosystem)
-        foreign = bool(index) and not _is_public(project, index)
+    async def _beside_others(self, project: Target, index: str, answer: _Answer) -> Offered:
+        """Unless another index that the caller has asked may have a project of its own."""
+        if answer.is_settled or answer.offered == frozenset():
+            return answer.offered
+        await self._comparisons.finish(project)
+        listed = self._comparisons.listed(project)
+        try:
+            if answer.require_copy:  # which counts also if the installer passes over a refusal
+                listed[index] = answer.require_copy
+            for address, refusals in self._comparisons.refused(project).items():
+                if address != index:
+                    raise Refused(refusals)
+            listed.setdefault(index)
+            await self._require_copies(project)
+        except Refused as error:
+            if files := await self._locked_files(project):
+                return files
+            if listed.keys() - {index}:
+                self._end_unless_stopped(project, error)
+            raise
+        return answer.offered
+
+    async def _require_copies(self, project: Target) -> None:
+        listed = self._comparisons.listed(project)
+        if len(listed) > 1 and not ecosystem(project.ecosystem).names_by_registry:
+            for require_copy in filter(None, list(listed.values())):
+                await require_copy()
+
+    def _copy_check(
+        self, project: Target, address: str, files: Sequence[Remote], headers: Headers, step: str
+    ) -> RequireCopy:
+        from keelmirror.agent.index_probe import IndexProbe, Unreachable
+
+        caller, is_copy = CALLER.get(), False
+
+        async def require_copy() -> None:
+            nonlocal is_copy
+            if is_copy:
+                return
+            leaf = _project(project, leaves := await self._listings.leaves(project))
+            if not (leaf and leaf.upstream):
+                return
+            known = await self._known(leaf, leaves)
+            try:
+                async with IndexProbe(address, headers, caller) as probe:
+                    why = await own_file(known, files, probe.digest)
+            except (Unreachable, HostFailed) as error:
+                why = f"its files cannot be compared, since {error}"
+            if why:
+                why = f"another index may have a namesake of the project at {address}: {why}"
+                raise unsafe(str(project), why, f"name only one of the two, or {step}")
+            is_copy = True
+
+        return require_copy
+
+    async def _locked_files(self, project: Target) -> frozenset[str]:
+        if pins := self._pins(project):
+            leaves = await self._listings.leaves(project)
+            if leaf := _project(project, leaves):
+                return (await self._known(leaf, leaves)).locked_by(pins)
+        return frozenset()
+
+    async def _offered(self, project: Target, index: str, headers: Headers) -> _Answer:
+        if not index or _is_public(project, index):
+            return await self._answer(project, index, headers, foreign=False)
+        upstreams = await self._client.upstream.addresses()
+        is_default = any(not it.source and _same(it.url, index) for it in upstreams)
+        with nullcontext() if is_default else self._lasting(project, index):
+            return await self._answer(project, index, headers, foreign=True)
+
+    async def _answer(
+        self, project: Target, index: str, headers: Headers, *, foreign: bool
+    ) -> _Answer:
         if not self._calling():  # those that were vetted have caught up as they started
             await self._listings.catch_up()
         try:
@@ -211,64 +308,94 @@ class Indexes:
                 raise
             if await self._source_at(project, index) is not None:
                 raise
-            await self._mark_if_it_has(project, index, headers)
             raise _maybe_at(index, project, error) from None
         if not (leaf and leaf.upstream) or self._is_settled(project, leaves):
-            return None
+            return _Answer(None, is_settled=True)
         source = await self._source_at(project, index) if foreign else ""
         is_at_default = bool(index) and source == ""
         await self._revalidate(leaf, AT_DEFAULT if leaf.source and is_at_default else source or "")
         # The operator has put the named upstreams before the default one.
-        if source == "" and not (index and kind.names_by_registry):
-            return None
-        with self._lasting(project, index):
-            leaf = _project(project, leaves := await self._listings.leaves(project))
-            if not (leaf and leaf.upstream) or leaf.source == source:
-                return None
-            try:
-                if source == "":
-                    raise _of_another_registry(leaf, index)
-                return await self._compare(leaf, leaves, index, headers, source)
-            except (Refused, NotAtIndex, HostFailed) as error:
-                if pins := self._pins(project):
-                    known = await self._known(leaf, leaves)
-                    if files := known.locked_by(pins):
-                        return files
-                if isinstance(error, Refused):
-                    self._end_skipping(error)
-                raise
-
-    async def _mark_if_it_has(self, project: Target, index: str, headers: Headers) -> None:
-        """A team's index may have nothing but names that no upstream has."""
-        from keelmirror.agent.index_probe import IndexProbe
-
-        with suppress(KeelError):
-            if any(_same(it, index) for it in await self._placeholders.of_caller()):
-                async with IndexProbe(index, headers, CALLER.get()) as probe:
-                    if await probe.page(project) is not None:
-                        await self._placeholders.note_project(project, index)
+        if source == "" and not (index and ecosystem(project.ecosystem).names_by_registry):
+            return _Answer(None)
+        leaf = _project(project, leaves := await self._listings.leaves(project))
+        if not (leaf and leaf.upstream) or leaf.source == source:
+            return _Answer(None)
+        try:
+            if source == "":
+                raise _of_another_registry(leaf, index)
+            return await self._compare(leaf, leaves, index, headers, source)
+        except (Refused, NotAtIndex, HostFailed) as error:
+            if files := await self._locked_files(project):
+                return _Answer(files, is_settled=True)
+            if isinstance(error, Refused):
+                self._comparisons.keep(project, index, error.refusals)
+                self._end_skipping(error)
+            raise
 
     def _end_skipping(self, error: Refused) -> None:
         """End an installer that would pass over the refusal, and take a namesake from its cache."""
         for installer in self._calling():
-            if installer.end:
+            if installer.skips_indexes:
                 installer.end(Refused(error.refusals))
 
-    async def page_at(self, url: str, headers: Headers, *, needed: bool) -> tuple[str, bytes]:
+    def _end(self, error: Refused) -> None:
+        """With another index's listing in hand, any installer may need no further request."""
+        for installer in self._calling()[-1:]:
+            if not installer.skips_indexes:
+                installer.end(Refused(error.refusals))
+        self._end_skipping(error)
+
+    async def page_at(
+        self, kind: str, url: str, headers: Headers, *, needed: bool, may_be_source: bool
+    ) -> tuple[str, bytes]:
         """As `Exchange.hosts_page`."""
         from keelmirror.agent.index_probe import IndexProbe, Unreachable
 
-        address = plain_address(url, "")
+        address, every = plain_address(url, ""), Target(kind)
+
+        def unread(why: object) -> Refused:
+            return unsafe(address, f"it may link to packages, and {why}", _WHEN_DOWN)
+
+        outcome: Refused | None = unread("it was not read")
         try:
-            async with IndexProbe(address, headers, CALLER.get()) as probe:
-                if not (page := await probe.document(url, "text/html")):
-                    raise NotAtIndex(f"there is no page at {address}")
-                return page
+            with self._comparisons.under_way(every) if may_be_source else nullcontext():
+                async with IndexProbe(address, headers, CALLER.get()) as probe:
+                    page = await probe.document(url, "text/html")
+            outcome = None
+        except HostFailed as error:
+            outcome = unread(error) if error.hides_names else None
+            raise
         except Unreachable as error:
-            refusal = unsafe(address, f"it may link to packages, and {error}", _WHEN_DOWN)
-        if needed:
-            self._end_skipping(refusal)
-        raise refusal
+            outcome = unread(error)
+            if needed:
+                self._end_skipping(outcome)
+            raise outcome from None
+        finally:
+            refusals = outcome.refusals if outcome and may_be_source else ()
+            self._comparisons.keep(every, address, refusals)
+        if not page:
+            raise NotAtIndex(f"there is no page at {address}")
+        return page
+
+    async def note_links(self, url: str, files: Sequence[Remote], headers: Headers) -> None:
+        """As `Exchange.note_links`."""
+        address, by_project = plain_address(url, ""), dict[Target, list[Remote]]()
+        step = "move its packages in with `keel import`"
+        for file in files:
+            by_project.setdefault(Target(file.ecosystem, file.project), []).append(file)
+        for project, own in by_project.items():
+            check = self._copy_check(project, address, own, headers, step)
+            self._comparisons.listed(project)[address] = check
+        # The other projects are compared if an index lists them, since no upstream is to hear of
+        # all that the page has.
+        for project in by_project:
+            if any(project in it.listed for it in self._calling()[-1:]):
+                try:
+                    await self._require_copies(project)
+                except Refused as error:
+                    if not await self._locked_files(project):
+                        self._end(error)
+                        raise
 
     async def _known(self, leaf: Project, leaves: list[Leaf]) -> Known:
         """Once intake has stored a newer page of the source, no mirror delivers the earlier one."""
@@ -283,7 +410,7 @@ class Indexes:
 
     async def _compare(
         self, leaf: Project, leaves: list[Leaf], index: str, headers: Headers, source: str | None
-    ) -> Offered:
+    ) -> _Answer:
         from keelmirror.agent.index_probe import Deferred, IndexProbe, Unreachable
 
         project = Target.of(leaf)
@@ -298,22 +425,16 @@ class Indexes:
             async with IndexProbe(index, headers, CALLER.get(), is_source) as probe:
                 page = await probe.page(project)
         except Deferred:
-            await self._placeholders.note_project(project, index)
-            return None
+            return _Answer(None)
         except Unreachable as error:
             self._pass_over_if_optional(index, error)
             why = f"{index} may have a project of its own by that name, and {error}"
             step = _WHEN_DOWN + (f", or {step}" if source is None else "")
             raise unsafe(str(project), why, step) from None
         if page is None:
-            # A private index may hide a project from a login that has expired.
-            empty = () if probe.logs_in else await self._placeholders.of_caller()
-            if any(_same(it, index) for it in empty):
-                return None
             raise NotAtIndex(f"{index} does not have {project}")
-        await self._placeholders.note_project(project, index)
         if not (page.files or page.named):  # uv stops at such a page, and goes on after a 404
-            return frozenset()
+            return _Answer(frozenset())
         known = await self._known(leaf, leaves)
         # Maven and Gradle step over a version whose files are refused. And whoever is on the way
         # to a host with an unverified certificate could add dependencies to its page.
@@ -323,11 +444,12 @@ class Indexes:
             why = f"the catalog has a namesake of the project at {index}: {why}"
             raise unsafe(str(project), why, step if probe.trusted else f"{_TRUST_IT}, or {step}")
         if exact:
-            return listed_by(project, leaves, page)
+            return _Answer(listed_by(project, leaves, page))
         self._withheld.too_young(known.young)
-        return await self._listings.of_host(
+        listing = await self._listings.of_host(
             project, lambda newest: asyncio.to_thread(passed_on, project, newest, known, page)
         )
+        return _Answer(listing, self._copy_check(project, index, page.files, headers, step))
 
     async def check_unlisted(
         self, file: Target, url: str, headers: Headers, *, guessed: bool = False
@@ -336,8 +458,7 @@ class Indexes:
         `guessed` from that address, even one that is published here may be another.
         """
         kind = ecosystem(file.ecosystem)
-        locked = (pin.release.release for pin in self._pins(file.whole) if pin.release)
-        if _is_public(file, url) or file.release in locked or file in self._plan().hashed:
+        if _is_public(file, url) or is_at_placeholder(url) or self._is_locked(file):
             return
         protocol, address = kind.upstream(), plain_address(url, "")
         # Only where addresses follow from names does an installer try the next repository.
@@ -377,8 +498,6 @@ class Indexes:
             why = f"{address} may be another file of that name, and {error}"
             raise unsafe(str(file), why, f"{_WHEN_DOWN}, or {step}") from None
         if theirs is None:
-            if not probe.logs_in and await self._is_at_placeholder(file.whole, address):
-                return
             if await self._is_given_by_catalog(file, address, headers, protocol):
                 return
             raise NotAtIndex(f"there is no file at {address}")
@@ -388,12 +507,6 @@ class Indexes:
         for installer in self._calling()[-1:]:
             installer.compared.add((address, entry.digest))
 
-    async def _is_at_placeholder(self, project: Target, address: str) -> bool:
-        """Whether an address is one that only the catalog's listing can have given there."""
-        page_url = ecosystem(project.ecosystem).upstream().page_url
-        pages = [page_url(it, project.project) for it in await self._placeholders.of_caller()]
-        return any(is_below(address_of(address), it) for it in pages)
-
     async def _is_given_by_catalog(
         self, file: Target, address: str, headers: Headers, protocol: UpstreamProtocol
     ) -> bool:
@@ -401,7 +514,7 @@ class Indexes:
         index = address.removesuffix(protocol.usual_url("", file) or "")
         if index != address and not isinstance(protocol, AddressedUpstream):
             with suppress(NotAtIndex, Refused):
-                return await self._offered(file.whole, index, headers) is None
+                return (await self._offered(file.whole, index.rstrip("/"), headers)).offered is None
         return False
 
     async def _may_differ(self, file: Target, url: str, protocol: UpstreamProtocol) -> bool:
@@ -489,7 +602,8 @@ def _maybe_at(index: str, project: Target, unlisted: Refused) -> Refused:
 def _name_an_upstream(project: Target, index: str) -> str:
     return (
         "name the public registry or that upstream in the installer's settings, or make this"
-        f" index the upstream: `keel up --upstream {project.ecosystem}={index.rstrip('/')}`"
+        f" index the upstream: `keel up --upstream {project.ecosystem}={index.rstrip('/')}`;"
+        " if it is meant to be empty, list it in KEEL_PLACEHOLDERS"
     )
 
 

@@ -143,8 +143,8 @@ class Preparer:
     ) -> None:
         for holding in plan.locked:
             service.addresses.learn(holding.pins)
-        end = partial(self._guard.commands.end, command) if installer.skips_indexes else None
-        service.indexes.learn(command.process, plan, end)
+        end = partial(self._guard.commands.end, command)
+        service.indexes.learn(command.process, plan, end, installer.skips_indexes)
         with suppress(KeelError):  # what follows will say why
             await move_locked_names(service.client, plan.locked, call)
         # Its proofs travel ahead of the files, and as a rule leave the gate nothing to ask for.

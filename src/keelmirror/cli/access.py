@@ -105,6 +105,8 @@ def _normal(names: tuple[str, ...]) -> tuple[str, ...]:
         if text.endswith("*"):
             return f"{text[:-1] and normal_prefix(text[:-1])}*"
         kind, _, name = text.removeprefix("pkg:").partition("/")
+        if "*" in name:
+            normal_prefix(text)  # which refuses it
         return f"{kind.lower()}/{ecosystem(kind.lower()).normalize(name)}"
 
     return tuple(normal(text.strip()) for text in names)

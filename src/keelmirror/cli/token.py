@@ -16,6 +16,7 @@ from keelmirror.cli.stop import confirm
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.operations import Operator, operating
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.reserving import name_start
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.incident.token_use import MOST_CHANGES, TokenUse, last_days_use
 from keelmirror.trust.policy import LOGIN_KINDS
@@ -152,6 +153,6 @@ def normal_prefix(text: str) -> str:
         start += "/"
     try:
         kind = ecosystem(name.lower())
-        return f"{kind.name}/{kind.normal_prefix(start)}"
+        return f"{kind.name}/{name_start(kind.name, start)}"
     except KeelError as error:
         raise UsageError(f"cannot use the prefix {text!r}: {error}") from None

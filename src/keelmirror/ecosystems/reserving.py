@@ -1,6 +1,8 @@
-"""Reading the patterns of `reserved` and `upstream-names`, and comparing names with them."""
+"""Reading patterns of names, as in `reserved` and `upstream-names`, and matching names."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+
+from msgspec.structs import replace
 
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
@@ -13,16 +15,24 @@ def folded(kind: str, name: str) -> str:
     return f"{kind}/{name.lower().translate(str.maketrans(alike, alike[:1] * len(alike)))}"
 
 
+def name_start(kind: str, start: str) -> str:
+    """The normal form of what comes before a pattern's last `*`. Raises KeelError."""
+    if "*" in start:  # a letter of some old npm names, but nobody means it so
+        raise KeelError("a `*` can stand only at the end, and only once")
+    return ecosystem(kind).normal_prefix(start)
+
+
 def reserved_start(prefix: str) -> str:
     """How the folded names start that it covers. Raises KeelError if no name can start so."""
     kind, _, start = prefix.strip().lower().removesuffix("*").partition("/")
     try:
         if start.startswith("@") and "/" not in start:  # the start of a scope
-            ecosystem(kind).normal_prefix(f"{start}x/")
+            name_start(kind, f"{start}x/")
             return folded(kind, start)
-        return folded(kind, ecosystem(kind).normal_prefix(start))
-    except KeelError:
-        raise KeelError(f"reserved: {prefix!r} is not how any {kind} name starts") from None
+        return folded(kind, name_start(kind, start))
+    except KeelError as error:
+        why = f": {error}" * ("*" in start)
+        raise KeelError(f"reserved: {prefix!r} is not how any {kind} name starts{why}") from None
 
 
 class Names:
@@ -34,7 +44,7 @@ class Names:
             try:
                 if pattern == "*":
                     starts.append("")
-                elif pattern.endswith("*"):
+                elif "*" in pattern:
                     starts.append(reserved_start(f"{kind}/{pattern}"))
                 else:
                     self._whole.add(folded(kind, ecosystem(kind).normalize(pattern)))
@@ -50,6 +60,29 @@ class Names:
 
 def upstream_names(config: IntakeConfig) -> dict[str, Names]:
     return {key: Names(key.partition(":")[0], it) for key, it in config.upstream_names.items()}
+
+
+def as_saved(config: IntakeConfig) -> tuple[IntakeConfig, list[str]]:
+    """Settings that an earlier release took, with a warning for each pattern that has an inner `*`.
+
+    Such a pattern stands for all that starts like it, which protects at least what was meant.
+    """
+    warnings = []
+
+    def mended(patterns: Iterable[str]) -> Iterator[str]:
+        for pattern in patterns:
+            start, _, rest = pattern.strip().partition("*")
+            if not rest:
+                yield pattern
+            elif start.removeprefix("npm/").strip("@"):
+                warnings.append(f"{pattern!r} has a `*` before its end, and counts as '{start}*'")
+                yield f"{start}*"
+            else:
+                warnings.append(f"{pattern!r} has a `*` before its end, so it protects nothing")
+
+    names = {key: tuple(mended(it)) for key, it in config.upstream_names.items()}
+    names = {key: it for key, it in names.items() if it}
+    return replace(config, reserved=tuple(mended(config.reserved)), upstream_names=names), warnings
 
 
 def check_reserved(prefixes: Iterable[str]) -> None:

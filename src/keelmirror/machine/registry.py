@@ -21,6 +21,7 @@ from keelmirror.wire.writes import AnyOp, Contents
 if TYPE_CHECKING:
     from keelmirror.client.client import Client
     from keelmirror.ecosystems.archives import InspectedArchive
+    from keelmirror.ecosystems.upstream import Remote
     from keelmirror.machine.toolchain import AgentServices
 
 T = TypeVar("T")
@@ -105,12 +106,16 @@ class Exchange(Protocol):
     async def serve_exactly(self, file: Target, headers: dict[str, str]) -> web.StreamResponse:
         """Where the address leaves no doubt of the file."""
 
-    async def hosts_page(self, *, needed: bool) -> tuple[str, bytes]:
+    async def hosts_page(self, *, needed: bool, may_be_source: bool) -> tuple[str, bytes]:
         """The HTML page that the host itself has at this address, with the address that it ends at.
 
         Raises the host's own failure. If the page is `needed` and the agent cannot tell what the
-        installer would have got, an installer that would pass over a refusal is ended.
+        installer would have got, an installer that would pass over a refusal is ended. While one
+        that `may_be_source` of any project is unread, the command gets no upstream's project.
         """
+
+    async def note_links(self, files: "Sequence[Remote]") -> None:
+        """The page at this address offers these, so no index may offer the caller a namesake."""
 
     async def stopped_entries(self, files: Sequence[Target]) -> list[Entry]:
         """Those that the catalog has, and stops. They are noted as left out of a listing."""

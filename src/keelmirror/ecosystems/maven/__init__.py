@@ -47,6 +47,8 @@ class Maven(Ecosystem):
         return project.replace(":", "/")
 
     def normal_prefix(self, start: str) -> str:
+        if re.match("(com|org|net|io|dev|de|uk|fr|nl|ch|eu)/", start):  # no group is only that
+            raise KeelError("a group has dots, as in com.acme")
         if re.search("[/:]", start):
             return super().normal_prefix(start)
         return self.normalize(f"{start}x/x")[:-3]

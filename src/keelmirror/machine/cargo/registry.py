@@ -65,7 +65,7 @@ async def _own_addresses(exchange: Exchange) -> Table:
     """
     with suppress(KeelError, TimeoutError, *MALFORMED):
         async with asyncio.timeout(_PATIENCE):
-            own = json.loads((await exchange.hosts_page(needed=False))[1])
+            own = json.loads((await exchange.hosts_page(needed=False, may_be_source=False))[1])
         if _NAMES_ITS_CRATE.fullmatch(own["dl"]):
             return {key: own[key] for key in ("dl", "api") if key in own}
     return {}

@@ -10,7 +10,7 @@ from aiohttp import web
 from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.pypi.simple import links_page
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import is_contradicted, plain_address
+from keelmirror.ecosystems.upstream import Remote, is_contradicted, plain_address
 from keelmirror.errors import KeelError
 from keelmirror.machine.registry import REVALIDATE, Exchange, NoRoute
 
@@ -29,19 +29,28 @@ async def is_named(exchange: Exchange) -> bool:
     return is_named and not await exchange.is_at_upstream()
 
 
+async def is_below_index(exchange: Exchange) -> bool:
+    """Whether the caller's settings or the upstreams have an index in which this is a project."""
+    own = _plain(exchange.base, exchange.request.rel_url.raw_path).removesuffix("/index.html")
+    return own.rpartition("/")[0] in (_plain(it, "") for it in await exchange.sources())
+
+
 async def serve(exchange: Exchange) -> web.StreamResponse:
     if not may_be_asked(exchange):
         raise NoRoute
-    return await _answer(exchange, await _links(exchange, needed=True))
+    return await _answer(exchange, await _links(exchange, needed=True, may_be_source=True))
 
 
 async def unless_listing_of(exchange: Exchange, project: Target) -> web.StreamResponse | None:
-    """For an address whose last folder has the name of a project that is refused."""
+    """For an address whose last folder has the name of a project that is refused, or is
+    published here.
+    """
     if await exchange.is_at_upstream():
         return None
     links: _Links = []
     with suppress(KeelError):
-        links = await _links(exchange, needed=False)
+        may_be_source = not await is_below_index(exchange)
+        links = await _links(exchange, needed=False, may_be_source=may_be_source)
     is_other = any(file and file.project != project.project for _, file in links)
     return await _answer(exchange, links) if is_other else None
 
@@ -52,7 +61,7 @@ def _plain(page: str, link: str) -> str:
     return ""
 
 
-async def _links(exchange: Exchange, *, needed: bool) -> _Links:
+async def _links(exchange: Exchange, *, needed: bool, may_be_source: bool) -> _Links:
     from keelmirror.ecosystems.pypi.upstream import read_links
 
     def read(url: str, body: bytes) -> _Links:
@@ -63,12 +72,20 @@ async def _links(exchange: Exchange, *, needed: bool) -> _Links:
             link["url"] = urljoin(url, link["url"])
         return [(it, file_target(it["filename"])) for it in links]
 
-    url, body = await exchange.hosts_page(needed=needed)
+    url, body = await exchange.hosts_page(needed=needed, may_be_source=may_be_source)
     return await asyncio.to_thread(read, url, body)
+
+
+def _remote(page: str, link: dict[str, Any], file: Target) -> Remote:
+    names = file.ecosystem, file.project, file.version or "", link["filename"]
+    return Remote(*names, urljoin(page, link["url"]), link["hashes"], 0, 0, b"", None)
 
 
 async def _answer(exchange: Exchange, links: _Links) -> web.StreamResponse:
     """A file that only has the name of a stopped one stays, lest a namesake be taken instead."""
+    url = urljoin(exchange.base, exchange.request.rel_url.raw_path)
+    files = await asyncio.to_thread(lambda: [_remote(url, it, file) for it, file in links if file])
+    await exchange.note_links(files)
     entries = await exchange.stopped_entries([file for _, file in links if file])
     stopped = {it.filename: it for it in entries}
     kept = [

@@ -55,6 +55,14 @@ async def _listing(exchange: Exchange) -> web.StreamResponse:
         if may_be_links:
             raise NoRoute from None
         raise
+    # No host is asked for the listing of what is published here.
+    if (
+        may_be_links
+        and not await links.is_below_index(exchange)
+        and await exchange.is_published_here(project)
+        and (page := await links.unless_listing_of(exchange, project))
+    ):
+        return page
     try:
         return await exchange.serve_listing(project)
     except NoListing:
