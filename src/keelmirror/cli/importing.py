@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
-import msgspec
 import uvloop
 
 from keelmirror.cli.options import FILE, json_option, timeout_option
@@ -46,8 +45,7 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
     names = [name for line in lines if (name := line.partition("#")[0].strip())]
     if listed and not names:
         raise UsageError(f"{listed} names no project")
-    # Looking a name up must not fetch an upstream's project of that name.
-    config = msgspec.structs.replace(load_client_config(to="write"), upstreams=())
+    config = load_client_config(to="write")
     source, secret = next(iter(registries), None), os.environ.get("KEEL_IMPORT_AUTHORIZATION", "")
 
     async def run() -> Report:

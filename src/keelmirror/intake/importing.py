@@ -153,7 +153,7 @@ class Importer:
 
         await each(paths, read, len(paths))
         targets = [Target.of(package.entry) for _, package, _ in packages]
-        found = await self._client.lookup(targets) if targets else []
+        found = await self._client.lookup(targets, from_upstream=False) if targets else []
         there = [
             [it for it in leaves if type(it) is Entry and _same(it, package.entry)]
             for leaves, (_, package, _) in zip(found, packages, strict=True)
@@ -163,7 +163,7 @@ class Importer:
 
     async def _is_internal(self, project: Target) -> bool:
         async def look_up() -> bool:
-            (found,) = await self._client.lookup([project])
+            (found,) = await self._client.lookup([project], from_upstream=False)
             return not any(
                 type(it) is Project and it.upstream for it in filter(project.includes, found)
             )
@@ -180,12 +180,13 @@ class Importer:
         await each(names or await _names(registry), one, PROJECTS_AT_ONCE)
 
     async def _project(self, registry: Registry, project: Target, page: IndexPage) -> None:
-        (found,) = await self._client.lookup([project])
+        (found,) = await self._client.lookup([project], from_upstream=False)
         leaves = list(filter(project.includes, found))
         there = {it.filename: it for it in leaves if type(it) is Entry and it.state != State.SEEN}
         own = next((leaf for leaf in leaves if type(leaf) is Project), None)
         if own and own.upstream:
-            there = {}  # for the authority to refuse, rather than to pass for imported
+            # Its files are for the authority to refuse, and its notices end with the first publish.
+            there, leaves = {}, []
         offered, versions, fresh = defaultdict(list), set[str](), set[str]()
         for remote in page.files:
             offered[remote.version].append(remote)
@@ -195,12 +196,18 @@ class Importer:
         names = project.ecosystem, project.project
         local = {it.version for it in there.values()} - offered.keys()
         ours, tagging = dict(own.tags if own and not own.upstream else {}), asyncio.Lock()
+        releases = [it for it in leaves if type(it) is Release]
+        # What has been said here since an earlier run stays as it is, also that a notice has ended.
+        said = {it.version for it in releases if it.notice is not None or it.reason == NOTICE_ENDED}
 
         async def publish(package: InspectedArchive, path: Path, version: str) -> None:
-            """Tags move in its write, since a later run could not tell that it was new."""
+            """With its tags and its notice, since a later run could not tell that it was new."""
             async with tagging if ours else nullcontext():
                 moved = _moved_tags(page.tags, ours, version, local)
-                await self._publish(package, path, [Tag(*names, *it) for it in moved.items()])
+                more: list[AnyOp] = [Tag(*names, *it) for it in moved.items()]
+                if version not in said and (text := notice_of(offered[version])) is not None:
+                    more.append(Notice(*names, version, text))
+                await self._publish(package, path, more)
                 ours.update(moved)
 
         async def one(remote: Remote) -> None:
@@ -209,11 +216,11 @@ class Importer:
                     raise KeelError("it is yanked, and keel can only yank a whole release")
                 old = there.get(remote.filename)
                 if old and old.blob in lost:
-                    async with registry.file(remote._replace(internal=True)) as (package, path):
+                    async with registry.file(remote) as (package, path):
                         await self._publish(package, path)  # its tags and notice are not lost
                     old = None
                 elif not (old and _matches(remote, old, stated.get(old.filename, {}))):
-                    async with registry.file(remote._replace(internal=True)) as (package, path):
+                    async with registry.file(remote) as (package, path):
                         if not (old and _same(old, package.entry)):
                             await publish(package, path, remote.version)
                             fresh.add(remote.version)
@@ -228,17 +235,8 @@ class Importer:
         usable = {name for remote in page.files for name in (remote.filename, remote.version)}
         for name in sorted(page.named - usable):
             self.report.problems.append(f"{project}: {name[:200]} is nothing that installers take")
-        # What has been said here since an earlier run stays as it is, also that a notice has ended.
-        noticed = {
-            it.version
-            for it in leaves
-            if type(it) is Release
-            and (
-                it.notice is not None
-                or it.reason == NOTICE_ENDED
-                or not (it.holds or it.version in fresh)  # 0.3.0 gave no reason
-            )
-        }
+        # 0.3.0 gave no reason for the end of a notice.
+        noticed = said | fresh | {it.version for it in releases if not it.holds}
         ops: list[AnyOp] = [
             Notice(*names, version, text)
             for version in versions - noticed
