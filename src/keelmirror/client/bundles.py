@@ -6,6 +6,8 @@ from io import BytesIO
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from keelmirror.ecosystems import ecosystem, may_bundle
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
 from keelmirror.ecosystems.targets import Target, packages_inside
@@ -83,7 +85,9 @@ def _is_uninspected(entry: Entry) -> bool:
 def _read(entry: Entry, content: bytes | Path) -> Manifest:
     try:
         with content.open("rb") if isinstance(content, Path) else BytesIO(content) as file:
-            return ecosystem(entry.ecosystem).read_bundles(file)
+            found = ecosystem(entry.ecosystem).read_bundles(file)
+        own = entry.project, entry.version
+        return replace(found, bundled=tuple(it for it in found.bundled if it != own))
     except KeelError as error:
         release = str(Target.of(entry).release)
         reason = f"it cannot be read for what it bundles: {error}"

@@ -179,7 +179,7 @@ class Ecosystem(ABC):
         return {}
 
     def read_bundles(self, file: IO[bytes]) -> "Manifest":
-        """A manifest of only what an archive bundles."""
+        """A manifest of only what an archive bundles, and of the release that it says it is."""
         from keelmirror.ecosystems.manifest import Manifest
 
         return Manifest()

@@ -46,7 +46,6 @@ class Remote(NamedTuple):
     published: int  # likewise
     manifest: bytes
     notice: str | None
-    internal: bool = False  # it is being imported, and so will be published here
 
     @property
     def seen(self) -> Entry:

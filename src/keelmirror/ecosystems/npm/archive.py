@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, Any
@@ -56,10 +57,13 @@ def describe(npm: Ecosystem, path: Path) -> Description:
 
 
 def read_bundles(file: IO[bytes]) -> Manifest:
-    """A manifest of only what is bundled. Nothing is, in bytes that are no archive at all."""
+    """As `Ecosystem.read_bundles`. Nothing is in bytes that are no archive at all."""
     with open_tarball(*_contents(file)) as tarball:
-        bundles = Bundles(tarball)
-    return Manifest(bundled=tuple(sorted(bundles.releases)), carried=tuple(sorted(bundles.digests)))
+        releases = set((bundles := Bundles(tarball)).releases)
+        with suppress(ValueError, RecursionError):
+            if all(own := identity(parse_json(_package_json(tarball) or b"{}"))):
+                releases.add(own)
+    return Manifest(bundled=tuple(sorted(releases)), carried=tuple(sorted(bundles.digests)))
 
 
 def _contents(file: IO[bytes]) -> tuple[Iterator[bytes], ScanLimits]:

@@ -115,7 +115,7 @@ def read_archive(remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes
     except KeelError as error:
         raise KeelError(f"{remote.filename} cannot be read for what it bundles: {error}") from None
     manifest, inner = found.manifest, (found.project, found.version)
-    if all(inner) and inner != (remote.project, remote.version) and not remote.internal:
+    if all(inner) and inner != (remote.project, remote.version):
         # It may be a copy of a release that is stopped by its name alone, with no known digest.
         manifest = replace(manifest, bundled=tuple(sorted({*manifest.bundled, inner})))
     blob, chunks = hash_file(path)

@@ -4,14 +4,14 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any
 
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.errors import KeelError
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Listing, Offer, Page, UpstreamListing
-    from keelmirror.ecosystems.manifest import Description
+    from keelmirror.ecosystems.manifest import Description, Manifest
     from keelmirror.ecosystems.queries import Query
     from keelmirror.ecosystems.upstream import UpstreamProtocol
 
@@ -59,6 +59,11 @@ class PyPI(Ecosystem):
             return Version(version)
         except InvalidVersion:
             return None
+
+    def read_bundles(self, file: IO[bytes]) -> "Manifest":
+        from keelmirror.ecosystems.pypi.archive import read_bundles
+
+        return read_bundles(self, file)
 
     def upstream(self) -> "UpstreamProtocol":
         from keelmirror.ecosystems.pypi import upstream

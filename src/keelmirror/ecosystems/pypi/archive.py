@@ -1,8 +1,13 @@
 """Reading what a wheel or an sdist says of itself."""
 
 import re
+import shutil
+import zipfile
+from contextlib import suppress
 from email.parser import HeaderParser
 from pathlib import Path
+from tempfile import NamedTemporaryFile
+from typing import IO
 
 from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.ecosystems.manifest import Description, Manifest
@@ -24,10 +29,7 @@ def describe(pypi: Ecosystem, path: Path, filename: str) -> Description:
         metadata = _sdist_metadata(path, filename)
     else:
         raise KeelError("its name is neither NAME-VERSION-PYTHON-ABI-PLATFORM.whl nor an sdist's")
-    headers = HeaderParser().parsestr(metadata.decode("utf-8-sig", "replace"))
-    name, version, requires_python = (
-        " ".join(headers.get(key, "").split()) for key in ("Name", "Version", "Requires-Python")
-    )
+    name, version, requires_python = _fields(metadata, "Name", "Version", "Requires-Python")
     if not name or not version:
         raise KeelError("its metadata lacks a Name or a Version")
     project = pypi.normalize(name)
@@ -41,6 +43,31 @@ def describe(pypi: Ecosystem, path: Path, filename: str) -> Description:
     manifest = Manifest(requires_python=requires_python or None)
     # An sdist's metadata may change when it is built, so installers are not offered it.
     return Description(project, version, filename, manifest, metadata if wheel else None)
+
+
+def _fields(metadata: bytes, *keys: str) -> list[str]:
+    headers = HeaderParser().parsestr(metadata.decode("utf-8-sig", "replace"))
+    return [" ".join(headers.get(key, "").split()) for key in keys]
+
+
+def stated_releases(pypi: Ecosystem, path: Path) -> set[tuple[str, str]]:
+    """The names and versions in an archive's top-level metadata, as far as it can be read."""
+    found = set()
+    with suppress(KeelError):
+        for member, read in (zip_members if zipfile.is_zipfile(path) else tar_members)(path):
+            if _WHEEL_METADATA.fullmatch(member) or _SDIST_METADATA.fullmatch(member):
+                with suppress(KeelError):
+                    name, version = _fields(read(), "Name", "Version")
+                    pypi.check_version(version)
+                    found.add((pypi.normalize(name), version))
+    return found
+
+
+def read_bundles(pypi: Ecosystem, file: IO[bytes]) -> Manifest:
+    with NamedTemporaryFile(prefix="keel-") as copy:
+        shutil.copyfileobj(file, copy)
+        copy.flush()
+        return Manifest(bundled=tuple(sorted(stated_releases(pypi, Path(copy.name)))))
 
 
 def _wheel_metadata(path: Path, project: str) -> bytes:

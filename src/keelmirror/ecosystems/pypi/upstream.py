@@ -17,6 +17,7 @@ import msgspec
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.archives import hash_file, inspect
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest, encode_manifest
+from keelmirror.ecosystems.pypi.archive import stated_releases
 from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.unpack import items
@@ -148,7 +149,6 @@ def read_archive(remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes
         return entry.blob, decode_manifest(manifest), metadata
     except Rejected:
         # Old releases break today's rules for publishing, and installers take them all the same.
-        # No verdict depends on what is in a Python archive.
         if not (remote.hashes or zipfile.is_zipfile(path)):
             try:
                 deque(items(path), maxlen=0)  # to its end, since it may still be being copied
@@ -157,7 +157,9 @@ def read_archive(remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes
                     f"{remote.filename} has no hash, and is no archive, or no whole one: {error}"
                 ) from None
         blob, chunks = hash_file(path)
-        return blob, Manifest(chunks=chunks), []
+        # It may be a copy of a release that is stopped by its name alone, with no known digest.
+        others = stated_releases(_PYPI, path) - {(remote.project, remote.version)}
+        return blob, Manifest(chunks=chunks, bundled=tuple(sorted(others))), []
 
 
 def _page(project: str, text: str) -> tuple[dict[str, Any], bool]:
