@@ -40,8 +40,10 @@ from keelmirror.verify.leaves import (
     own_key,
     tombstone_key,
 )
+from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.verify.verdict import Verdict, is_stopped
 from keelmirror.wire import writes
+from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import ENTRY_FILES, MAX_LISTED, MAX_REASON
 
 Holder = TypeVar("Holder", bound=Entry | Release | Project | HeldBytes)
@@ -83,8 +85,13 @@ def presence(plan: Overlay, step: StopStep, files: Files) -> Presence:
     if series and project and project.upstream and op.action != "release":
         return "named"  # its files are those of its builds
     # An upstream may have had it, also as the namesake of a project that is published here.
-    elsewhere = op.even_unknown or (project and project.upstream)
+    elsewhere = op.even_unknown or (project and project.upstream) or _has_upstream(plan, target)
     return "new" if elsewhere and exact and op.action != "release" else "unlisted"
+
+
+def _has_upstream(plan: Overlay, target: Target) -> bool:
+    intakes = (decode(it, Announcement) for it in plan.view.settings(INTAKE_SETTINGS).values())
+    return any(it.ecosystem == target.ecosystem for said in intakes for it in said.upstreams)
 
 
 def each_version(step: StopStep, files: Files) -> list[StopStep]:

@@ -15,6 +15,7 @@ from keelmirror.intake.upstreams import Followed
 from keelmirror.intake.web import shown
 
 POLL_SECONDS = 15.0
+STALLED_SECONDS = 40.0  # with no change named. The public registries have several a minute
 
 
 async def follow_changes(
@@ -29,7 +30,7 @@ async def follow_changes(
     """It starts at the feed's end. If `sparing`, it slows down the looks that it does not cause."""
     registry, schedule, cursor = upstream.registry, upstream.schedule, ""
     protocol, normalize = registry.protocol, ecosystem(registry.ecosystem).normalize
-    schedule.pause = FEED_DOWN_SECONDS * sparing
+    schedule.pause, last_named = FEED_DOWN_SECONDS * sparing, time.monotonic()
     while True:
         url, body = protocol.changes_request(feed, began_at := cursor)
         try:
@@ -40,7 +41,9 @@ async def follow_changes(
             names, trouble = [], f"{shown(feed)} is not followed, so changes come later: {error}"
         else:
             trouble = ""
-        schedule.pause = (FEED_DOWN_SECONDS if trouble else FOLLOWING_SECONDS) * sparing
+        last_named = time.monotonic() if names else last_named
+        is_working = not trouble and time.monotonic() < last_named + STALLED_SECONDS
+        schedule.pause = (FOLLOWING_SECONDS if is_working else FEED_DOWN_SECONDS) * sparing
         if cursor and not began_at:
             schedule.owe_all()
         memory.trouble(f"changes {registry.name}", trouble)

@@ -48,6 +48,7 @@ class CatalogIndex:
         # Projects with a stop that may cover files which are not listed, the latest last.
         self.stopped_by_name: OrderedDict[Target, None] = OrderedDict()
         self._held: dict[Target, int] = {}  # by project: the versions and ranges that feeds hold
+        self._newly_stopped: set[Target] = set()  # projects and releases
         self._version = 0
         self._updating = asyncio.Lock()
 
@@ -73,8 +74,19 @@ class CatalogIndex:
                     self._version = goal
                 if pace.due():
                     await pace.rest()
+            while self._newly_stopped:
+                self._hurry(self._newly_stopped.pop())
+                if pace.due():
+                    await pace.rest()
         for upstream in self._registries:
             upstream.witnesses.loaded.set()
+
+    def _hurry(self, stopped: Target) -> None:
+        """A stop may cover files that have come since the last look, and must reach their bytes."""
+        if (source := self.followed.get(stopped.whole)) is not None:
+            upstream = self._registries.named(stopped.ecosystem, source)
+            if upstream and not (stopped.version and self._reconciler.known(stopped).entries):
+                upstream.schedule.hurry(stopped.whole)
 
     async def _scan(self, pace: TimeSlicer) -> None:
         start: bytes | None = b""
@@ -99,6 +111,7 @@ class CatalogIndex:
             if isinstance(leaf, Project | Release) and stops_bytes(leaf):
                 self.stopped_by_name[project := Target(leaf.ecosystem, leaf.project)] = None
                 self.stopped_by_name.move_to_end(project)
+                self._newly_stopped.add(Target.of(leaf))
 
     def _note_project(self, project: Target, leaf: Project) -> None:
         if not leaf.upstream or self.followed.get(project) != leaf.source:

@@ -95,10 +95,12 @@ async def _save(
     wanted.difference_update(first.own)
     if len(first.by_name) <= MAX_LISTED:  # an upstream is not asked for a whole feed's packages
         wanted.update(at for at in first.by_name if ops[at].action == "revoke")
+    by_name = set(first.by_name)  # the authority knows of upstreams that this machine does not
     projects = {
         at: parse_target(ops[at].target).whole
         for at in wanted
-        if ops[at].all_versions or (ops[at].even_unknown and ops[at].action != "release")
+        if ops[at].all_versions
+        or ((ops[at].even_unknown or at in by_name) and ops[at].action != "release")
     }
     troubles: dict[Target, str] = {}
     outcome, holds = first, []
@@ -106,9 +108,9 @@ async def _save(
         if not preview:  # before the second write, a proposal may end or intake find a copy
             ops = [replace(op, seen=op.seen or first.version) for op in ops]
         whole = {at: it for at, it in projects.items() if ops[at].all_versions}
-        troubles, upstream = await _list(
-            config, home, writer.timeout, {*projects.values()}, [*whole.values()]
-        )
+        # A project may have been listed before upstream got the release.
+        again = [*dict.fromkeys([*whole.values(), *projects.values()])]
+        troubles, upstream = await _list(config, home, writer.timeout, {*projects.values()}, again)
         # An upstream may have releases that the catalog lacks: new ones, or below `min-age`.
         holds = [
             replace(ops[at], action="hold", all_versions=False)
