@@ -5,7 +5,7 @@ import os
 import re
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from hashlib import file_digest
@@ -20,6 +20,7 @@ from keelmirror.ecosystems import BY_OTHERS_NAME
 from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.errors import KeelError
 from keelmirror.intake import osv
+from keelmirror.intake.feed_ids import FeedDates
 from keelmirror.intake.osv import Advisory, FeedBatch
 from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
 from keelmirror.intake.work import ProcessPool, Turns
@@ -32,6 +33,8 @@ AT_ONCE = 8
 MAX_REQUESTS = 20_000  # that are under way, or wait for their turn
 TURN_SECONDS = 2
 RECORD_SECONDS = 4  # that a reading waits with no record arriving. A later one takes the rest
+READING_SECONDS = 8  # and in all, so that what has arrived takes effect
+PROMPT = 50  # of a reading's new requests, which wait for none of the other ones
 ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes otherwise
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
@@ -65,11 +68,14 @@ class Feed:
     def __init__(self, url: str, web: Web, workers: ProcessPool, spool: Path) -> None:
         self.url, self._web, self._workers, self._spool = url, web, workers, spool
         self._done = self._next = _Progress()
+        self._dates = FeedDates(spool.parent, url)
         self._latest = 0  # that a record can have been modified
         self.trouble = ""  # with a part of the last news
         self.parsing = 0  # files that have arrived, and are being read
         self._requests: dict[str, asyncio.Task[FeedBatch | Absent | None]] = {}  # by row
         self._turns, self._arrived = Turns(AT_ONCE, TURN_SECONDS), asyncio.Event()
+        self._backlog = asyncio.Semaphore(2 * AT_ONCE)
+        self._asked_for: dict[str, int] = {}  # the time in each request's row
 
     @property
     def received(self) -> int:
@@ -100,9 +106,10 @@ class Feed:
     async def news(self, now: float) -> list[Advisory]:
         self._next, self._latest = replace(self._done), int((now + AHEAD_SECONDS) * 10**9)
         try:
-            if urlsplit(self.url).path.endswith(INDEX):
-                return await self._by_index()
-            return await self._by_file()
+            is_index = urlsplit(self.url).path.endswith(INDEX)
+            if advisories := await (self._by_index() if is_index else self._by_file()):
+                await asyncio.to_thread(self._dates.add, self._next.given)
+            return advisories
         except MALFORMED as error:
             raise Trouble(f"{shown(self.url)} cannot be read: {str(error)[:200]}") from None
 
@@ -130,9 +137,12 @@ class Feed:
         for advisory in batch.advisories:
             at = _nanoseconds(batch.modified.get(advisory.id, ""))
             if at is None or at >= self._done.given.get(advisory.id, at):
-                advisories.append(advisory)
-                if at is not None and at <= self._latest:  # a mistyped year must not freeze it
+                if at is not None and at < self._dates.at_start.get(advisory.id, at):
+                    # A restored catalog may lack its holds.
+                    advisory = structs.replace(advisory, partial=True, withdrawn=0)
+                elif at is not None and 0 <= at <= self._latest:  # a wrong year must not freeze it
                     times[advisory.id] = at
+                advisories.append(advisory)
         self._next.given = self._done.given | times
         return advisories
 
@@ -193,11 +203,11 @@ class Feed:
         except (KeelError, OSError) as error:
             return nothing if isinstance(error, Blocked) and few else None
 
-    async def _request(self, path: str) -> FeedBatch | Absent | None:
+    async def _request(self, path: str, is_prompt: bool) -> FeedBatch | Absent | None:
         url = urljoin(self.url, f"./{quote(path)}.json")
         answer: FeedBatch | Absent
         try:
-            async with self._turns.take(path):
+            async with nullcontext() if is_prompt else self._backlog, self._turns.take(path):
                 answer = osv.read_json((await self._web.page(url, source=self.url)).body)
         except Absent as error:
             answer = error
@@ -206,20 +216,25 @@ class Feed:
         self._arrived.set()
         return answer
 
-    async def _answers(self, paths: list[str]) -> dict[str, FeedBatch | Absent | None]:
+    async def _answers(self, rows: dict[str, int]) -> dict[str, FeedBatch | Absent | None]:
         """By row, of all requests that have ended. The others go on, and delay no record."""
-        requests = self._requests
-        for path in paths:
-            if path not in requests and len(requests) < MAX_REQUESTS:
-                requests[path] = asyncio.create_task(self._request(path))
+        requests, end = self._requests, time.monotonic() + READING_SECONDS
+        new = [path for path, at in rows.items() if self._asked_for.get(path) != at]
+        for number, path in enumerate(new):
+            if path in requests:
+                requests.pop(path).cancel()
+            if number < PROMPT or len(requests) < MAX_REQUESTS:
+                requests[path] = asyncio.create_task(self._request(path, number < PROMPT))
         while waiting := [it for it in requests.values() if not it.done()]:
             self._arrived.clear()
             await asyncio.wait(waiting, timeout=RECORD_SECONDS)
-            if not self._arrived.is_set():
+            if not self._arrived.is_set() or time.monotonic() >= end:
                 break
         self._arrived.clear()
         ended = [path for path, request in requests.items() if request.done()]
-        return {path: requests.pop(path).result() for path in ended}
+        answers = {path: requests.pop(path).result() for path in ended}
+        self._asked_for = {it: at for it, at in (self._asked_for | rows).items() if it in requests}
+        return answers
 
     async def _by_index(self) -> list[Advisory]:
         rows = await self._changed_rows()
@@ -245,11 +260,17 @@ class Feed:
                 dates.update(archive.modified | dates)
             return archive is not None
 
-        progress, few = self._next, len(rows) <= ONE_BY_ONE
+        def urgency(path: str) -> tuple[bool, bool, int]:
+            is_known = _id(path) in dates or _id(path) in self._done.given
+            return path in self._done.tried, is_known or path in self._done.caught_up, -rows[path]
+
+        progress = self._next
+        few = sum(self._asked_for.get(path) != at for path, at in rows.items()) <= ONE_BY_ONE
         archived = few or take(await self._archive(few))
         most = len(rows) if archived else ONE_BY_ONE  # which spares most requests
-        asked = sorted(filter(is_behind, rows), key=self._done.tried.__contains__)[:most]
-        for path, answer in (answers := await self._answers(asked)).items():
+        asked = sorted(filter(is_behind, rows), key=urgency)[:most]
+        answers = await self._answers({path: rows[path] for path in asked})
+        for path, answer in answers.items():
             if isinstance(answer, Absent):
                 denied.add(path)
             elif answer and path in rows:

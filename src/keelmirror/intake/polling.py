@@ -92,11 +92,11 @@ class FeedPoller:
         await asyncio.gather(self._adviser.run(), *map(self._follow, self._feeds))
 
     async def _follow(self, feed: Feed) -> None:
-        given, lacking = False, 0
+        given, lacking, since = False, 0, time.monotonic()
         while True:
             try:
                 began = self._signed_catalog.view().version
-                advisories = await self._news(feed)
+                advisories = await self._news(feed, since if lacking else time.monotonic())
                 # A few rows without a record must not stop admissions, once a second try agrees.
                 given |= bool(advisories)
                 few = feed.lacking == lacking <= MAX_LACKING and not feed.is_withholding
@@ -119,10 +119,10 @@ class FeedPoller:
             waiting = feed in self._awaited
             await feed.rest(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
 
-    async def _news(self, feed: Feed) -> list[Advisory]:
+    async def _news(self, feed: Feed, began: float) -> list[Advisory]:
         """A feed that is silent or slow goes on being read, but counts as down meanwhile."""
         self._asked.add(feed)
-        watching = asyncio.create_task(self._watch(feed))
+        watching = asyncio.create_task(self._watch(feed, began))
         try:
             return await feed.news(self._adviser.now())
         except Exception as error:
@@ -132,9 +132,8 @@ class FeedPoller:
             self._asked.remove(feed)
             watching.cancel()
 
-    async def _watch(self, feed: Feed) -> None:
-        began = heard = time.monotonic()
-        received = feed.received
+    async def _watch(self, feed: Feed, began: float) -> None:
+        heard, received = time.monotonic(), feed.received
         while (now := time.monotonic()) < began + DOWNLOAD_SECONDS:
             if received != (received := feed.received) or feed.parsing:
                 heard = now
