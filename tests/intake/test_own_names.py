@@ -8,6 +8,7 @@ from tests.intake.test_upstreams import reconfigure
 from tests.support import packages
 from tests.support.cluster import running_cluster
 from tests.support.operating import token
+from tests.support.upstream import Said
 
 TYPOS = "pypi/acme-,npm/@acme/", "npm/%40acme/", "npm/acme/", "pypi/ acme-", "npm/@ac me"
 TYPOS += "npm/@acme/**", "npm/@acme-*/*", "npm/*-acme", "maven/com/acme"
@@ -35,7 +36,16 @@ def test_a_star_that_is_not_last_is_refused_in_every_pattern(site, pattern):
     assert (
         pattern in site.keel("up", "--dir", site.cluster.folder, *upstreams, names, code=2).output
     )
-    words = "issue", "ci", "--scope", "publish", "--prefix", f"npm/{pattern}"
+    words = (
+        "issue",
+        "ci",
+        "--scope",
+        "publish",
+        "--out",
+        site.folder() / "ci.toml",
+        "--prefix",
+        f"npm/{pattern}",
+    )
     assert "only at the end" in token(site.cluster, *words, code=2).output
 
 
@@ -81,3 +91,29 @@ def test_a_saved_topology_with_the_limits_of_earlier_releases_opens(make_site):
     record["topology"]["intake"] |= {"max-revoked": 5, "max-revoked-admitted": 1}
     path.write_text(json.dumps(record | {"before": record}))
     assert site.cluster.deployment.topology == before
+
+
+def test_an_import_tells_no_upstream_of_its_names_and_needs_none(make_site, team):
+    site = make_site(refresh=3600)
+    team.add_python("secret")
+    site.upstream.twists[".*"] = lambda _: Said(503)
+    assert site.keel("import", "--json", f"pypi={team.url}/simple").json["imported"] == 1
+    assert not site.upstream.hits["/simple/secret/"]
+
+
+def test_an_import_from_a_registry_that_is_an_upstream_keeps_its_yanks(make_site):
+    site = make_site(refresh=3600)
+    site.upstream.add_python("ours", "1")
+    yanked = site.upstream.add_python("ours", "2", listed={"yanked": "broken"})["filename"]
+    assert site.listing("ours")[yanked]["yanked"]
+    site.keel("import", f"pypi={site.upstream.url}/simple")
+    site.agent.catch_up()
+    assert site.listing("ours")[yanked].get("yanked") == "broken"
+
+
+def test_a_path_within_a_named_upstreams_module_is_asked_of_no_other(make_site, team):
+    upstreams = [f"golang={team.url}/public", f"golang:team={team.url}/team"]
+    site = make_site(upstream=upstreams, upstream_names="golang:team=corp.example/lib")
+    site.fetch("pkg:golang/corp.example/lib/secret@v1.0.0", code=5)
+    assert not [path for path in team.hits if path.startswith("/public/corp")]
+    assert [path for path in team.hits if path.startswith("/team/")]

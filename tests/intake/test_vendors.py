@@ -1,5 +1,7 @@
 """A named upstream that has only some names: a vendor's index beside the public one."""
 
+import json
+
 import pytest
 
 from tests.support.cluster import eventually
@@ -28,6 +30,11 @@ def versions(site, name):
     return sorted(it.split("-")[1] for it in site.listing(name))
 
 
+def is_undecided(site, name):
+    answer = site.agent.get(f"{site.upstream.url}/simple/{name}/", Accept="text/html")
+    return answer.status == 403 and "--upstream-names" in answer.json["detail"]
+
+
 def test_a_vendors_old_copy_hides_no_public_release(make_site, team):
     site = make_site(refresh=3600)
     for name in ("listed", "admitted", "locked"):
@@ -38,6 +45,13 @@ def test_a_vendors_old_copy_hides_no_public_release(make_site, team):
             index.add_npm("lib", f"{number}.0.0")
     with_vendor(site, team)
     site.fetch("pkg:pypi/admitted@1", "pkg:pypi/locked@1", "pkg:npm/lib@1.0.0")
+    for kind, release in (("pypi", "locked@2"), ("pypi", "listed@2"), ("npm", "lib@2.0.0")):
+        refusal = site.fetch(f"pkg:{kind}/{release}", code=3).stdout
+        assert f"keel up --upstream-names '{kind}:vendor=NAMES'" in refusal
+    for name in ("listed", "admitted", "unhashed"):
+        eventually(lambda name=name: is_undecided(site, name))
+        assert site.fetch(f"pkg:pypi/{name}@2", code=3)
+    with_vendor(site, team, *(f"--upstream-names={it}:vendor=tensors" for it in ("pypi", "npm")))
     site.fetch("pkg:pypi/locked@2", "pkg:npm/lib@2.0.0")
     for name in ("listed", "admitted", "unhashed"):
         eventually(lambda name=name: versions(site, name) == ["1", "2"])
@@ -51,7 +65,7 @@ def test_the_first_request_already_compares_a_vendors_copy(make_site, team):
     site = make_site(refresh=3600)
     old_copy(site, team, "first")
     with_vendor(site, team)
-    assert "1" in versions(site, "first")
+    site.agent.get("/pypi/simple/first/")
     eventually(lambda: site.upstream.hits["/simple/first/"])
 
 
@@ -63,11 +77,78 @@ def test_a_stranger_gets_no_name_by_copying_its_files(make_site, team):
     old_copy(site, team, "later")
     for file in public.pypi["later"].values():
         file["upload-time"] = "2024-01-01T00:00:00Z"
+    old_copy(site, team, "earlier")
     with_vendor(site, team)
-    for name in ("some", "later"):
+    for name in ("some", "later", "earlier"):
         site.fetch(f"pkg:pypi/{name}@1")
-        site.fetch(f"pkg:pypi/{name}@2", code=5)
+        site.fetch(f"pkg:pypi/{name}@2", code=3)
         site.warns(f"pkg:pypi/{name} comes from the upstream vendor")
+
+
+def test_a_vendors_build_is_not_given_in_the_public_indexs_name_until_it_is_said_to_be(
+    make_site, team
+):
+    site = make_site(refresh=3600)
+    for version in ("2.0", "3.0"):
+        site.upstream.add_python("tensors", version)
+    team.add_python("tensors", "2.0+cpu")
+    with_vendor(site, team)
+    eventually(lambda: is_undecided(site, "tensors"))
+    public, vendor = (f"{it.url}/simple" for it in (site.upstream, team))
+    site.python("pip", "-i", public, "tensors", code=3)
+    assert (site.python("pip", "-i", vendor, "tensors") / "tensors-2.0+cpu.dist-info").is_dir()
+    with_vendor(site, team, "--upstream-names=pypi:vendor=tensors")
+    assert (site.python("pip", "-i", public, "tensors") / "tensors-2.0+cpu.dist-info").is_dir()
+
+
+def test_a_locked_public_release_is_not_called_absent_for_a_vendors_copy(make_site, team):
+    site = make_site(refresh=3600)
+    site.upstream.twists["/npm/-/all"] = lambda _: Said(404)  # like the public registry
+    dist = [site.upstream.add_npm("lib", it) for it in ("1.0.0", "2.0.0")][1]["dist"]
+    team.add_npm("lib", "1.0.0")
+    old_copy(site, team, "certs")
+    with_vendor(site, team)
+    project, folder = {"dependencies": {"lib": "2.0.0"}}, site.folder()
+    locked = {"version": "2.0.0", "integrity": dist["integrity"], "resolved": dist["tarball"]}
+    lock = {"lockfileVersion": 3, "packages": {"": project, "node_modules/lib": locked}}
+    (folder / "package.json").write_text(json.dumps(project))
+    (folder / "package-lock.json").write_text(json.dumps(lock))
+    (folder / ".npmrc").write_text(f"registry={site.upstream.url}/npm/\n")
+    said = site.npm(folder, "ci", code=None).output
+    assert "--upstream-names" in said and not (folder / "node_modules/lib").exists()
+    site.upstream.twists[".*"] = lambda _: Said(503)
+    site.fetch("pkg:pypi/certs@2", code=6)
+    del site.upstream.twists[".*"]
+    site.fetch("pkg:pypi/certs@2", code=3)
+    with_vendor(site, team, "--upstream-names=npm:vendor=tensors")
+    site.npm(folder, "ci")
+
+
+def test_a_redirect_to_another_upstream_gives_no_project_away(make_site, team):
+    site = make_site()
+    site.upstream.add_python("acme-lib", "99")
+    team.add_python("acme-lib", "1"), team.add_python("acme-other", "1")
+    with_vendor(site, team, "--upstream-names=pypi:vendor=acme-*")
+    site.fetch("pkg:pypi/acme-lib@1", "pkg:pypi/acme-other@1")
+    assert versions(site, "acme-lib") == ["1"]
+    redirect = Said(303, headers={"Location": f"{site.upstream.url}/simple/acme-lib/"})
+    team.twists["/simple/acme-lib/"] = lambda _: redirect
+    team.after("/simple/acme-lib/", 4)
+    assert versions(site, "acme-lib") == ["1"] and not site.upstream.hits["/simple/acme-lib/"]
+    site.fetch("pkg:pypi/acme-lib@99", code=5)
+    site.warns("it redirects acme-lib to another upstream")
+
+
+@pytest.mark.parametrize("names", [Said(404), Said(body=b"{}")], ids=["no list", "empty list"])
+def test_a_new_registry_with_a_wrong_login_passes_no_name_on(make_site, team, names):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("billing", files={"theirs": ""})
+    team.add_npm("billing")
+    team.twists = {"/npm/[^-].*": lambda _: Said(404), "/npm/-/all": lambda _: names}
+    with_vendor(site, team, login="ci:wrong@")
+    site.fetch("pkg:npm/billing@1.0.0", code=6)
+    team.twists.clear()
+    assert [*site.fetch("pkg:npm/billing@1.0.0").files.values()] == [*team.files.values()]
 
 
 def test_the_default_upstream_hears_of_no_private_name(make_site, team):

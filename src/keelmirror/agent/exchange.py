@@ -154,6 +154,9 @@ class AgentExchange:
         for at, target in enumerate(dict.fromkeys([*likely, *filter(None, [claimed])])):
             try:
                 file = target if target.filename else await service.listings.find(target, address)
+                if not file and target.version and await self._is_named_upstreams(target.whole):
+                    await self.require(target)  # its absence from the listing may be undecided
+                    file = await service.listings.find(target, address)
                 if file:
                     await service.indexes.check(file, url)
                     listed = file.digest or service.addresses.file_at(address, Witness.LISTING)
@@ -171,6 +174,10 @@ class AgentExchange:
                     raise
                 missing = missing if at else error
         raise missing
+
+    async def _is_named_upstreams(self, project: Target) -> bool:
+        leaves = await self._service.listings.leaves(project)
+        return any(type(it) is Project and it.source for it in leaves)
 
     async def serve_exactly(self, file: Target, headers: dict[str, str]) -> web.StreamResponse:
         return await serve_file(self, self._service, file, headers)

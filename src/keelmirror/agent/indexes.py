@@ -49,6 +49,9 @@ Headers = Mapping[str, str]  # of the installer's request, which has its login
 Offered = Listing | frozenset[str] | None
 
 
+_Batch = asyncio.Task[dict[Target, Refusal]]
+
+
 class NotAtIndex(KeelError):
     """The index that was asked lacks it, whatever the catalog has."""
 
@@ -75,7 +78,7 @@ class Indexes:
         self._client, self._listings, self._withheld = client, listings, withheld
         self._comparisons = Comparisons()
         self._installers: deque[_Installer] = deque()
-        self._batches: dict[Target, tuple[float, asyncio.Task[None]]] = {}  # and when each began
+        self._batches: dict[Target, tuple[float, _Batch]] = {}  # and when each began
 
     def learn(
         self, process: Process, plan: Plan, end: Callable[[Refused], None], skips_indexes: bool
@@ -112,11 +115,14 @@ class Indexes:
     def revalidate_ahead(self, projects: Sequence[Target]) -> None:
         """In batches, which then serve the installers that are running."""
 
-        async def revalidate(batch: Sequence[Target], after: asyncio.Task[None] | None) -> None:
+        async def revalidate(
+            batch: Sequence[Target], after: _Batch | None
+        ) -> dict[Target, Refusal]:
             if after:
                 await after
             with suppress(KeelError):
-                await self._client.upstream.revalidate(batch)
+                return await self._client.upstream.revalidate(batch)
+            return {}
 
         if len(self._batches) > REMEMBERED:
             self._batches.clear()
@@ -127,13 +133,12 @@ class Indexes:
             )
             self._batches |= dict.fromkeys(batch, (time.monotonic(), task))
 
-    async def _revalidate(self, leaf: Project, source: str) -> None:
+    async def _revalidate(self, leaf: Project, source: str) -> Refusal | None:
         began, batch = self._batches.get(project := Target.of(leaf), (0.0, None))
         starts = [it.began for it in self._calling()] if batch else []
         if batch and starts and max(starts) <= began and source in ("", leaf.source):
-            await asyncio.shield(batch)
-        else:
-            await self._client.upstream.revalidate([project], source)
+            return (await asyncio.shield(batch)).get(project)
+        return (await self._client.upstream.revalidate([project], source)).get(project)
 
     def _is_settled(self, project: Target, leaves: list[Leaf]) -> bool:
         """Whether the caller needs nothing of a project but locked files that are listed."""
@@ -313,7 +318,16 @@ class Indexes:
             return _Answer(None, is_settled=True)
         source = await self._source_at(project, index) if foreign else ""
         is_at_default = bool(index) and source == ""
-        await self._revalidate(leaf, AT_DEFAULT if leaf.source and is_at_default else source or "")
+        asked_at = AT_DEFAULT if leaf.source and is_at_default else source or ""
+        if (undecided := await self._revalidate(leaf, asked_at)) and source == "":
+            if files := await self._locked_files(project):
+                return _Answer(files, is_settled=True)
+            self._comparisons.keep(project, AT_DEFAULT, [undecided])
+            has_other = self._comparisons.listed(project).keys() - {index}
+            (self._end if has_other else self._end_skipping)(Refused([undecided]))
+            raise Refused([undecided])
+        if source == "":
+            self._comparisons.keep(project, AT_DEFAULT, ())
         # The operator has put the named upstreams before the default one.
         if source == "" and not (index and ecosystem(project.ecosystem).names_by_registry):
             return _Answer(None)

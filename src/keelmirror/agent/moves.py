@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.comparison import known_of
 from keelmirror.client.client import Client
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import UNKNOWN_REGISTRY, Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
@@ -32,12 +33,16 @@ async def move_locked_names(client: Client, holdings: Sequence[Holding], call: I
         return
     configured = await asyncio.to_thread(lambda: [f"{it}/" for it in configured_sources(call)])
     meant: dict[Target, tuple[Pin, str]] = {}
+    public: list[Target] = []
     for pin in pins:
         assert pin.release
         ours = [it for it in upstreams if it.ecosystem == pin.release.ecosystem]
         urls = [it for it in pin.urls if it != UNKNOWN_REGISTRY]
         if source := _source_at(urls or configured, ours):
             meant[pin.release] = pin, source
+        elif _is_at_default(pin.release, urls or configured, ours):
+            public.append(pin.release)
+    client.upstream.note_locked_at_default(public)
     found = await client.lookup(list(meant), from_upstream=False) if meant else []
     moving: dict[str, list[Target]] = {}
     for (release, (pin, source)), leaves in zip(meant.items(), found, strict=True):
@@ -45,6 +50,12 @@ async def move_locked_names(client: Client, holdings: Sequence[Holding], call: I
             moving.setdefault(source, []).append(release.whole)
     for source, projects in moving.items():
         await client.upstream.revalidate(projects, source)
+
+
+def _is_at_default(release: Target, urls: Sequence[str], upstreams: list[UpstreamAddress]) -> bool:
+    hosts = {address_of(it)[0] for it in urls}
+    is_public = any(name in ecosystem(release.ecosystem).public_hosts for name, _ in hosts)
+    return is_public or any(address_of(it.url)[0] in hosts for it in upstreams if not it.source)
 
 
 async def move_names_of(client: Client, request: InstallRequest, lockfiles: Sequence[Path]) -> None:

@@ -161,6 +161,8 @@ def drop_part(plan: Overlay, key: bytes, part: Entry) -> None:
 def pass_on(plan: Overlay, key: bytes, entry: Entry) -> None:
     """As `mark`, for a file that is not to have an entry."""
     leaves = plan.judging(file := Target.of(entry), key)
+    # It is not among a named upstream's own files, which an advisory may spare.
+    leaves = [replace(it, source="") if type(it) is Project else it for it in leaves]
     stop = _stop_of_bytes(entry, file.ruling(leaves), leaves, plan.stop_of(entry.digest))
     if stop and plan.amend(tombstone_key(entry.digest), stop):
         sweep(plan, Target(digest=entry.digest))
@@ -314,18 +316,21 @@ def free_bytes(plan: Overlay, entry: Entry) -> None:
 def free_former(plan: Overlay, target: Target) -> None:
     """Free the bytes of files that have no entries to mark, such as a public namesake's."""
 
-    def stands(hold: Hold) -> bool:
+    def stands(hold: Hold, digest: bytes) -> bool:
         file = parse_target(hold.via) if hold.via else None
         if not file or file.whole != target.whole:
             return True
         if hold.source is HoldSource.PERSON:
             leaves = [*plan.at(file.prefix), *plan.owners(file.prefix)]
             return any(it.proposer for it in file.holds(leaves))
-        return hold.owner in {it.owner for it in file.holds(plan.owners(file.prefix))}
+        holds = file.with_digest(digest).holds(plan.owners(file.prefix))
+        return hold.owner in {it.owner for it in holds}
 
     project = plan.project(target, target.prefix)[1]
     for stop in map(plan.stop_of, project.former if project else ()):
-        if type(stop) is HeldBytes and (holds := tuple(filter(stands, stop.holds))) != stop.holds:
+        if type(stop) is not HeldBytes:
+            continue
+        if (holds := tuple(it for it in stop.holds if stands(it, stop.digest))) != stop.holds:
             plan.amend(tombstone_key(stop.digest), replace(stop, holds=holds))
             sweep(plan, Target(digest=stop.digest))
 

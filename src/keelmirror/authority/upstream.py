@@ -67,24 +67,26 @@ def take(plan: Overlay, step: IntakeStep, now: int) -> None:
         return
     named = Target.of(step.entry) if isinstance(step, Add) else step.target
     key, known = plan.project(named, named.prefix)
+    if isinstance(step, Add) and step.unlisted:
+        if known and not _is_listed(plan, step, known):
+            _stop_unlisted(plan, step)
+        return
     if known and not known.upstream and not isinstance(step, AdviseStep):
         return
     if isinstance(step, InspectedStep):
         _note_inspected(plan, step)
-        return
-    if isinstance(step, Add) and step.unlisted:
-        if known and not ((old := plan.find(step.key, step.entry)) and not old.dropped):
-            _stop_unlisted(plan, step, key, known)
         return
     project = known or Project(named.ecosystem, named.project, upstream=True)
     if isinstance(step, AdviseStep):
         _advise(plan, step, key, project)
         return
     if isinstance(step, DescribeStep) and isinstance(step.op, writes.Adopt):
-        project = replace(project, source=step.op.source, listed=False, tags={}, document=None)
+        project = _moved(project, step.op.source)
     elif isinstance(step, Add | DescribeStep):
         project = _from(plan, project, step.source if isinstance(step, Add) else step.op.source)
     plan.put(key, project)
+    if known and known.holds != project.holds:
+        sweep(plan, Target.of(project))
     if isinstance(step, Add):
         _bring(plan, step, now)
     elif isinstance(step, DescribeStep):
@@ -100,7 +102,13 @@ def _from(plan: Overlay, project: Project, source: str) -> Project:
     for key, file in plan.files_of(Target.of(project)):
         if not file.dropped and not is_revoked(file, plan.release(file, key)[1]):
             raise Objection("rejected", f"{file.filename} came from another upstream")
-    return replace(project, source=source, listed=False, tags={}, document=None)
+    return _moved(project, source)
+
+
+def _moved(project: Project, source: str) -> Project:
+    """What advisories have spared of one upstream, they do not spare of the next."""
+    holds = tuple(replace(it, claimed=False) if it.id else it for it in project.holds)
+    return replace(project, source=source, listed=False, tags={}, document=None, holds=holds)
 
 
 def _bring(plan: Overlay, step: Add, now: int) -> None:
@@ -146,6 +154,7 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     if entry.dropped:
         if old and (old.digest or not (old.disputed and is_stopped(old))):  # its copies come first
             plan.amend(key, dropped(old))
+            _keep_digest(plan, key, old)
         return None
     published = entry.published or (old and old.published) or now
     state = State.SEEN if entry.state is State.SEEN else State.ALLOWED
@@ -194,12 +203,25 @@ def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None
     return sparing.spared(plan, entry)
 
 
-def _stop_unlisted(plan: Overlay, step: Add, key: bytes, project: Project) -> None:
-    """Its project keeps the digest, so that holds on the bytes end with those on the name."""
+def _is_listed(plan: Overlay, step: Add, project: Project) -> bool:
+    """A public namesake's file may have the name of one that is listed."""
+    if project.source or not (old := plan.find(step.key, step.entry)) or old.dropped:
+        return False
+    return project.upstream or old.digest == step.entry.digest
+
+
+def _stop_unlisted(plan: Overlay, step: Add) -> None:
     entry = _with_late_digest(plan, step.key, step.entry, None)
     pass_on(plan, step.key, entry)
-    if type(plan.stop_of(entry.digest)) is HeldBytes and entry.digest not in project.former:
-        plan.put(key, replace(project, former=(*project.former, entry.digest)))
+    _keep_digest(plan, step.key, entry)
+
+
+def _keep_digest(plan: Overlay, key: bytes, file: Entry) -> None:
+    """For a file with no entry, so that holds on its bytes end with those on its name."""
+    if file.digest and type(plan.stop_of(file.digest)) is HeldBytes:
+        at, project = plan.project(file, key)
+        if project and file.digest not in project.former:
+            plan.put(at, replace(project, former=(*project.former, file.digest)))
 
 
 def _note_inspected(plan: Overlay, step: InspectedStep) -> None:
@@ -300,7 +322,9 @@ def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:
     """
     old, new = holds_of(project, op.id), []
     claimed = op.reserved or not (project.upstream or any(not hold.claimed for hold in old))
-    versions, ranges = op.versions, (EVERYTHING,) if EVERYTHING in op.ranges else op.ranges
+    versions, ranges = op.versions, op.ranges
+    if EVERYTHING in ranges:  # the closed ones count where that is spared
+        ranges = (EVERYTHING, *(it for it in ranges if it.end and project.source))
     order = ecosystem(project.ecosystem).version_order
     for hold in old:
         if hold.status is HoldStatus.ENDED:
@@ -308,7 +332,7 @@ def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:
             if any(still):
                 new.append(replace(hold, versions=still[0], ranges=still[1], claimed=claimed))
     if versions or ranges:
-        scope = versions, () if not versions and EVERYTHING in ranges else ranges
+        scope = versions, () if not versions and ranges == (EVERYTHING,) else ranges
         hold = Hold(
             HoldSource.ADVISORY, op.id, op.reason or op.id, HoldStatus.ACTIVE, *scope, "", claimed
         )

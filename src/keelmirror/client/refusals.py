@@ -4,7 +4,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import State
 from keelmirror.verify.verdict import Verdict
-from keelmirror.wire.wants import MIN_AGE
+from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, UNDECIDED
 
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
@@ -47,6 +47,14 @@ def unconfirmed(refusal: Refusal) -> Refusal:
 def unavailable(target: Target, what: str, trouble: str, position: int = -1) -> Refusal:
     reason = f"no source delivered {what} in time" + (f": {trouble}" if trouble else "")
     return _refusal(target, Cause.UNAVAILABLE, "unavailable", reason, position)
+
+
+def undecided(target: Target, why: str, position: int = -1) -> Refusal | None:
+    """If that is what intake says of it."""
+    if not why.startswith(UNDECIDED):
+        return None
+    reason, _, step = why.partition(NEXT_STEP)
+    return Refusal(str(target.release), Cause.REVOKED, "unsafe", reason, step, position)
 
 
 def behind(target: Target, trouble: str, position: int) -> Refusal:

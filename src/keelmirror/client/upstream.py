@@ -11,7 +11,7 @@ from keelmirror.client.fetcher import Fetcher
 from keelmirror.client.freshness import Link
 from keelmirror.client.lookup import Lookup
 from keelmirror.client.patience import Patience
-from keelmirror.client.refusals import refusal_of, unavailable
+from keelmirror.client.refusals import refusal_of, unavailable, undecided
 from keelmirror.config import ClientConfig
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems import WITH_INSTALLERS
@@ -21,7 +21,6 @@ from keelmirror.errors import BadAnswer, Cause, KeelError, Refusal, Refused
 from keelmirror.verify.beats import Statement, period
 from keelmirror.verify.leaves import Project, Setting, State, settings_prefix
 from keelmirror.verify.seals import (
-    FEED_SETTINGS,
     INTAKE_SETTINGS,
     Announcement,
     Seal,
@@ -32,7 +31,7 @@ from keelmirror.verify.verdict import Verdict, allowed_files, may_be_namesake
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.messages import MAX_BATCH, decode, encode
-from keelmirror.wire.wants import ANSWER_FRAMES, WANT, Brought, Miss, Want, subject_of
+from keelmirror.wire.wants import ANSWER_FRAMES, AT_DEFAULT, WANT, Brought, Miss, Want, subject_of
 from keelmirror.wire.writes import OUTCOME
 
 HEDGE_SECONDS = 2.0
@@ -46,8 +45,13 @@ LONGEST_SECONDS = 3600
 OPTIONAL_SECONDS = 5.0
 REST_SECONDS = 10.0
 MAX_REST_SECONDS = 120.0
+REMEMBERED = 100_000  # projects of lockfiles
 REVALIDATE_SECONDS = 4.0
 REVALIDATED_AT_ONCE = 150  # intake looks at only so many for clients that wait
+
+
+def _why(miss: Miss) -> str:
+    return "".join(each if each.isprintable() else " " for each in miss.why)
 
 
 class Upstream:
@@ -57,8 +61,8 @@ class Upstream:
         self._seal_ms = int(SEAL_BEATS * period(config.max_age) * 1000)
         self._resting_until, self._rest = 0.0, REST_SECONDS
         self._announced: tuple[bytes, list[Announcement]] = b"", []  # as proved at a record
-        self._marks: tuple[bytes, frozenset[str]] = b"", frozenset()  # likewise
         self._addresses: list[UpstreamAddress] = []
+        self._at_default: set[Target] = set()  # projects
         self._addresses_due, self._addressing = 0.0, asyncio.Lock()
 
     async def addresses(self) -> list[UpstreamAddress]:
@@ -101,14 +105,6 @@ class Upstream:
             self._announced = record, [decode(it.value, Announcement) for it in settings]
         return self._announced[1]
 
-    async def marks(self) -> frozenset[str]:
-        """The names in FEED_SETTINGS. Raises Refused if they cannot be proved."""
-        record = self._link.trusted.head.record if self._link.trusted.head else None
-        if record != self._marks[0]:
-            record, settings = await self._settings(FEED_SETTINGS)
-            self._marks = record, frozenset(it.name for it in settings)
-        return self._marks[1]
-
     async def _settings(self, group: str) -> tuple[bytes, list[Setting]]:
         """With the record at which they are proved."""
         evidence, patience = self._fetcher.begin(), Patience(self._link.timeout)
@@ -119,6 +115,12 @@ class Upstream:
         found = evidence.findings[prefix]
         settings = (it for it in found.leaves if type(it) is Setting)
         return found.record, [it for it in settings if it.group == group]
+
+    def note_locked_at_default(self, releases: Iterable[Target]) -> None:
+        """So that intake may ask the default upstream for one that a named upstream lacks."""
+        if len(self._at_default) > REMEMBERED:
+            self._at_default.clear()
+        self._at_default.update(it.whole for it in releases)
 
     async def learn(self, ecosystems: Iterable[str]) -> None:
         """Find out whether these have an upstream. The configuration may be older than that."""
@@ -133,14 +135,18 @@ class Upstream:
         not_before = asked_at.dated - self._seal_ms if asked_at else 0
         return bool(seal and is_sealed(seal, subject, await self.announcements(), not_before))
 
-    async def revalidate(self, projects: Sequence[Target], source: str = "") -> None:
+    async def revalidate(
+        self, projects: Sequence[Target], source: str = ""
+    ) -> dict[Target, Refusal]:
         """Have intake look at listed projects again, and reach a beat that has what it found.
 
         A listing is of use without that, so this asks two mirrors at most, and rests if they fail.
+        Returns the refusals of those that are not to be listed in the default upstream's name.
         """
-        names = [str(it) for it in projects if it.ecosystem in self.ecosystems]
-        if not names or time.monotonic() < self._resting_until:
-            return
+        asked = [it for it in projects if it.ecosystem in self.ecosystems]
+        if not asked or time.monotonic() < self._resting_until:
+            return {}
+        names, asked_at = list(map(str, asked)), self._link.trusted.head
         want, mirrors = Want(names[:MAX_BATCH], source), in_order(self._link.mirrors)[:2]
         with suppress(TimeoutError):
             async with (
@@ -150,12 +156,21 @@ class Upstream:
                 if answer := await anext(answers, None):
                     await self._link.reach(answer.index)
                     self._rest = REST_SECONDS
-                    return
+                    refused = {
+                        asked[it.position]: no
+                        for it in answer.misses
+                        if it.position < len(asked)
+                        and (no := undecided(asked[it.position], _why(it)))
+                    }
+                    subject = subject_of(want, answer.misses)
+                    is_signed = refused and await self.is_sealed(answer.seal, subject, asked_at)
+                    return refused if is_signed else {}
         if (now := time.monotonic()) >= self._resting_until:
             self._resting_until, self._rest = (
                 now + self._rest,
                 min(2 * self._rest, MAX_REST_SECONDS),
             )
+        return {}
 
     async def bring(self, lookup: Lookup, *, even_held: bool = False) -> None:
         """Have what a lookup has proved lacking listed or admitted, and prove it again."""
@@ -174,6 +189,11 @@ class Upstream:
         patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
         for at in range(0, len(wanted), MAX_BATCH):
             await self._bring(lookup, wanted[at : at + MAX_BATCH], patience, even_held)
+        absent = (at for at, no in lookup.misses.items() if no.cause is Cause.UNLISTED)
+        if public := [at for at in absent if lookup.targets[at].whole in self._at_default]:
+            for at in (public := public[:MAX_BATCH]):
+                del lookup.misses[at]
+            await self._bring(lookup, public, patience, even_held, source=AT_DEFAULT)
         if any(no.cause is Cause.UNAVAILABLE for no in lookup.misses.values()):
             lookup.deadline = deadline  # waiting for an upstream in vain is no progress
 
@@ -184,7 +204,7 @@ class Upstream:
             for at, verdict in enumerate(lookup.verdicts)
             if verdict and verdict.state is State.HELD and not verdict.files
             for leaf in lookup.leaves(at)
-            if type(leaf) is Project and not leaf.listed and may_be_namesake(leaf)
+            if type(leaf) is Project and (leaf.source or not leaf.listed) and may_be_namesake(leaf)
         }
         named = {it.ecosystem for it in await self.addresses() if it.source} if projects else ()
         if sought := [it for it in projects if it.ecosystem in named]:
@@ -211,10 +231,16 @@ class Upstream:
         return lacking
 
     async def _bring(
-        self, lookup: Lookup, asked: list[int], patience: float, even_held: bool, tries: int = TRIES
+        self,
+        lookup: Lookup,
+        asked: list[int],
+        patience: float,
+        even_held: bool,
+        tries: int = TRIES,
+        source: str = "",
     ) -> None:
         lacking, misses, troubles = asked, {}, ["no answer in time"]
-        want = Want([str(lookup.targets[at]) for at in asked], version=self._version())
+        want = Want([str(lookup.targets[at]) for at in asked], source, self._version())
         asked_at, mirrors, opinions = self._link.trusted.head, in_order(self._link.mirrors), 0
         async with aclosing(self._answers(want, patience, troubles, mirrors)) as answers:
             async for answer in answers:
@@ -228,7 +254,7 @@ class Upstream:
                 if tries > 1 and self._version() > want.version and set(lacking) & set(brought):
                     # A later write may have dropped what intake brought.
                     await answers.aclose()
-                    await self._bring(lookup, lacking, patience, even_held, tries - 1)
+                    await self._bring(lookup, lacking, patience, even_held, tries - 1, source)
                     return
                 signed = await self.is_sealed(
                     answer.seal, subject_of(want, answer.misses), asked_at
@@ -245,8 +271,9 @@ class Upstream:
         silence = Miss(0, "failed", troubles[-1][:500])
         for at in lacking:
             target, miss = lookup.targets[at], misses.get(at, silence)
-            why = "".join(each if each.isprintable() else " " for each in miss.why)
-            if miss.kind == "failed":
+            if refusal := undecided(target, why := _why(miss), at):
+                lookup.misses[at] = refusal
+            elif miss.kind == "failed":
                 self._resting_until = time.monotonic() + REST_SECONDS
                 lookup.misses[at] = unavailable(target, "it from upstream", why, at)
             elif refusal := refusal_of(target, Verdict(State.UNLISTED), at):

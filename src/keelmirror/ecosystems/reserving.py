@@ -55,7 +55,8 @@ class Names:
 
     def __contains__(self, project: str) -> bool:
         name = folded(self._kind, project)
-        return name in self._whole or name.startswith(self._starts)
+        around = (folded(self._kind, it) for it in ecosystem(self._kind).enclosing(project))
+        return name.startswith(self._starts) or not self._whole.isdisjoint((name, *around))
 
 
 def upstream_names(config: IntakeConfig) -> dict[str, Names]:

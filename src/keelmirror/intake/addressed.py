@@ -16,7 +16,16 @@ from keelmirror.ecosystems.upstream import (
     pack_document,
 )
 from keelmirror.intake.registry import Registry
-from keelmirror.intake.web import Absent, Blocked, NotFound, Trouble, Unauthorized, Web, shown
+from keelmirror.intake.web import (
+    Absent,
+    Blocked,
+    Deferred,
+    NotFound,
+    Trouble,
+    Unauthorized,
+    Web,
+    shown,
+)
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry, State
@@ -206,7 +215,11 @@ class AddressedRegistry(Registry):
     async def _is_there(self, file: Remote) -> bool:
         """A takedown blocks all of a version. One blocked file is a fault on the way to it."""
         try:
-            return bool(await self.status(file.url))
+            return bool(await self.web.status(file.url, source=self.base))
+        except Deferred:  # which shows no removal
+            return True
+        except NotFound:
+            return False
         except Blocked as error:
             if error.status not in self.protocol.TAKEDOWNS:
                 raise

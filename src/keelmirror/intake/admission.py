@@ -1,11 +1,9 @@
 """Answering what clients want: listing projects, and admitting releases and files."""
 
 import asyncio
-import re
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Hashable, Mapping
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -15,7 +13,6 @@ from keelmirror.client.writer import Source
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
-from keelmirror.errors import UsageError
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.copies import Copies
 from keelmirror.intake.examining import WrongBytes
@@ -28,10 +25,9 @@ from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
-from keelmirror.verify.seals import FEED_SETTINGS
 from keelmirror.verify.verdict import is_revoked, may_be_namesake
-from keelmirror.wire.wants import AT_DEFAULT, HAS_PROJECTS, MARK_START, MAX_MARKS
-from keelmirror.wire.writes import AnyOp, Describe, FeedRead, Take
+from keelmirror.wire.wants import AT_DEFAULT
+from keelmirror.wire.writes import AnyOp, Describe, Take
 
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
 CACHED_FILES = 100_000
@@ -67,14 +63,12 @@ class Admitter:
         self._fetches: Flights[_Found] = Flights(0)
         self._pages: OrderedDict[Target, tuple[float, _Found]] = OrderedDict()
         self._cached_files = 0
-        self._spool = asyncio.Semaphore(SPOOLED_FILES)
+        self._spools = {it.registry.name: asyncio.Semaphore(SPOOLED_FILES) for it in registries}
 
     async def bring(self, target: Target, source: str = "") -> int:
         """Returns the index of a beat that has the result, or 0. Raises Absent or a KeelError."""
         if target.ecosystem not in self._reconciler.config.ecosystems:
             raise Absent(f"no upstream registry is set for {target.ecosystem}")
-        if source.startswith(HAS_PROJECTS):
-            return await self._mark(source.removeprefix(HAS_PROJECTS))
         if self._reconciler.is_reserved(target):
             raise Absent("its name is reserved, so it is never taken from upstream")
         project = self._reconciler.project(target)
@@ -94,6 +88,8 @@ class Admitter:
             if not target.version:
                 return index
         if target.version:
+            if source == AT_DEFAULT:
+                self._copies.asked_there.add(target.whole)
             return await self._share(
                 target, lambda: self._admit_or_hand_back(target), lambda: self._lacks(target)
             )
@@ -106,10 +102,13 @@ class Admitter:
                 lambda: self._move(target, [preferred]),
                 lambda: not ((leaf := self._reconciler.project(target)) and leaf.source),
             )
-        looks = [self._look(target)]
-        if project and project.source not in ("", source):
-            looks.append(self._briefly_hand_back(target, asked_there=source == AT_DEFAULT))
-        return max(await asyncio.gather(*looks))
+        if not project or project.source in ("", source):
+            return await self._look(target)
+        asked_there = source == AT_DEFAULT
+        comparing = self._copies.for_listing(target, AWAITED_SECONDS, asked_there=asked_there)
+        looks = [asyncio.ensure_future(it) for it in (comparing, self._look(target))]
+        await asyncio.gather(*looks, return_exceptions=True)
+        return max(it.result() for it in looks)
 
     async def _share(
         self, key: Hashable, work: Callable[[], Awaitable[int]], is_needed: Callable[[], object]
@@ -135,17 +134,6 @@ class Admitter:
         registry = self._registries.candidates(project)[0].registry
         return await self._refreshers[registry.name].revalidate(project)
 
-    async def _mark(self, name: str) -> int:
-        """On any reader's word, since a false mark only lets an index's 404 through."""
-        if not re.fullmatch(f"(?={MARK_START})[0-9a-f]{{64}}", name):
-            raise UsageError("that is no mark of an index")
-
-        def is_needed() -> bool:
-            marks = self._reconciler.signed_catalog.view().settings(FEED_SETTINGS)
-            return name not in marks and sum(it.startswith(MARK_START) for it in marks) < MAX_MARKS
-
-        return await self._share(name, lambda: self._saver.save([FeedRead(name)]), is_needed)
-
     async def _give_to(self, project: Target, owners: list[Followed]) -> int:
         """It came from another upstream before `upstream-names` had it. That supplies no more."""
         try:
@@ -160,21 +148,20 @@ class Admitter:
         await self._reconciler.signed_catalog.beat_at(index)
         return index
 
-    async def _briefly_hand_back(self, project: Target, *, asked_there: bool) -> int:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(AWAITED_SECONDS):
-                return await self._copies.hand_back(project, asked_there=asked_there)
-        return 0
-
     async def _admit_or_hand_back(self, target: Target) -> int:
         before = self._reconciler.project(target)
         try:
             return await self._spared(target.whole, await self._admit(target), before)
         except Absent:
-            if not (index := await self._copies.hand_back(target.whole, asked_there=False)):
+            if not (index := await self._copies.settle(target.whole, self._source_of(target))):
                 raise
         await self._reconciler.signed_catalog.beat_at(index)
         return await self._admit(target)
+
+    def _source_of(self, target: Target) -> str:
+        """Of a project that may have nothing in the catalog yet."""
+        cached = self._pages.get(target.whole)
+        return cached[1].registry.source if cached else ""
 
     async def _list(self, target: Target) -> int:
         await self._screened()
@@ -190,8 +177,6 @@ class Admitter:
     async def _move(self, target: Target, upstreams: list[Followed]) -> int:
         """Give a name to an upstream that was added, or got it, after the default one had."""
         registry, page = await self._dated(await self._first_with(target, upstreams))
-        if await self._copies.is_copy(target, upstreams[0], page):
-            return await self._refreshers[target.ecosystem].revalidate(target)
         known = self._reconciler.known(target)
         for entry in known.entries.values():
             release = known.releases.get(release_id(entry))
@@ -232,7 +217,12 @@ class Admitter:
         registry, (files, *_) = await self._release(target)
         named = [each for each in files if target.filename in (None, each.filename)]
         if not (wanted := [each for each in named if not reconciler.barred(each)]):
-            raise Absent(reconciler.barred(named[0]) if named else "upstream does not have it")
+            whose = (
+                f"the upstream {registry.source}, whose name it is,"
+                if registry.source
+                else "upstream"
+            )
+            raise Absent(reconciler.barred(named[0]) if named else f"{whose} does not have it")
         known = reconciler.known(target)
         ops, contents = reconciler.listing(project, known, files, registry.source)
         self._used(project, registry)
@@ -268,7 +258,7 @@ class Admitter:
     async def _take(self, registry: Registry, remote: Remote, more: list[AnyOp]) -> int:
         reconciler, seen = self._reconciler, remote.seen
         try:
-            async with self._spool, registry.file(remote) as found:
+            async with self._spools[registry.name], registry.file(remote) as found:
                 (entry, attachments), path = found
                 if reconciler.is_stopped(entry):  # by its bytes, or while they were on their way
                     listed = remote.hashed(entry)

@@ -1,7 +1,6 @@
 """Making the catalog's holds what the feeds' malware advisories say. A feed never revokes."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import reduce
@@ -18,11 +17,11 @@ from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import STALE, Spans
+from keelmirror.intake.namesakes import Namesakes
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
 from keelmirror.intake.upstreams import Followed, Registries
-from keelmirror.intake.web import Trouble
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import EVERYTHING, Hold, HoldSource, Project, Range
@@ -31,7 +30,6 @@ from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, DatedAdvise
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # projects. More are no fault of single advisories, or of a project that is full
-PROBE_SECONDS = 5  # for a named upstream to show whether it is private
 WATCH_SECONDS = 30
 RETRY_SECONDS = 2
 
@@ -60,7 +58,7 @@ class Adviser:
         """`latest_index` is that of a beat with every write that can still be saved."""
         self._latest_index, self._catalog = latest_index, reconciler.signed_catalog
         self._reconciler, self._index, self._saver = reconciler, index, saver
-        self._memory, self._registries = reconciler.memory, registries
+        self._memory, self._namesakes = reconciler.memory, Namesakes(registries, reconciler.memory)
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
             url: {} for url in reconciler.config.feeds
         }
@@ -73,11 +71,6 @@ class Adviser:
         self._is_unsaved = False  # a write has failed, or a restore may have lost holds
         self._was_stale = False  # at the last comparison, so that all records were sent
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
-        # By upstream: the ids that hold less unless it is public, and those yet to ask it about.
-        self._spared: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
-        self._undecided: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
-        self._private: set[tuple[str, str]] = set()  # by its answer just now
-        self._public: set[tuple[str, str]] = set()  # at any time since this node started
         self._acting = asyncio.Lock()
         self._rejected: set[tuple[str, str]] = set()  # projects
         self._saved = 0  # the index of a beat
@@ -99,19 +92,25 @@ class Adviser:
             await self._act()
 
     async def _act(self) -> None:
-        for key in self._public:
-            self._pending |= self._spared.pop(key, set())
+        self._pending |= self._namesakes.wrongly_spared()
         await self._save_pending()
-        await self._decide()
+        # After all other holds are saved, so that a silent upstream delays none of them.
+        await self._namesakes.compare()
+        await self._save_decisions()
+
+    async def _save_decisions(self) -> None:
+        with self._namesakes.decisions() as ids:
+            self._pending |= ids | self._namesakes.wrongly_spared()
+            await self._save_pending()
 
     async def watch(self, upstream: Followed, period: float) -> None:
         """Until a named upstream serves a public project. A proxy serves none during an outage."""
         registry = upstream.registry
-        key = registry.ecosystem, registry.source
+        key, proxies = (registry.ecosystem, registry.source), self._namesakes.proxies
         while True:
             with suppress(KeelError):
-                if key in self._public or await upstream.page(registry.protocol.WITNESS):
-                    self._public.add(key)
+                if key in proxies or await upstream.page(registry.protocol.WITNESS):
+                    proxies.add(key)
                     async with self._acting:  # what waited for it must not wait for a feed too
                         return await self._act()
             await asyncio.sleep(min(WATCH_SECONDS, period))
@@ -121,45 +120,14 @@ class Adviser:
         placed on its name as if they had come after it. Returns the index of a beat, or 0.
         """
         leaf = self._reconciler.project(project)
-        upstream = self._registries.named(project.ecosystem, leaf.source) if leaf else None
-        if not (leaf and leaf.source and upstream):
+        ids = [it.id for it in leaf.holds if it.source is HoldSource.ADVISORY] if leaf else []
+        if not (leaf and leaf.source and ids):
             return 0
-        key = leaf.ecosystem, leaf.source
-        if key in self._public or not await upstream.is_private():
-            return 0
+        self._namesakes.reconsider(leaf, ids)
+        await self._namesakes.compare()
         async with self._acting:
-            seen, ops = self._catalog.view().version, []
-            leaf = self._reconciler.project(project) or leaf
-            for name in {it.id for it in leaf.holds if it.source is HoldSource.ADVISORY}:
-                records = [by_id[name] for by_id in self._records.values() if name in by_id]
-                op, old = _wanted(records).get(project), holds_of(leaf, name)
-                if op and not any(it.located for it in records):
-                    self._private.add(key)
-                    op = self._for_named_upstream(reduce(joined, old, op), leaf, [])
-                    self._private.discard(key)
-                    ops.append(DatedAdvise(**asdict(op), seen=seen))
-            await self._save(ops)
+            await self._save_decisions()
             return self._saved
-
-    async def _decide(self) -> None:
-        """After all other holds are saved, so that a silent upstream delays none of them."""
-        for key in list(self._undecided):
-            trouble, upstream = "", self._registries.named(*key)
-            try:
-                async with asyncio.timeout(PROBE_SECONDS):
-                    is_private = upstream and await upstream.is_private()
-                (self._private if is_private else self._public).add(key)
-                self._pending |= self._undecided.pop(key)
-            except (Trouble, TimeoutError) as error:
-                trouble = (
-                    f"{min(self._undecided[key])} names a project of the upstream {':'.join(key)},"
-                    f" and its open ranges wait until that answers: {str(error) or 'it is silent'}"
-                )
-            self._memory.trouble(f"undecided {key}", trouble)
-        try:
-            await self._save_pending()
-        finally:
-            self._private.clear()
 
     def now(self) -> float:
         """By the newest beat, which a majority dated, and not by this node's clock."""
@@ -172,6 +140,10 @@ class Adviser:
             await asyncio.sleep(RETRY_SECONDS)
             with suppress(Exception):  # the next reading reports it
                 await self.settle()
+                if self._namesakes.is_waiting:
+                    await self._namesakes.compare()
+                    async with self._acting:
+                        await self._save_decisions()
 
     async def settle(self) -> None:
         """Returns once the catalog has the holds that a failed write or a restore left out."""
@@ -305,7 +277,7 @@ class Adviser:
                 op = replace(op, reserved=True)
             old = holds_of(leaf, name)
             if leaf.source and not any(it.located for it in records):
-                op = self._for_named_upstream(op, leaf, old)
+                op = self._namesakes.marked(op, leaf, old)
             op = self._bounded(op, project)
             if not is_stale and advised(leaf, op) == leaf:
                 continue
@@ -326,27 +298,6 @@ class Adviser:
         text = f"{op.id} names too many versions of {project}, so all of them are held"
         self._memory.alert(f"huge {op.id} {project}", text)
         return replace(op, versions=(), ranges=(EVERYTHING,))
-
-    def _for_named_upstream(self, op: Advise, leaf: Project, old: list[Hold]) -> Advise:
-        """A range without an end is how feeds name a stranger's namesake of a private project.
-
-        An upstream can seem private by a fault, so that ends no hold.
-        """
-        closed, key = tuple(it for it in op.ranges if it.end), (leaf.ecosystem, leaf.source)
-        held = any(it.whole or not all(span.end for span in it.ranges) for it in old)
-        if closed == op.ranges or held or key in self._public:
-            return op
-        self._spared[key].add(op.id)
-        if key not in self._private:
-            self._undecided[key].add(op.id)
-            return replace(op, ranges=closed)
-        project = Target.of(leaf)
-        text = (
-            f"{op.id} names {project} with no last version. That project comes from the upstream"
-            f" {leaf.source}, and may only share a public name: `keel hold` it if it is malware"
-        )
-        self._memory.alert(f"namesake {op.id} {project}", text)
-        return replace(op, ranges=closed)
 
     async def _save(self, ops: Sequence[Advise]) -> None:
         self._rejected = set()

@@ -1,11 +1,12 @@
-"""Giving the default upstream the projects of which a named upstream only has copies.
+"""A named upstream's project that the default upstream has too.
 
 A vendor's index has old copies of public libraries beside its own builds. While such a name stays
-with it, nobody gets the library's other releases.
+with it, nobody gets the library's other releases. But a stranger can upload a team's files as well,
+and nothing shows who copied whom. So a project moves only once `upstream-names` leaves it out, and
+until then whoever asks for the public releases is refused.
 """
 
 import asyncio
-import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -13,23 +14,24 @@ from contextlib import suppress
 
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
-from keelmirror.ecosystems.upstream import AddressedUpstream, IndexPage, Remote
+from keelmirror.ecosystems.upstream import AddressedUpstream, Remote
 from keelmirror.errors import KeelError
+from keelmirror.intake.common_files import have_common_file
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
-from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed, Registries
-from keelmirror.intake.web import Trouble
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.verify.verdict import is_revoked
+from keelmirror.wire.wants import NEXT_STEP, UNDECIDED
 from keelmirror.wire.writes import Adopt, AnyOp
 
-log = logging.getLogger(__name__)
+COMPARED_SECONDS = 60.0  # for which a comparison serves listings, and a list of names is kept
+UNLISTED_SECONDS = 3600.0  # the same for a name that the list lacks, since the list is large
 
-RETRY_SECONDS = 10.0
-OWN_SECONDS = 3600.0  # for which a project counts as the named upstream's own
-LIST_SECONDS = 60.0
+
+class Undecided(KeelError):
+    """Two upstreams differ about a project, and only the operator can say whose it is."""
 
 
 class Copies:
@@ -45,72 +47,102 @@ class Copies:
     ) -> None:
         self._screened, self._forget = screened, forget
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
-        self._own_until: dict[tuple[Target, bool], float] = {}
-        self._moves: Flights[int] = Flights(0)
-        self._lists: Flights[frozenset[str]] = Flights(LIST_SECONDS)
+        self.asked_there: set[Target] = set()  # at the default upstream, by an installer
+        self._own_until: dict[Target, float] = {}
+        self._undecided: dict[Target, str] = {}  # by the last comparison that got to its end
+        self._settling: Flights[int] = Flights(0)
+        self._reading: Flights[frozenset[str]] = Flights(0)
+        self._lists: dict[str, tuple[float, frozenset[str]]] = {}  # by ecosystem, with their expiry
 
-    async def hand_back(self, project: Target, *, asked_there: bool) -> int:
+    async def for_listing(self, project: Target, seconds: float, *, asked_there: bool) -> int:
+        """As `settle`. A named upstream's listing does not depend on the default one's answer."""
+        if asked_there and project not in self.asked_there:
+            self.asked_there.add(project)
+        elif time.monotonic() < self._own_until.get(project, -math.inf):
+            return 0
+        with suppress(KeelError, TimeoutError):
+            async with asyncio.timeout(seconds):
+                return await self.settle(project)
+        if why := self._undecided.get(project):
+            raise Undecided(why)
+        return 0
+
+    async def settle(self, project: Target, found_at: str = "") -> int:
         """Returns the index of a beat at which the default upstream has the project, or else 0.
 
-        That upstream hears of a name only if its own list has it, or if it has no list and an
-        installer has `asked_there`.
+        Raises Undecided, or another KeelError if it cannot tell. The default upstream hears of a
+        name only if its own list has it, or if it has no list and an installer has asked there.
         """
-        leaf, key = self._reconciler.project(project), (project, asked_there)
-        named = self._registries.named(project.ecosystem, leaf.source) if leaf else None
+        leaf = self._reconciler.project(project)
+        named = self._registries.named(project.ecosystem, (leaf and leaf.source) or found_at)
         default = self._registries.named(project.ecosystem, "")
         if not (named and default) or named is default or self._registries.owners(project):
             return 0
-        if named.may_have(project.project) and not may_have_copies(named):
-            return 0
-        if time.monotonic() < self._own_until.get(key, -math.inf):
-            return 0
 
-        async def move() -> int:
-            index, rest = None, OWN_SECONDS
+        async def settle() -> int:
+            work = self._compare if named.may_have(project.project) else self._move
             try:
-                index = await self._move(project, named, default, asked_there)
-            except KeelError as error:  # the project is of use as it is
-                log.info("cannot compare %s with the default upstream's: %s", project, error)
-                rest = RETRY_SECONDS
-            if index is None:
-                self._own_until[key] = time.monotonic() + rest
-            return index or 0
+                index = await work(project, named, default)
+            except Undecided as error:
+                self._undecided[project] = str(error)
+                self._reconciler.memory.alert(f"hidden {project}", str(error))
+                raise
+            self._undecided.pop(project, None)
+            return index
 
-        return await self._moves.run(key, move)
+        return await self._settling.run((project, project in self.asked_there), settle)
 
-    async def is_copy(self, project: Target, named: Followed, own: IndexPage) -> bool:
-        """Of a project that comes from the default upstream."""
-        default = self._registries.named(project.ecosystem, "")
-        with suppress(Trouble):
-            if default and may_have_copies(named) and (page := await default.page(project.project)):
-                return await _are_copies(named.registry, own.files, page)
-        return False
-
-    async def _move(
-        self, project: Target, named: Followed, default: Followed, asked_there: bool
-    ) -> int | None:
-        """None if the project is the named upstream's own."""
-        reconciler, name = self._reconciler, project.project
-        if claims := named.may_have(name):
-            listed = await self._lists.run(project.ecosystem, lambda: _names_of(default.registry))
-            if not (name in listed if listed else asked_there):
-                return None
-        if not (page := await default.page(name)):
-            return None
-        theirs = {it.filename: it for it in page.files}
-        if claims:
-            own = await named.page(name)
-            if not own or theirs.keys() <= {it.filename for it in own.files}:
+    async def _compare(self, project: Target, named: Followed, default: Followed) -> int:
+        """What is behind a login is the company's own, and so is what only shares its name."""
+        registry, name = named.registry, project.project
+        if registry.logs_in or isinstance(registry.protocol, AddressedUpstream):
+            return 0
+        listed = await self._reading.run(project.ecosystem, lambda: self._names_of(default))
+        if not (name in listed if listed else project in self.asked_there):
+            self._own_until[project] = time.monotonic() + UNLISTED_SECONDS
+            return 0
+        if (public := await default.page(name)) and (own := await named.page(name)):
+            if {it.filename for it in public.files} <= {it.filename for it in own.files}:
                 return 0  # nothing is hidden so far
-            if not await _are_copies(named.registry, own.files, page):
-                if any(_is_same(it.seen, theirs.get(it.filename)) for it in own.files):
-                    self._alert(project, named, "has files that the default upstream lacks")
-                return None
+            if _has_rebuilt(own.files, public.files) or await have_common_file(
+                registry, own.files, default.registry, public.files
+            ):
+                raise Undecided(
+                    f"{UNDECIDED}{project} comes from the upstream {registry.source}, which has"
+                    f" copies or builds of the default upstream's releases, and lacks others"
+                    f"{NEXT_STEP}say which names are that upstream's own, with `keel up"
+                    f" --upstream-names '{registry.name}=NAMES'`; the others then go to the default"
+                    " upstream"
+                )
+        self._own_until[project] = time.monotonic() + COMPARED_SECONDS
+        return 0
+
+    async def _names_of(self, default: Followed) -> frozenset[str]:
+        """Empty if it has no list of its names. Raises Trouble if it is down."""
+        registry = default.registry
+        until, names = self._lists.get(registry.ecosystem, (-math.inf, frozenset()))
+        if time.monotonic() >= until:
+            if (listed := await registry.names()) is None:
+                await default.page(registry.protocol.WITNESS)
+            names = await asyncio.to_thread(_normal, registry.ecosystem, listed or ())
+            self._lists[registry.ecosystem] = time.monotonic() + COMPARED_SECONDS, names
+        return names
+
+    async def _move(self, project: Target, named: Followed, default: Followed) -> int:
+        reconciler, name = self._reconciler, project.project
+        if not (page := await default.page(name)):
+            self._own_until[project] = time.monotonic() + COMPARED_SECONDS
+            return 0
         await self._screened()
-        known = reconciler.known(project)
-        if why := _objection(known, theirs, dated=claims):
-            self._alert(project, named, why)
-            return None
+        known, theirs = reconciler.known(project), {it.filename: it for it in page.files}
+        for entry in _admitted(known):
+            if not _is_same(entry, theirs.get(entry.filename)):
+                raise Undecided(
+                    f"{UNDECIDED}{project} comes from the upstream {named.registry.source}, whose"
+                    f" names leave it out, and the default upstream lacks the admitted"
+                    f" {entry.filename}{NEXT_STEP}add it to `keel up --upstream-names"
+                    f" '{named.registry.name}=NAMES'`, or revoke each such file"
+                )
         if reconciler.config.min_age:
             page = await default.registry.dated(page)
         admitted = {key: it for key, it in known.entries.items() if it.state is not State.SEEN}
@@ -120,31 +152,21 @@ class Copies:
         adopting: list[AnyOp] = [Adopt(project.ecosystem, name)] if _admitted(known) else []
         return await self._saver.save([*dropping(known), *adopting, *ops], contents) if ops else 0
 
-    def _alert(self, project: Target, named: Followed, why: str) -> None:
-        text = (
-            f"{project} comes from the upstream {named.registry.source}, and {why}. So the default"
-            " upstream's other releases of it do not install: `--upstream-names` says which names"
-            " belong to a named upstream"
-        )
-        self._reconciler.memory.alert(f"hidden {project}", text)
+
+def _normal(kind: str, names: Iterable[str]) -> frozenset[str]:
+    found = set()
+    for name in names:
+        with suppress(KeelError):
+            found.add(ecosystem(kind).normalize(name))
+    return frozenset(found)
 
 
-def may_have_copies(named: Followed) -> bool:
-    """What is behind a login is taken for the company's own. Only pages with hashes can tell."""
-    registry = named.registry
-    is_addressed = isinstance(registry.protocol, AddressedUpstream)
-    return named.names is None and not (registry.logs_in or is_addressed)
-
-
-async def _names_of(registry: Registry) -> frozenset[str]:
-    def normal(names: Iterable[str]) -> frozenset[str]:
-        found = set()
-        for name in names:
-            with suppress(KeelError):
-                found.add(ecosystem(registry.ecosystem).normalize(name))
-        return frozenset(found)
-
-    return await asyncio.to_thread(normal, await registry.names())
+def _has_rebuilt(own: list[Remote], public: list[Remote]) -> bool:
+    """Whether a version such as 2.0+cpu says that it is a build of one of the public releases."""
+    built = (
+        it._replace(version=it.version.partition("+")[0]) for it in own if "+" in release_id(it)
+    )
+    return not set(map(release_id, public)).isdisjoint(map(release_id, built))
 
 
 def _is_same(entry: Entry, file: Remote | None) -> bool:
@@ -153,30 +175,6 @@ def _is_same(entry: Entry, file: Remote | None) -> bool:
     return bool(file and not ours.isdisjoint(file.hashes) and not file.contradicts(entry))
 
 
-async def _are_copies(registry: Registry, own: list[Remote], page: IndexPage) -> bool:
-    """Whether the page has each file's name, no hash differs, and one file is proved the same."""
-    theirs = {it.filename: it for it in page.files}
-    if not own or any(
-        not (it := theirs.get(file.filename)) or it.contradicts(file.seen) for file in own
-    ):
-        return False
-    if any(_is_same(it.seen, theirs[it.filename]) for it in own):
-        return True
-    async with registry.file(own[-1]) as (found, _):
-        return _is_same(found.entry, theirs[own[-1].filename])
-
-
 def _admitted(known: KnownProject) -> list[Entry]:
     files = (it for it in known.entries.values() if it.state is not State.SEEN)
     return [it for it in files if not is_revoked(it, known.releases.get(release_id(it)))]
-
-
-def _objection(known: KnownProject, theirs: dict[str, Remote], *, dated: bool) -> str:
-    """If `dated`, the default upstream must have had the files first: a stranger can copy too."""
-    for entry in _admitted(known):
-        if not _is_same(entry, theirs.get(entry.filename)):
-            return f"the default upstream lacks the admitted {entry.filename}"
-    for entry in known.entries.values() if dated else ():
-        if (file := theirs.get(entry.filename)) and file.published > entry.published:
-            return f"the default upstream got its {entry.filename} later"
-    return ""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.reserving import folded, reserved_start
+from keelmirror.ecosystems.reserving import as_saved, folded, reserved_start
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
@@ -36,6 +36,9 @@ class Changes(NamedTuple):
 
 class Reconciler:
     def __init__(self, signed_catalog: SignedCatalog, config: IntakeConfig, memory: Memory) -> None:
+        config, warnings = as_saved(config)
+        for warning in warnings:
+            memory.trouble(warning, warning)
         self.signed_catalog, self.config, self.memory = signed_catalog, config, memory
         self._reserved: tuple[str, ...] = ()
         for prefix in config.reserved:

@@ -18,7 +18,17 @@ from keelmirror.ecosystems.upstream import (
     TemplatedUpstream,
 )
 from keelmirror.intake.examining import examine
-from keelmirror.intake.web import Absent, Blocked, NotFound, Silent, Trouble, Web, WebPage, shown
+from keelmirror.intake.web import (
+    Absent,
+    Blocked,
+    Deferred,
+    NotFound,
+    Silent,
+    Trouble,
+    Web,
+    WebPage,
+    shown,
+)
 from keelmirror.intake.work import ProcessPool
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
@@ -47,6 +57,8 @@ class Registry:
         url = self.protocol.page_url(self.base, project)
         try:
             reply = await self.web.page(url, self.protocol.ACCEPT, etag, source=self.base)
+        except Deferred:
+            raise
         except NotFound as error:
             self._check_address(project, error.url)
             raise Absent("the upstream registry does not have it") from None
@@ -66,6 +78,11 @@ class Registry:
         """
         try:
             return await self.page(project, etag)
+        except Deferred:  # as it also does while its storage is away
+            raise Trouble(
+                f"it redirects {project} to another upstream. If that is where the project belongs,"
+                f" leave it out of `--upstream-names '{self.name}=NAMES'`"
+            ) from None
         except Blocked as error:
             if error.status in self.protocol.TAKEDOWNS:
                 raise Absent(str(error)) from None
@@ -79,8 +96,9 @@ class Registry:
         """Whether it has a version that a look lacks. npm's cached page can be minutes behind."""
         return bool(await self.version(project, version))
 
-    async def names(self) -> list[str]:
-        """Its own list of its projects, or none. Raises Silent."""
+    async def names(self) -> list[str] | None:
+        """Its own list of its projects, if one could be read. Raises Silent."""
+        names = None
         for path in self.protocol.NAME_LISTS:
             try:
                 reply = await self.web.page(
@@ -92,7 +110,7 @@ class Registry:
                 raise
             except (Absent, Trouble, *MALFORMED):
                 continue
-        return []
+        return names
 
     async def version(self, project: str, version: str) -> IndexPage | None:
         """A page with one version alone, where the registry has such a thing."""
@@ -134,7 +152,9 @@ class Registry:
         try:
             try:
                 url = await self._url_of(remote)
-                reply = await self.web.download(url, path, limit, source=self.base)
+                reply = await self.web.download(
+                    url, path, limit, source=self.base, hashed=bool(remote.hashes)
+                )
             except Absent as error:
                 self._settings_due = 0.0
                 raise Trouble(f"{error}, although it is listed") from None

@@ -56,6 +56,7 @@ class _Stops(NamedTuple):
     versions: list[str]  # revoked, or proposed for that
     upstreams: list[Followed]  # that may have their files
     mark: bytes  # a hash of all that
+    of_namesake: bool = False  # the catalog's project of that name is the company's own
 
 
 class _Look(NamedTuple):
@@ -164,16 +165,24 @@ class UnlistedLearner:
 
     def _stops_of(self, project: Target) -> _Stops | None:
         leaf = self._reconciler.project(project)
-        if not leaf or is_linked(project) or self._registries.is_private(project):
+        if not leaf or is_linked(project):
             return None
-        if not self._reconciler.config.min_age and self._reconciler.has_files(project):
-            return None  # it is followed, and so its stopped files get listed
-        _, releases, entries = self._reconciler.known(project)
         advisories = [
             it
             for it in leaf.holds
             if it.source is HoldSource.ADVISORY and it.status is HoldStatus.ACTIVE
         ]
+        is_private = self._registries.is_private(project)
+        default = self._registries.named(project.ecosystem, "")
+        if (is_private or leaf.source) and advisories and default:
+            # An advisory has made the name public, so asking for it gives nothing away.
+            mark = sha256(encode((project, default.registry.base, advisories))).digest()[:12]
+            return _Stops(advisories, [], [default], mark, of_namesake=True)
+        if is_private:
+            return None
+        if not self._reconciler.config.min_age and self._reconciler.has_files(project):
+            return None  # it is followed, and so its stopped files get listed
+        _, releases, entries = self._reconciler.known(project)
         for entry in entries.values():  # a release is listed whole
             releases.pop(release_id(entry), None)
         stopped = [it for it in releases.values() if stops_bytes(it)]
@@ -223,10 +232,14 @@ class UnlistedLearner:
         covered = {it.filename: it for it in files if _is_covered(it, stops)}
         for file in covered.values():
             key = sha256(encode((stops.mark, file.filename))).digest()[:12]
-            if file.filename in entries or self._is_hashed(key):
+            if (file.filename in entries and not stops.of_namesake) or self._is_hashed(key):
                 continue
             is_code = ecosystem(file.ecosystem).role(file.seen) is FileRole.CODE
-            if not (is_code and self._reconciler.is_stopped(file.seen)):  # it may be overruled
+            release = Target.of(file.seen).release
+            is_stopped = self._reconciler.is_stopped(file.seen) or (
+                stops.of_namesake and release.holds(self._reconciler.leaves_about(file.seen))
+            )
+            if not (is_code and is_stopped):  # it may be overruled
                 continue
             try:
                 await self._await_turn()

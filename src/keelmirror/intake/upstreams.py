@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
-from keelmirror.ecosystems import ecosystem
+from yarl import URL
+
+from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.reserving import Names, upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage
@@ -89,6 +91,20 @@ class Registries:
             witnesses = Witnesses(it, reconciler.memory, signs, self.is_private)
             followed = Followed(it, Schedule(*periods), witnesses, signs, names.get(it.name))
             self._all[it.ecosystem, it.source] = followed
+            kind = ecosystem(it.ecosystem)
+            if it.source and URL(it.base).host not in (*kind.public_hosts, *kind.portal_hosts):
+                it.web.is_anothers[it.base] = partial(self._is_anothers, it)
+
+    def _is_anothers(self, own: Registry, url: URL) -> bool:
+        """Whether an address is a public registry's, or nearer to another upstream than to this."""
+
+        def plain(address: URL) -> str:
+            return f"{address.host}:{address.port}{address.path.rstrip('/')}/"
+
+        bases = (plain(URL(it.registry.base)) for it in self)
+        nearest = max(filter(plain(url).startswith, bases), key=len, default="")
+        is_public = any(url.host in it.public_hosts for it in ECOSYSTEMS.values())
+        return is_public or nearest not in ("", plain(URL(own.base)))
 
     def __iter__(self) -> Iterator[Followed]:
         return iter(self._all.values())

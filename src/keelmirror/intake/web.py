@@ -28,7 +28,7 @@ from keelmirror.wire.frames import read_at_least
 
 T = TypeVar("T")
 
-CONNECTIONS = 32
+CONNECTIONS = 32  # for each source's pages, and as many for its files
 PATIENCE = 20.0
 ATTEMPTS = 4
 RATE_LIMIT_SECONDS = 120  # that one request goes on waiting for its turn
@@ -72,6 +72,10 @@ class NotFound(Absent):
     def __init__(self, url: URL) -> None:
         super().__init__(f"{shown(url)} is not there")
         self.url = str(url)  # after redirects
+
+
+class Deferred(NotFound):
+    """A named upstream redirects to another, which is how it says that it lacks something."""
 
 
 class _Again(Trouble):
@@ -201,9 +205,10 @@ class Web:
         named = {url.raw_host or "" for url in urls} | {host.lower() for host in internal_hosts}
         self._fence = Fence(named, {origin(URL(node))[1:] for node in nodes})
         self._direct, self._proxied = _session(self._fence), _session(None)
-        # Pages have turns of their own, so that large downloads cannot starve them.
-        self._page_turns = asyncio.Semaphore(CONNECTIONS)
-        self._file_turns = asyncio.Semaphore(CONNECTIONS)
+        # By source, so that none waits for another. Nor can large downloads starve pages.
+        self._page_turns = defaultdict[str, asyncio.Semaphore](_turns)
+        self._file_turns = defaultdict[str, asyncio.Semaphore](_turns)
+        self.is_anothers: dict[str, Callable[[URL], bool]] = {}  # by source: see `Deferred`
         self._limits = defaultdict[tuple[Origin, str], Limit](Limit)  # by source too
         self.received = Counter[str]()  # bytes, by source
 
@@ -234,21 +239,29 @@ class Web:
 
         async def attempt() -> WebPage:
             answer, request = BytesIO(), self._open(url, source, headers, raw=False, body=body)
-            async with Activity.current().turn(self._page_turns), request as response:
+            async with Activity.current().turn(self._page_turns[source]), request as response:
                 reply = await self._copy(response, answer, MAX_PAGE_BYTES, source)
             return reply._replace(body=answer.getvalue())
 
         return await self._insist(url, attempt)
 
     async def download(
-        self, url: str, path: Path, limit: int, etag: str = "", *, source: str = "", login: str = ""
+        self,
+        url: str,
+        path: Path,
+        limit: int,
+        etag: str = "",
+        *,
+        source: str = "",
+        login: str = "",
+        hashed: bool = False,
     ) -> WebPage:
-        """The bytes as they are sent."""
+        """The bytes as they are sent. If the source has `hashed` them, anybody may send them."""
         headers = {"Accept-Encoding": "identity", "If-None-Match": etag, "Authorization": login}
 
         async def attempt() -> WebPage:
-            request = self._open(url, source, headers, raw=True)
-            async with Activity.current().turn(self._file_turns), request as response:
+            request = self._open(url, source, headers, raw=True, hashed=hashed)
+            async with Activity.current().turn(self._file_turns[source]), request as response:
                 with naming_disk_trouble(path.parent):
                     file = path.open("wb", buffering=0)
                 with file:
@@ -270,7 +283,7 @@ class Web:
 
         async def attempt() -> Mapping[str, str]:
             request = self._open(url, source, headers, raw=True, method="HEAD")
-            async with Activity.current().turn(self._page_turns), request as response:
+            async with Activity.current().turn(self._page_turns[source]), request as response:
                 return response.headers
 
         return await self._insist(url, attempt)
@@ -341,6 +354,7 @@ class Web:
         raw: bool,
         body: bytes | None = None,
         method: str = "GET",
+        hashed: bool = False,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = _parse(link)
         for _ in range(MAX_REDIRECTS):
@@ -374,6 +388,8 @@ class Web:
                         yield response
                     return
                 following = url.join(_parse(response.headers.get("Location", "")))
+            if not hashed and source in self.is_anothers and self.is_anothers[source](following):
+                raise Deferred(_parse(link))
             if url.scheme == "https" and following.scheme != "https":
                 raise Trouble("it redirects from https to http")
             url = following
@@ -395,6 +411,10 @@ class Web:
         elif proxied:
             with suppress(OSError):  # behind a proxy, public names often do not resolve
                 await self._fence.resolve(host, port, socket.AF_UNSPEC)
+
+
+def _turns() -> asyncio.Semaphore:
+    return asyncio.Semaphore(CONNECTIONS)
 
 
 def _note_limit(limit: Limit, response: aiohttp.ClientResponse, sent: float) -> None:

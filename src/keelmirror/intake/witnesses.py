@@ -29,6 +29,7 @@ class _Round(NamedTuple):
     first_page: bool = False
     lists_names: bool = False
     was_new: bool = False  # no project had come from it when the round began
+    is_empty: bool = False  # its list of names was read, and has none that may be taken from it
 
 
 class Witnesses:
@@ -86,7 +87,7 @@ class Witnesses:
         name, trouble = self._registry.name, ""
         if (found := await ask()) is None:
             signs = await self._signs()
-            is_empty = signs.first_page and signs.was_new and not signs.lists_names
+            is_empty = signs.first_page and signs.was_new and signs.is_empty
             if signs.witness or (is_empty and not self._earlier.has("witness")):
                 found = await ask()
             else:
@@ -121,7 +122,7 @@ class Witnesses:
         known = [*islice(reversed(self._answering), WITNESSES), *islice(self.denied, 1)]
         if await self._first_answering([*known, self._listed, registry.protocol.WITNESS]):
             return _Round(True)
-        names = self._some_of(await registry.names())
+        names = self._some_of((listed := await registry.names()) or [])
         others = [it for it in names if it not in self.denied]
         self._listed = await self._first_answering(others[:WITNESSES])
         if self._listed:
@@ -130,7 +131,10 @@ class Witnesses:
             self._earlier.note("first page")
         # A project may have come from it meanwhile.
         late = [it for it in islice(reversed(self._answering), 1) if it not in known]
-        return _Round(bool(await self._first_answering(late)), first_page, bool(names), was_new)
+        # A registry may show a wrong login an empty list.
+        is_empty = listed is not None and not names and bool(listed or not registry.logs_in)
+        witness = bool(await self._first_answering(late))
+        return _Round(witness, first_page, bool(names), was_new, is_empty)
 
     def _some_of(self, names: list[str]) -> list[str]:
         """Those that may be taken from it, in their normal form."""

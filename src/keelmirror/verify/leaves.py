@@ -79,8 +79,9 @@ class Hold(Packed, frozen=True):
     versions: tuple[str, ...] = ()
     ranges: tuple[Range, ...] = ()
     via: str = ""  # on bytes: the file that has them, and that the advisory names
-    # An advisory's is about a public namesake, so it refuses no publish here. A proposal is a
-    # person's own word and no review's, so it spares no copy.
+    # An advisory's is about a public namesake, so it refuses no publish here, and its open ranges
+    # spare a named upstream's own files. A proposal is a person's own word and no review's, so it
+    # spares no copy.
     claimed: bool = False
     since: int = 0  # the version of the catalog in which it was last placed, changed or ended
     proposer: str = ""  # a pseudonym of the token that wants it revoked, and may not alone

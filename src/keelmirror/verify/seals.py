@@ -8,7 +8,7 @@ from keelmirror.verify.leaves import Packed
 from keelmirror.verify.roots import is_signed
 
 INTAKE_SETTINGS = "intake"  # an Announcement for each intake node, by its name
-# One for each feed that has been read whole, upstream's sign, and other index that has projects.
+# One for each feed that has been read whole, and for each sign of an upstream.
 FEED_SETTINGS = "feeds"
 
 

@@ -142,9 +142,12 @@ def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | No
             if isinstance(leaf, kind) and leaf.holds and concerns(question, leaf, versions):
                 if kind is HeldBytes:  # no name exempts bytes that a person has held as such
                     exempt.discard((HoldSource.PERSON, ""))
+                holds = leaf.holds
+                if type(leaf) is Project and _is_own_file(question, leaf, leaves, versions):
+                    holds = _on_own_files(leaf)
                 found += [
                     hold
-                    for hold in leaf.holds
+                    for hold in holds
                     if hold.status is HoldStatus.ACTIVE
                     and hold.owner not in exempt
                     and covers(hold, question.version, versions)
@@ -153,6 +156,34 @@ def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | No
     peoples = [hold for hold in found if hold.source is HoldSource.PERSON]
     spared = len(peoples) < len(found) and _is_published_here(question, leaves, versions)
     return peoples if spared else found
+
+
+def is_open(hold: Hold) -> bool:
+    """Whether it has no last version."""
+    return hold.whole or not all(span.end for span in hold.ranges)
+
+
+def _on_own_files(project: Project) -> tuple[Hold, ...]:
+    """Its holds, less the open ranges of the advisories that are about its public namesake."""
+    holds = []
+    for hold in project.holds:
+        closed = tuple(it for it in hold.ranges if it.end)
+        if not (hold.source is HoldSource.ADVISORY and hold.claimed and is_open(hold)):
+            holds.append(hold)
+        elif hold.versions or closed:
+            holds.append(replace(hold, ranges=closed))
+    return tuple(holds)
+
+
+def _is_own_file(
+    question: Question, project: Project, leaves: Sequence[Leaf], versions: Versions | None
+) -> bool:
+    """Whether it is a named upstream's, and not known to have a public namesake's bytes."""
+    if not (project.source and question.filename):
+        return False
+    files = (it for it in leaves if type(it) is Entry and concerns(question, it, versions))
+    digests = set(filter(None, (question.digest, *(it.digest for it in files))))
+    return len(digests) <= 1 and digests.isdisjoint(project.former)
 
 
 def _is_graph(filename: str | None, versions: Versions | None) -> bool:
@@ -201,6 +232,8 @@ def for_series(series: str, leaf: Leaf) -> Leaf:
     """In a project that is published here, a snapshot's name stands for its own builds. So an
     advisory on the public namesake holds it only by naming it.
     """
+    if type(leaf) is Project and leaf.source:
+        return replace(leaf, holds=_on_own_files(leaf))
     if type(leaf) is not Project or leaf.upstream:
         return leaf
     holds = (it for it in leaf.holds if it.source is HoldSource.PERSON or series in it.versions)
@@ -250,9 +283,8 @@ def _within(version: str, span: Range, versions: Versions) -> bool:
 
 
 def may_be_namesake(project: Project) -> bool:
-    """Whether an advisory holds it with no last version, and it is no named upstream's. That is how
-    feeds name a stranger's package that has a private project's name.
+    """Whether an advisory holds it with no last version, and yet may spare a named upstream's
+    files. That is how feeds name a stranger's package that has a private project's name.
     """
-    holds = (it for it in project.holds if it.source is HoldSource.ADVISORY)
-    is_open = any(it.whole or not all(span.end for span in it.ranges) for it in holds)
-    return is_open and project.upstream and not project.source
+    holds = (it for it in project.holds if it.source is HoldSource.ADVISORY and is_open(it))
+    return project.upstream and any(it.claimed or not project.source for it in holds)

@@ -17,9 +17,8 @@ REVIEW = "/v1/review"  # GET; Review. A POST of a Permit dismisses the alerts as
 PERMIT = "/v1/permit"  # GET, of a replica; Permit
 
 AT_DEFAULT = "-"  # a Want's source, for the default upstream or its public registry
-HAS_PROJECTS = "+"  # likewise, before the setting's name for another index that has listed one
-MARK_START = "0" * 8  # of such a name, in FEED_SETTINGS
-MAX_MARKS = 500  # With so many, every index counts as having projects
+UNDECIDED = "two upstreams differ: "  # begins the `why` of a miss that the operator has to settle
+NEXT_STEP = "; next: "  # within that
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out
 
 ANSWER_FRAMES = {WORKING: 0, OUTCOME: 4 << 20, frames.END: 0}

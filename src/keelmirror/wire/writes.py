@@ -174,7 +174,7 @@ class Advise(Op, frozen=True):
     reason: Reason = ""
     versions: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
     ranges: Annotated[tuple[Range, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
-    reserved: bool = False  # the name is kept for what is published here
+    reserved: bool = False  # the name is the company's own: see `Hold.claimed`
 
 
 class DatedAdvise(Advise, frozen=True):

@@ -1,0 +1,123 @@
+"""Telling whether an advisory is only about the public namesake of a named upstream's project.
+
+A range without an end is how feeds name a stranger's package that has a private project's name.
+The catalog keeps such a range whole, and the verdict spares the project's own files once the hold
+is marked as claimed. That takes an upstream that is no proxy, and no file in common with the public
+project.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from keelmirror.ecosystems.targets import Target
+from keelmirror.intake.common_files import have_common_file
+from keelmirror.intake.memory import Memory
+from keelmirror.intake.upstreams import Registries
+from keelmirror.intake.web import Trouble
+from keelmirror.verify.leaves import Hold, Project
+from keelmirror.verify.verdict import is_open
+from keelmirror.wire.writes import Advise
+
+PROBE_SECONDS = 5  # for which a new range waits for the comparison
+
+_Key = tuple[Target, str]  # a project, and its source
+
+
+class Namesakes:
+    def __init__(self, registries: Registries, memory: Memory) -> None:
+        self._registries, self._memory = registries, memory
+        self.proxies: set[tuple[str, str]] = set()  # upstreams that have served a public project
+        self._spared = defaultdict[tuple[str, str], set[str]](set)  # ids, by upstream
+        self._undecided = defaultdict[_Key, set[str]](set)  # ids
+        self._comparisons: dict[_Key, asyncio.Task[bool]] = {}
+        self._overdue: set[_Key] = set()
+        self._decided: dict[tuple[_Key, str], bool] = {}  # by id too, until that is saved
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._undecided)
+
+    def marked(self, op: Advise, leaf: Project, old: list[Hold]) -> Advise:
+        """An upstream can seem private by a fault, so that alone lifts no hold that is in place."""
+        key, upstream = (Target.of(leaf), leaf.source), (leaf.ecosystem, leaf.source)
+        closed, held = tuple(it for it in op.ranges if it.end), list(filter(is_open, old))
+        if closed == op.ranges or op.reserved or upstream in self.proxies:
+            return op
+        if (is_spared := self._decided.get((key, op.id))) is None:
+            if (is_spared := any(it.claimed for it in held)) or not held:
+                self._undecided[key].add(op.id)
+            if not (held or key in self._overdue):
+                return replace(op, ranges=closed)
+        if is_spared:
+            self._spared[upstream].add(op.id)
+            text = (
+                f"{op.id} names {key[0]} with no last version. That project comes from the upstream"
+                f" {leaf.source}, and may only share a public name: `keel hold` it if it is malware"
+            )
+            self._memory.alert(f"namesake {op.id} {key[0]}", text)
+        return replace(op, reserved=is_spared)
+
+    def reconsider(self, leaf: Project, ids: Iterable[str]) -> None:
+        """For holds that were placed before the project came from its named upstream."""
+        self._undecided[Target.of(leaf), leaf.source].update(ids)
+
+    def wrongly_spared(self) -> set[str]:
+        return {name for key in self.proxies for name in self._spared.pop(key, ())}
+
+    async def compare(self) -> None:
+        """Briefly wait for the comparisons that are new. The others go on, or are tried again."""
+        for key in self._undecided.keys() - self._comparisons.keys():
+            self._comparisons[key] = asyncio.create_task(self._compare(key))
+        if new := [it for key, it in self._comparisons.items() if key not in self._overdue]:
+            await asyncio.wait(new, timeout=PROBE_SECONDS)
+
+    @contextmanager
+    def decisions(self) -> Iterator[set[str]]:
+        """The ids to save again. What could not be compared is held until it can be."""
+        ids, ended = set[str](), []
+        for key, task in list(self._comparisons.items()):
+            (project, source), names, trouble = key, self._undecided[key], ""
+            if task.done() and not task.exception():
+                self._decided |= {(key, it): task.result() for it in names}
+                ids |= names
+                ended.append((key, set(names)))
+            else:
+                why = self._comparisons.pop(key).exception() if task.done() else "it is silent"
+                trouble = (
+                    f"{min(names)} names {project}, of the upstream {source}. An upstream fails, so"
+                    f" comparisons with the public project wait until that answers: {why}"
+                )
+                ids |= set() if key in self._overdue else names
+                self._overdue.add(key)
+            self._memory.trouble(f"undecided {project}", trouble)
+        try:
+            yield ids
+        finally:
+            self._decided.clear()
+        for key, names in ended:
+            del self._comparisons[key]
+            self._overdue.discard(key)
+            if rest := self._undecided.pop(key) - names:
+                self._undecided[key] = rest
+
+    async def _compare(self, key: _Key) -> bool:
+        await asyncio.sleep(PROBE_SECONDS * (key in self._overdue))
+        return await self._is_own(*key)
+
+    async def _is_own(self, project: Target, source: str) -> bool:
+        named, name = self._registries.named(project.ecosystem, source), project.project
+        if not (named and await named.is_private()):
+            self.proxies.add((project.ecosystem, source))
+            return False
+        if not (default := self._registries.named(project.ecosystem, "")):
+            return named in self._registries.owners(project)  # there is nothing to compare
+        if not (public := await default.page(name)):
+            await default.witnesses.confirm_unknown(project)
+            return True
+        if not (own := await named.page(name)):
+            raise Trouble(f"the upstream {source} does not list it now")
+        return not await have_common_file(named.registry, own.files, default.registry, public.files)
