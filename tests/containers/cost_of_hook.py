@@ -41,12 +41,12 @@ def main(rounds):
         host.ctr("images", "pull", "--hosts-dir", host.settings / "certs.d", name)
         container = host.podman("run", "--detach", name, "/bin/sleep", "3600").stdout.strip()
         state = {"bundle": f"{folder}/podman/overlay-containers/{container}/userdata"}
-        hook = host.settings / "hooks.d/keel.json"
+        settings = (file := host.settings / "containers.conf").read_text()
 
         def podman_without():
-            hook.rename(off := hook.with_suffix(".off"))
+            file.write_text("")
             host.podman("run", "--rm", name)
-            off.rename(hook)
+            file.write_text(f'[engine]\nhooks_dir = ["{host.settings}/hooks.d"]\n{settings}')
 
         def ctr(runc):
             return lambda: host.ctr("run", "--rm", "--runc-binary", runc, name, "one")

@@ -34,6 +34,8 @@ def test_it_reads_what_containerd_lists_and_survives_damage(tmp_path):
     absent = ["a", "z", names[7] + "x"]
     assert bolt.values(database, keys_of(names + absent)) == [digest] * 40 + [b""] * 3
 
+    assert sorted(bolt.buckets(database, ("v1", "default", "images"))) == sorted(names)
+
     whole = database.read_bytes()
     for _ in range(200):
         damaged = bytearray(whole[: rng.choice([len(whole), rng.randrange(1, len(whole))])])
@@ -44,3 +46,4 @@ def test_it_reads_what_containerd_lists_and_survives_damage(tmp_path):
         database.write_bytes(damaged)
         with suppress(ValueError):
             assert len(bolt.values(database, keys_of(names[:3]))) == 3
+            bolt.buckets(database, ("v1", "default", "images"))

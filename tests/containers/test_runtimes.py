@@ -7,8 +7,8 @@ import pytest
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, run, running_cluster
 from tests.support.containers import container_host, runnable_image
-from tests.support.images import docker_registry
-from tests.support.tools import SKOPEO
+from tests.support.images import IMAGE, Content, Repository, docker_registry, image, index
+from tests.support.tools import CRANE, SKOPEO
 
 pytestmark = [pytest.mark.mounts, pytest.mark.xdist_group("runtimes")]
 
@@ -33,10 +33,12 @@ class Node:
         self.own = f"127.0.0.1:{self.agent.port}"
         self.repository = f"acme/app-{os.urandom(4).hex()}"
         if not self.is_podman:
+            host.link_programs()
             host.start_containerd()
 
     def set_up(self, *options):
-        self.cluster.keel("setup", "--containers", self.host.settings, *options, home=self.home)
+        words, path = ("setup", "--containers", self.host.settings), self.host.env["PATH"]
+        self.cluster.keel(*words, *options, home=self.home, env={"PATH": path})
 
     def check(self, *options, code):
         env = self.cluster.environment(self.home)
@@ -55,17 +57,15 @@ class Node:
         if self.is_podman:
             options = ["--tls-verify=false"] * any_http
             return self.host.podman("pull", "--retry=0", *options, name, code=code)
-        options = "--hosts-dir", self.host.settings / "certs.d", *["--plain-http"] * any_http
+        options = ["--plain-http"] * any_http
         return self.host.ctr("images", "pull", *options, name, code=code)
 
     def _container(self, how, name, command, code=0):
         if self.is_podman:
             done = self.host.podman("run", how, "--pull=never", name, *command, code=code)
             return done.stdout[:12], done
-        container, runc = os.urandom(6).hex(), self.host.settings / "keel-runc"
-        return container, self.host.ctr(
-            "run", how, "--runc-binary", runc, name, container, *command, code=code
-        )
+        container = os.urandom(6).hex()
+        return container, self.host.ctr("run", how, name, container, *command, code=code)
 
     def output(self, name):
         return self._container("--rm", name, ())[1].stdout
@@ -182,3 +182,155 @@ def test_in_an_outage_only_the_stops_on_disk_refuse_a_start(node):
         node.cluster.resume(*node.cluster.names())
     node.set_up("--strict")
     assert "no fresh verdict" in node.refusal(good)
+
+
+def test_the_settings_for_kubernetes_call_the_hook_too(node):
+    node.set_up("--strict")
+    node.cluster.revoke(pulled(node)[2], reason="mines coins")
+    (node.host.settings / "containers.conf").write_text("")
+    (node.host.settings / "bin/runc").unlink()
+    name, settings = f"{node.own}/{node.repository}:1", node.host.settings
+    if node.is_podman:
+        done = node.host.podman("--hooks-dir", settings / "hooks.d", "run", name, code=None)
+    else:
+        done = node.host.ctr("run", "--runc-binary", settings / "keel-runc", name, "it", code=None)
+    assert "mines coins" in done.stderr and not done.stdout
+
+
+def pulled(node, tag="1"):
+    text, digest, _ = node.push(name := f"{node.own}/{node.repository}:{tag}")
+    node.pull(name)
+    return name, text, digest
+
+
+def build(node, tag, steps):
+    (folder := node.host.folder / tag).mkdir()
+    (folder / "Containerfile").write_text(steps)
+    return node.host.podman("build", "--network=host", "--tag", tag, folder, code=None)
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_revoked_image_runs_in_no_build_no_mount_and_nothing_built_on_it(node):
+    node.set_up("--strict")
+    (bad, text, digest), (good, other, _) = pulled(node), pulled(node, "good")
+    show = 'RUN ["/bin/cat", "/text"]'
+    mounting = (
+        "run",
+        "--rm",
+        f"--mount=type=image,source={bad},destination=/m",
+        good,
+        "/bin/cat",
+        "/m/text",
+    )
+    assert text in build(node, "child", f"FROM {bad}\n{show}\nCOPY Containerfile /").stdout
+    assert node.output("child") == node.host.podman(*mounting).stdout == text
+
+    node.cluster.revoke(digest, reason="mines coins")
+    assert "mines coins" in node.refusal("child")
+    borrowing = f'FROM {good}\nRUN --mount=type=bind,from={bad},target=/m ["/bin/cat", "/m/text"]'
+    for done in (
+        node.host.podman(*mounting, code=None),
+        build(node, "late", f"FROM {bad}\nENV A=1\n{show}"),
+        build(node, "borrowing", borrowing),
+    ):
+        assert "mines coins" in done.output and text not in done.stdout
+    assert other in build(node, "sound", f"FROM {good}\n{show}").stdout
+
+    node.host.podman("tag", "child", fix := f"{node.own}/{node.repository}:fix")
+    node.host.podman("push", "--creds", f"any:{node.cluster.admin_config.token}", fix)
+    assert node.output("child") == text
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+@pytest.mark.parametrize("has_agent", [True, False])
+def test_an_image_from_another_machines_archive_is_stopped(node, has_agent):
+    node.set_up()
+    elsewhere = RunningAgent(node.cluster, node.host.folder / "elsewhere")
+    for tag in ("good", "bad"):
+        text, *_ = node.push(name := f"127.0.0.1:{elsewhere.port}/{node.repository}:{tag}")
+        archive, options = (
+            node.host.folder / f"{tag}.tar",
+            ("--insecure-policy", "--src-tls-verify=false"),
+        )
+        node.host.run(
+            SKOPEO, "copy", *options, f"docker://{name}", f"docker-archive:{archive}:{tag}:1"
+        )
+        node.host.podman("load", "--input", archive)
+    node.cluster.revoke(f"pkg:oci/{node.repository}@bad", reason="mines coins")
+    if not has_agent:
+        eventually((node.home / "images/doubted").exists, 120)
+        node.cluster.keel("agent", "--stop", home=node.home)
+    assert ("mines coins" if has_agent else "revoked or held") in node.refusal("bad:1")
+    assert node.output("good:1") not in ("", text)
+
+
+def test_the_agent_saves_the_stop_of_an_image_that_only_the_store_shows(node):
+    node.set_up()
+    node.output(pulled(node)[0])
+    elsewhere = RunningAgent(node.cluster, node.host.folder / "elsewhere")
+    _, digest, _ = node.push(name := f"127.0.0.1:{elsewhere.port}/{node.repository}:2")
+    (node.host.settings / "certs.d/_default/hosts.toml").unlink()
+    node.pull(name, any_http=True)
+    node.cluster.revoke(digest, reason="mines coins")
+    eventually((node.home / "images/stopped" / digest[7:]).exists, 120)
+    node.cluster.keel("agent", "--stop", home=node.home)
+    assert "mines coins" in node.refusal(name)
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_hold_reaches_an_image_whose_upstreams_port_is_in_its_path(node):
+    node.set_up("--strict")
+    elsewhere = RunningAgent(node.cluster, node.host.folder / "elsewhere")
+    text, *_ = node.push(f"{node.upstream}/{node.repository}:1")
+    name = f"127.0.0.1:{elsewhere.port}/{node.upstream.replace(':', '_')}/{node.repository}:1"
+    node.pull(name, any_http=True)
+    assert node.output(name) == text
+    node.cluster.keel("hold", f"pkg:oci/{node.upstream}/{node.repository}@1", "--reason=a doubt")
+    assert "a doubt" in node.refusal(name)
+
+
+@pytest.mark.parametrize("node", ["containerd"], indirect=True)
+def test_an_old_container_stays_down_after_a_fix_of_only_the_configuration(node):
+    node.set_up("--strict")
+    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
+    node.pull(name)
+    old = node.keep_running(name)
+    node.cluster.revoke(digest, reason="has a password")
+    assert "has a password" in node.refusal(name)
+    node.host.run(CRANE, "mutate", "--env", "FIXED=1", name)
+    eventually(lambda: node.pull(name, code=None).returncode == 0, 120)
+    fixed = node.keep_running(name)
+    node.pull(name)
+    assert "has a password" in node.restart(old).output and node.restart(fixed).returncode == 0
+
+
+def test_a_spared_platform_starts_once_a_fixed_index_has_it(node):
+    node.set_up("--strict")
+    app = Repository(node.agent, node.repository, node.cluster.admin_config.token)
+    text, *_ = node.push(f"{node.own}/{node.repository}:platform")
+    spared = Content(IMAGE, app.get("manifests/platform").body)
+    bad, fix = (app.push(image(architecture="s390x")) for _ in range(2))
+    for tag, other in (("1", bad), ("2", fix)):
+        assert app.put(index(spared, other), tag).status == 201
+    node.pull(old := f"{node.own}/{node.repository}:1")
+    assert node.output(old) == text
+    node.cluster.revoke(bad.digest, reason="mines coins")
+    assert "mines coins" in node.refusal(old)
+    node.pull(new := f"{node.own}/{node.repository}:2")
+    assert node.output(new) == text
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_user_with_a_registries_conf_gets_the_drop_in(node, tmp_path):
+    for user in ("first", "later"):
+        (own := tmp_path / user / ".config/containers").mkdir(parents=True)
+        (own / "registries.conf").touch()
+    words = *node.cluster.program, "setup", "--containers", node.host.settings
+    run(words, env=node.cluster.environment(node.home) | {"HOME": str(tmp_path / "first")})
+    node.host.run("sh", node.host.settings / "profile.sh", env={"HOME": str(tmp_path / "later")})
+    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
+    node.agent.revoke(digest, reason="mines coins")
+    for user in ("first", "later"):
+        words = SKOPEO, "inspect", "--tls-verify=false", f"docker://{name}"
+        done = node.host.run(*words, env={"HOME": str(tmp_path / user)}, code=None)
+        assert "mines coins" in done.stderr

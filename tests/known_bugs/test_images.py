@@ -39,39 +39,18 @@ def test_a_push_keeps_a_layer_that_it_was_told_is_there(make_cluster):
     expect_fixed(answer.status == 201, answer.body)
 
 
-@pytest.mark.known_bug("image-old-container-passes-for-fix")
-@pytest.mark.mounts
-@pytest.mark.parametrize("node", ["containerd"], indirect=True)
-def test_an_old_container_stays_down_after_a_fix_of_only_the_configuration(node):
-    node.set_up("--strict")
-    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
-    node.pull(name)
-    old = node.keep_running(name)
-    node.cluster.revoke(digest, reason="has a password")
-    assert "has a password" in node.refusal(name)
-    node.host.run(CRANE, "mutate", "--env", "FIXED=1", name)
-    eventually(lambda: node.pull(name, code=None).returncode == 0, 120)
-    expect_fixed(node.restart(old).returncode, "the old container has started again")
-
-
 @pytest.mark.known_bug("image-local-copy-starts")
 @pytest.mark.mounts
 @pytest.mark.parametrize("node", ["podman"], indirect=True)
-@pytest.mark.parametrize("copy", ["build", "folder"])
-def test_what_was_made_here_of_a_revoked_image_does_not_start(node, copy):
+def test_what_was_made_here_of_a_revoked_image_does_not_start(node):
     node.set_up()
     text, digest, _ = node.push(name := f"{node.own}/{node.repository}:1")
     node.pull(name)
     (folder := node.host.folder / "copy").mkdir()
-    if copy == "build":
-        (folder / "Containerfile").write_text(f"FROM {name}\nENV BUILT=here\n")
-        node.host.podman("build", "--tag", "built", folder)
-        words = ["built"]
-    else:
-        container = node.host.podman("create", name).stdout.strip()
-        node.host.podman("export", "--output", archive := folder.with_suffix(".tar"), container)
-        node.host.run("tar", "-xf", archive, "-C", folder)
-        words = ["--rootfs", folder, "/bin/cat", "/text"]
+    container = node.host.podman("create", name).stdout.strip()
+    node.host.podman("export", "--output", archive := folder.with_suffix(".tar"), container)
+    node.host.run("tar", "-xf", archive, "-C", folder)
+    words = ["--rootfs", folder, "/bin/cat", "/text"]
     node.cluster.revoke(digest, reason="mines coins")
     eventually((node.home / "images/stopped" / digest[7:]).exists, 120)
     assert "mines coins" in node.refusal(name)

@@ -80,6 +80,7 @@ class Host:
             "PODMAN_IGNORE_CGROUPSV1_WARNING": "1",
         }
         (self.settings / "hooks.d").mkdir(parents=True)
+        self._write("settings/containers.conf", "")
         (drop_ins := folder / ".config/containers/registries.conf.d").mkdir()
         (drop_ins / "keel.conf").symlink_to(self._write("settings/registries.conf", ""))
 
@@ -92,11 +93,14 @@ class Host:
         return run([*self.enter, *command], env=self.env | (env or {}), **options)
 
     def podman(self, *words, **options):
-        """With the registries.conf and the hooks.d of `settings`."""
+        """With the registries.conf and the containers.conf of `settings`."""
         places = "--root", self.folder / "podman", "--runroot", "/run/podman"
-        return self.run(
-            PODMAN, *places, "--hooks-dir", self.settings / "hooks.d", *words, **options
-        )
+        own = {"CONTAINERS_CONF_OVERRIDE": str(self.settings / "containers.conf")}
+        return self.run(PODMAN, *places, *words, env=own, **options)
+
+    def link_programs(self):
+        """As into /usr/local/sbin."""
+        self.env["PATH"] = f"{self.settings / 'bin'}{os.pathsep}{self.env['PATH']}"
 
     def start_containerd(self):
         config = f"""

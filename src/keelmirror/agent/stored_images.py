@@ -12,76 +12,116 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from keelmirror.agent.control import Folder
 from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
 from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience
-from keelmirror.containers.known import KnownImages, remember
+from keelmirror.containers.judging import Answers, Images
+from keelmirror.containers.known import KnownImages, remember, remember_store
+from keelmirror.ecosystems.linked import BLOB, manifests_with_config
+from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
 from keelmirror.install.known_stops import known_stops, message
 from keelmirror.machine.oci.verdict import image_targets
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import Entry, Leaf
 from keelmirror.verify.records import DOUBT_BYTES
 
 
 class StoredImages:
     def __init__(self, client: Client, home: Path) -> None:
         self._client, self._home, self._known = client, home, KnownImages(home)
-        self._names: dict[str, set[str]] = {}  # of the known images, by manifest
-        self._manifests: dict[str, set[str]] = {}  # of the known images, by configuration
+        self._images: list[Image] = []  # all that are known
         self._unanswered_at: Statement | None = None
 
-    async def verdicts(self, images: Sequence[Image]) -> list[Refusal | None]:
-        """For each, its stop. From now on they are watched. Raises Refused if it cannot tell."""
-        for image in images:
-            remember(self._home, image)
-        stops = await self._stops({it for image in images for it in image.digests}, _names(images))
-        return [next(filter(None, map(stops.get, it.digests)), None) for it in images]
+    async def verdicts(
+        self, images: Sequence[Image], bases: Sequence[Image] = ()
+    ) -> tuple[list[Refusal | None], bool]:
+        """The stop of each, and whether the catalog lists them all. From now on they are watched.
 
-    async def for_hook(self, image: Image, *, strict: bool) -> dict[str, str]:
-        """In an outage, only the first start waits for an answer that does not come."""
-        if (head := self._client.head) and head == self._unanswered_at and not strict:
+        Raises Refused if it cannot tell.
+        """
+        for image in (*bases, *images):
             remember(self._home, image)
+        self._images = self._images or self._known.images()
+        answers = await self._judge(known := Images([*self._images, *bases, *images]), images)
+        stops = [known.stop_of(it, answers) for it in images]
+        return stops, all(known.is_listed(it, answers) for it in images)
+
+    async def for_hook(
+        self, images: Sequence[Image], bases: Sequence[Image], store: str, *, strict: bool
+    ) -> dict[str, str | bool]:
+        """In an outage, only the first start waits for an answer that does not come."""
+        remember_store(self._home, store)
+        if (head := self._client.head) and head == self._unanswered_at and not strict:
+            for image in images:
+                remember(self._home, image)
             return {"trouble": "no mirror has answered since the last beat"}
         try:
             async with asyncio.timeout(patience(strict)):
-                (stop,) = await self.verdicts([image])
+                stops, are_listed = await self.verdicts(images, bases)
         except (KeelError, TimeoutError) as error:
             self._unanswered_at = head
             why = error.refusals[0].reason if isinstance(error, Refused) else str(error)
             return {"trouble": inert(why or "no mirror gave fresh metadata in time")}
-        return {"refusal": message(stop) if stop else ""}
+        return {
+            "refusal": next((message(it) for it in stops if it), ""),
+            "unlisted": not are_listed,
+        }
 
-    async def _stops(self, digests: set[str], names: dict[str, set[str]]) -> dict[str, Refusal]:
-        # What was built here has other manifests than what was pushed, and the same configuration.
-        alike = {k: it for k, it in self._manifests.items() if k in digests or it & digests}
-        digests, questions = digests.union(alike, *alike.values()), []
-        for digest in digests:
-            whole = names.get(digest, set()) | self._names.get(digest, set())
-            # The host may be an agent's or a gateway's, and then is no part of the repository.
-            repositories = sorted(whole | {it.partition("/")[2] for it in whole})
-            for target in image_targets([bytes.fromhex(digest)], repositories):
-                questions.append((digest, target, not target.project or target.project in whole))
-        targets = [target for _, target, _ in questions]
-        found = await self._client.lookup(targets, from_upstream=False) if targets else []
-        stops: dict[str, Refusal] = {}
-        for (digest, target, is_sure), leaves in zip(questions, found, strict=True):
-            counts = is_sure or any(type(it) is Entry for it in leaves)
-            verdict = target.verdict(leaves)
-            if counts and verdict.stopped and (refusal := refusal_of(target, verdict)):
-                stops.setdefault(digest, refusal)
-        for config, manifests in alike.items():
-            for manifest in sorted(manifests & stops.keys()):
-                stops.setdefault(config, stops[manifest])
+    async def _judge(self, known: Images, images: Iterable[Image]) -> Answers:
+        """Ask about all that their verdicts rest on, and save the stops."""
+        related = {it for image in images for it in known.related(image)}
+        answers = await self._ask(related, _names(known.all))
+        stops = {it.config: known.stop_of_contents(it, answers) for it in related if it.config}
+        keys = {it: Target(digest=bytes.fromhex(it)) for each in related for it in each.digests}
+        stopped = {keys[digest]: it for digest, it in (stops | answers.stops).items() if it}
         # Without a pause, or an older verdict could overwrite a newer one.
-        keys = {it: Target(digest=bytes.fromhex(it)) for it in digests}
-        stopped = {keys[digest]: it for digest, it in stops.items()}
         if not known_stops(self._home).update(stopped, keys.values()):
             logging.warning("cannot save the stops that are known, until the disk takes them")
-        return stops
+        return answers
+
+    async def _ask(self, images: Iterable[Image], names: dict[str, set[str]]) -> Answers:
+        questions: dict[Target, tuple[str, bool]] = {}  # its digest, and whether its name is sure
+        for image in images:
+            whole = {it for manifest in image.manifests for it in names[manifest]}
+            # The host may be an agent's or a gateway's, and then is no part of the repository.
+            paths = {it.partition("/")[2] for it in whole}
+            repositories = sorted({*whole, *paths, *map(with_port, paths)})
+            for digest in image.digests:
+                is_named = digest in (image.config, *image.manifests)
+                for target in image_targets([bytes.fromhex(digest)], repositories * is_named):
+                    is_config = target.project and digest == image.config
+                    is_sure = not target.project or target.project in whole
+                    questions[replace(target, filename=BLOB) if is_config else target] = (
+                        digest,
+                        is_sure,
+                    )
+        answers, users = Answers(), dict[Target, str]()
+        for target, leaves in await self._look_up(questions):
+            (digest, is_sure), verdict = questions[target], target.verdict(leaves)
+            answers.allowed.update([digest] * bool(verdict.files))
+            users |= dict.fromkeys(manifests_with_config(leaves), digest)
+            counts = target.filename != BLOB and (
+                is_sure or any(type(it) is Entry for it in leaves)
+            )
+            if counts and verdict.stopped and (refusal := refusal_of(target, verdict)):
+                answers.stops.setdefault(digest, refusal)
+        for target, leaves in await self._look_up(
+            it for it in users if users[it] not in answers.allowed
+        ):
+            if (verdict := target.verdict(leaves)).stopped and (no := refusal_of(target, verdict)):
+                answers.former.setdefault(users[target], no)
+        return answers
+
+    async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
+        targets = list(asked)
+        found = await self._client.lookup(targets, from_upstream=False) if targets else []
+        return list(zip(targets, found, strict=True))
 
     async def keep_current(self, max_age: float) -> None:
         """Until cancelled, so that stops are on disk before an outage.
@@ -90,47 +130,61 @@ class StoredImages:
         saying so waits for a random while, or each write would have the whole fleet ask.
         """
         beat, seen_at, due = asyncio.Event(), b"", 0.0
-        judged, held, unsure = set[str](), set[str](), set[str]()
+        judged, held, unsure = set[bytes](), set[bytes](), set[bytes]()  # encoded images
         self._client.listeners.append(lambda *_: beat.set())
         while True:
             await beat.wait()
             beat.clear()
             if not (head := self._client.head):
                 continue
+            doubts: set[bytes] | None = set()
             if head.record != seen_at:
                 doubts, seen_at = self._client.doubts_since(seen_at), head.record
                 unsure |= judged if doubts is None else held
-                judged -= {it for it in judged if bytes.fromhex(it)[:DOUBT_BYTES] in (doubts or ())}
-            if time.monotonic() >= due:
-                judged, unsure = judged - unsure, set()
-                due = time.monotonic() + max_age * random.uniform(0.1, 0.5)
+                judged -= {
+                    it.encoded() for it in self._images if doubts and _is_doubted(it, doubts)
+                }
+            await self._note_doubts(doubts or (), ())
             try:
-                images = await asyncio.to_thread(self._known.images)
-                self._names, self._manifests = _names(images), _manifests(images)
-                digests = {it for image in images for it in image.digests}
-                stops = await self._stops(digests - judged, {})
+                if time.monotonic() >= due:
+                    judged, unsure = judged - unsure, set()
+                    due = time.monotonic() + max_age * random.uniform(0.1, 0.5)
+                    await asyncio.to_thread(self._known.read_stores)
+                self._images = await asyncio.to_thread(self._known.images)
+                images = {it.encoded(): it for it in self._images}
+                new = {it for data, it in images.items() if data not in judged}
+                known = Images(self._images if new else ())
+                asked = [it for it in known.all if not new.isdisjoint(known.related(it))]
+                answers = await self._judge(known, asked)
             except (KeelError, OSError) as error:
                 logging.warning("cannot look for stops of stored images: %s", error)
                 continue
-            held = held & judged | {it for it in stops if stops[it].state == "held"}
-            judged = digests
+            stops = {it.encoded(): known.stop_of(it, answers) for it in asked}
+            held = held & judged | {data for data, it in stops.items() if it and it.state == "held"}
+            judged = set(images)
+            if known_stops(self._home).update({}):
+                await self._note_doubts(
+                    (), [it for each in self._images for it in (*each.manifests, *each.blobs[:1])]
+                )
+
+    async def _note_doubts(self, doubted: Iterable[bytes], judged: Iterable[str]) -> None:
+        try:
+            await asyncio.to_thread(self._known.note_doubts, doubted, judged)
+        except OSError as error:
+            logging.warning("cannot save which digests are doubted: %s", error)
+
+
+def _is_doubted(image: Image, doubts: set[bytes]) -> bool:
+    return any(bytes.fromhex(it)[:DOUBT_BYTES] in doubts for it in image.digests)
 
 
 def _names(images: Iterable[Image]) -> dict[str, set[str]]:
-    """Without tags and digests."""
+    """By manifest, and without tags and digests."""
     names = defaultdict[str, set[str]](set)
     for image in images:
         for manifest in image.manifests:
             names[manifest].update(re.sub("[:@][^/]*$", "", it) for it in image.names)
     return names
-
-
-def _manifests(images: Iterable[Image]) -> dict[str, set[str]]:
-    manifests = defaultdict[str, set[str]](set)
-    for image in images:
-        if image.blobs:
-            manifests[image.blobs[0]].update(image.manifests)
-    return manifests
 
 
 async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> None:
@@ -140,7 +194,8 @@ async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> No
         installs.begin()
         with closing(writer), suppress(*UNREADABLE, EOFError):
             asked = marshal.loads(await reader.read())
-            said = await current().for_hook(Image(**asked["image"]), strict=asked["strict"])
+            images, bases = ([Image(**it) for it in asked.get(k, ())] for k in ("images", "bases"))
+            said = await current().for_hook(images, bases, asked["store"], strict=asked["strict"])
             writer.write(json.dumps(said).encode())
 
     loop, talks = asyncio.get_running_loop(), set[asyncio.Task[None]]()

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from keelmirror.authority.overlay import Overlay
+from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, version_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
@@ -25,6 +26,7 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.wire.writes import MAX_REASON
 
+MAX_NOTES = 16  # on one config
 File = tuple[bytes, Entry]
 
 
@@ -77,6 +79,19 @@ def pass_to_bytes(plan: Overlay, index: bytes, links: Links, holds: list[Hold]) 
             plan.amend(tombstone_key(digest), replace(stop, holds=(*others, *new)))
             changed.append(digest)
     return changed
+
+
+def note_on_config(plan: Overlay, manifest: Entry, links: Links) -> None:
+    """Of a stopped manifest. A runtime's copy may have no other digest left to ask by."""
+    for config in (it for it in links.parts[:1] if it not in UBIQUITOUS):
+        stop = plan.stop_of(config) or HeldBytes(config)
+        note = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, via=str(Target.of(manifest)))
+        if type(stop) is HeldBytes:
+            notes = [it for it in stop.holds if replace(it, via=note.via) == note != it]
+            others = (it for it in stop.holds if it != note and it not in notes)
+            if note not in stop.holds:
+                holds = *others, *notes[1 - MAX_NOTES :], note
+                plan.put(tombstone_key(config), replace(stop, holds=holds))
 
 
 def pass_exemption(plan: Overlay, file: File, links: Links) -> None:

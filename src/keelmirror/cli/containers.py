@@ -9,6 +9,7 @@ from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.config import home_path
 from keelmirror.containers import settings
+from keelmirror.containers.known import remember_store
 from keelmirror.containers.running import running_containers
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.errors import Cause, Refusal
@@ -34,28 +35,43 @@ def set_up(folder: Path, strict: bool) -> None:
         f"Wrote the settings with which {', '.join(registries)} and your own images come only from"
         f" the agent, at {agent}. To use them:",
         f"  Podman      link {folder}/registries.conf into /etc/containers/registries.conf.d",
-        f'              hooks_dir = ["{folder}/hooks.d"] in containers.conf',
-        f'  containerd  config_path = "{folder}/certs.d" for the registry, in config.toml',
-        f'              BinaryName = "{folder}/{settings.RUNC}" among the options of runc',
+        f"              link {folder}/containers.conf into /etc/containers/containers.conf.d",
+        f'              hooks_dir = ["{folder}/hooks.d"] in containers.conf, for other runtimes',
+        f"              link {folder}/profile.sh into /etc/profile.d",
+        f"  containerd  link {folder}/bin/* into {settings.PROGRAMS}",
+        f"              link {folder}/certs.d into /etc/containerd",
+        f'  Kubernetes  config_path = "{folder}/certs.d" for the registry, in config.toml',
+        f'              BinaryName = "{folder}/{settings.RUNC}" among the options of runc there',
+        f'              hooks_dir = ["{folder}/hooks.d"] for CRI-O',
+        "containers.conf covers `podman build` too. At each login, profile.sh links registries.conf"
+        " into ~/.config/containers for a user who has one there, and so reads none of the system's."
+        " bin gives `ctr` the effect of --hosts-dir and --runc-binary.",
     )
+    if link := settings.link_own_drop_in(folder):
+        say(f"Linked {link}, since you have a registries.conf of your own.")
+    if strict:
+        say("With --strict, bin/runc refuses all of Docker's containers.")
+    remember_store(home)
     if not running or running.dormant:
         say("No agent is running. Start `keel agent`, or pulls fail and no new stop is learned.")
 
 
 def check_running(as_json: bool, timeout: float) -> None:
-    images, unknown = running_containers(home_path())
+    images, bases, unknown = running_containers(home_path())
 
-    async def judge(client: Client, home: Path) -> tuple[list[Refusal | None], int]:
+    async def judge(client: Client, home: Path) -> tuple[dict[str, Refusal], int]:
         await client.locate(1)
         head = await client.refresh(current=True)
-        return await StoredImages(client, home).verdicts(list(images.values())), head.version
+        pairs = [(name, it) for name, each in images.items() for it in each]
+        found, _ = await StoredImages(client, home).verdicts([it for _, it in pairs], bases)
+        return {name: it for (name, _), it in zip(pairs, found, strict=True) if it}, head.version
 
-    verdicts, version = run_with_client(judge, timeout)
-    stops = {name: it for name, it in zip(images, verdicts, strict=True) if it}
+    stops, version = run_with_client(judge, timeout)
     fields: dict[str, object] = {
         "version": version,
         "containers": [
-            {"id": name, "names": it.names, "stopped": name in stops} for name, it in images.items()
+            {"id": name, "names": it[0].names if it else [], "stopped": name in stops}
+            for name, it in images.items()
         ],
         "unread": [{"id": name, "cause": cause} for name, cause in unknown.items()],
     }

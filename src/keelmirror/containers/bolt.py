@@ -4,24 +4,37 @@ import os
 from struct import error as StructError
 from struct import unpack_from
 
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
 _MAGIC, _VERSION = 0xED0CDAED, 2
 _HEADER = _ELEMENT = _BUCKET = 16  # bytes: of a page's header, an element, and a bucket's header
-_BRANCH = 1
+_BRANCH = _IS_BUCKET = 1  # flags: of a page, and of an element
 _MAX_DEPTH, _MAX_PAGES, _MAX_PAGE_SIZE, _ATTEMPTS = 64, 4096, 1 << 16, 100
 
 
 def values(path: str, keys: list[tuple[str, ...]]) -> list[bytes]:
-    """Each key comes after the names of its buckets. What is absent is empty.
+    """Each key comes after the names of its buckets. What is absent is empty."""
+    return _read(path, lambda fd, size, root: [_value(fd, size, root, key) for key in keys])
 
-    The writer never changes a page that its last commit uses. So no lock is needed: what was read
-    is right if there has been no commit meanwhile. Raises ValueError.
+
+def buckets(path: str, names: tuple[str, ...]) -> list[str]:
+    """The names of those within one."""
+    found = _read(path, lambda fd, size, root: _buckets(fd, size, _bucket(fd, size, root, names)))
+    return [it.decode() for it in found]
+
+
+def _read(path: str, read: "Callable[[int, int, int], list[bytes]]") -> list[bytes]:
+    """The writer never changes a page that its last commit uses. So no lock is needed: what was
+    read is right if there has been no commit meanwhile. Raises ValueError.
     """
     with open(path, "rb", buffering=0) as file:
         fd = file.fileno()
         for _ in range(_ATTEMPTS):
             _, root, size = before = _last_commit(fd)
             try:
-                found = [_value(fd, size, root, key) for key in keys]
+                found = read(fd, size, root)
             except (OSError, ValueError, OverflowError, StructError):
                 continue
             if _last_commit(fd) == before:
@@ -48,13 +61,33 @@ def _page(fd: int, size: int, number: int) -> bytes:
 
 
 def _value(fd: int, size: int, root: int, key: tuple[str, ...]) -> bytes:
+    page = _bucket(fd, size, root, key[:-1])
+    return page and _search(fd, size, page, key[-1].encode())
+
+
+def _bucket(fd: int, size: int, root: int, names: tuple[str, ...]) -> bytes:
+    """Its top page, if it exists."""
     page = _page(fd, size, root)
-    for name in key[:-1]:
+    for name in names:
         if not (bucket := _search(fd, size, page, name.encode())):
             return b""
         (root,) = unpack_from("=Q", bucket)
         page = _page(fd, size, root) if root else bucket[_BUCKET:]  # a small one is inline
-    return _search(fd, size, page, key[-1].encode())
+    return page
+
+
+def _buckets(fd: int, size: int, top: bytes) -> list[bytes]:
+    found, pages, seen = [], [top] if top else [], set()
+    while pages:
+        flags, count = unpack_from("=HH", page := pages.pop(), 8)
+        for at in range(_HEADER, _HEADER + count * _ELEMENT, _ELEMENT):
+            if flags != _BRANCH:
+                kind, offset, key_size = unpack_from("=III", page, at)
+                found += [page[at + offset : at + offset + key_size]] * (kind == _IS_BUCKET)
+            elif (number := unpack_from("=8xQ", page, at)[0]) not in seen:
+                seen.add(number)
+                pages.append(_page(fd, size, number))
+    return found
 
 
 def _search(fd: int, size: int, page: bytes, key: bytes) -> bytes:

@@ -1,14 +1,14 @@
-"""From the folder that a runtime is given for a container, its bundle, to its image."""
+"""From the folder that a runtime is given for a container, its bundle, to its images."""
 
 import os
 
-from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, read_json
+from keelmirror.containers.image import UNREADABLE, Image, UnknownImage, read_json
 
 _NOTE = "keel-image.json"  # in containerd's bundle, which lasts as long as the container runs
 
 
-def image_of(bundle: str, home: str, *, running: bool = False) -> Image:
-    """Raises UnknownImage."""
+def images_of(bundle: str, home: str, *, running: bool = False) -> tuple[list[Image], str]:
+    """Its own and those that it mounts, with the store that has them. Raises UnknownImage."""
     bundle = os.path.realpath(bundle)
     try:
         if os.path.islink(f"{bundle}/work"):
@@ -18,26 +18,39 @@ def image_of(bundle: str, home: str, *, running: bool = False) -> Image:
         os.listdir(bundle)  # so that a lack of rights is named as such
         if not podman.is_bundle(bundle):
             raise UnknownImage("neither Podman nor containerd has made it")
-        if not (image := podman.image_of(bundle)).manifests:
-            raise UnknownImage("its image has no manifest")
-        return image
+        return podman.images_of(bundle)
     except UNREADABLE as error:
         raise UnknownImage(f"{type(error).__name__}: {error}") from None
 
 
-def _of_containerd(bundle: str, home: str, running: bool) -> Image:
+def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], str]:
     from keelmirror.containers import containerd
 
     if running and os.path.exists(f"{bundle}/{_NOTE}"):
-        return Image(**read_json(bundle, _NOTE))
-    if not (image := containerd.image_of(bundle, running=running)).manifests:
-        if running or not os.path.exists(f"{home}/{KNOWN}/{image.key}"):
-            raise UnknownImage(f"{image.names[0]} has changed since the container was made")
-        image = Image(**read_json(home, KNOWN, image.key))
+        return [Image(**read_json(bundle, _NOTE))], os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
+    image, store = containerd.image_of(bundle, home, running=running)
     if not running:
         try:
             with open(f"{bundle}/{_NOTE}", "wb") as note:
                 note.write(image.encoded())
         except OSError:
             pass  # only `keel check` needs it, and says so
-    return image
+    return [image], store
+
+
+def stored_images(store: str) -> list[Image]:
+    """All that a store has. Raises UnknownImage."""
+    from keelmirror.containers import containerd, podman
+
+    try:
+        if os.path.exists(f"{store}/{containerd.METADATA}"):
+            return containerd.stored_images(store)
+        return podman.stored_images(store)
+    except UNREADABLE as error:
+        raise UnknownImage(f"{type(error).__name__}: {error}") from None
+
+
+def bases_of(images: list[Image], store: str) -> list[Image]:
+    keys = {it.key for it in images}
+    others = (it for it in stored_images(store) if it.key not in keys)
+    return [it for it in others if any(image.is_built_on(it) for image in images)]

@@ -4,55 +4,87 @@ import os
 from hashlib import sha256
 
 from keelmirror.containers import bolt
-from keelmirror.containers.image import Image, UnknownImage, read_json
+from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, layers_in, read_json
 
-_METADATA = "io.containerd.metadata.v1.bolt/meta.db"
+METADATA = "io.containerd.metadata.v1.bolt/meta.db"
 _BLOBS = "io.containerd.content.v1.content/blobs"
 
 
-def image_of(bundle: str, *, running: bool) -> Image:
-    """A container has only its image's name, which may have moved on to another image since.
+def image_of(bundle: str, home: str, *, running: bool) -> tuple[Image, str]:
+    """With its store. A container has only its image's name, which may have moved on since.
 
-    So the named image counts only if it has the container's layers. One that is `running` may be
-    much older, so then the name must also be untouched since the container was made.
+    So an image's key has its name, its layers, and when it got that name. The container's image is
+    the one of its name and layers that had the name when the container was made.
     """
     root, _, space, container = os.readlink(f"{bundle}/work").rsplit("/", 3)
 
     def read(*keys: tuple[str, ...]) -> list[bytes]:
-        return bolt.values(f"{root}/{_METADATA}", [("v1", space, *it) for it in keys])
+        return bolt.values(f"{root}/{METADATA}", [("v1", space, *it) for it in keys])
 
     fields = "createdat", "image", "snapshotter", "snapshotKey"
     created, *texts = read(*(("containers", container, it) for it in fields))
     name, snapshotter, snapshot = (it.decode() for it in texts)
     if not (name and snapshot):
         raise UnknownImage("containerd has no record of its image, as for all of Docker's")
-    layers, target, updated = read(
-        ("snapshots", snapshotter, snapshot, "parent"),
-        ("images", name, "target", "digest"),
-        ("images", name, "updatedat"),
-    )
-    image = Image(sha256(name.encode() + layers).hexdigest(), [name], [], [])
-    if target and not (running and updated > created):  # Go's binary times sort as bytes
-        _add(image, f"{root}/{_BLOBS}", target.decode(), layers.decode())
-    return image
+    (parent,) = read(("snapshots", snapshotter, snapshot, "parent"))
+    start = _key_start(name, parent.decode().partition("-")[0])  # a remapped copy has a suffix
+    named = next((it for it in _named(root, space, name) if it.key.startswith(start)), None)
+    made = start + created.hex()  # Go's binary times sort as bytes
+    if named and named.key <= made:
+        return named, root
+    folder = f"{home}/{KNOWN}"
+    seen = os.listdir(folder) if os.path.isdir(folder) else []
+    seen = sorted(it for it in seen if it.startswith(start[:-1]) and not it.endswith(".tmp"))
+    if earlier := [it for it in seen if it <= made] or seen[: not running]:
+        return Image(**read_json(folder, earlier[-1])), root
+    if running or not named:
+        raise UnknownImage(f"{name} has changed since the container was made")
+    return named, root
 
 
-def _add(image: Image, blobs: str, digest: str, layers: str) -> bool:
-    """Add a manifest if it has these layers, or an index with those of its manifests that do."""
+def stored_images(root: str) -> list[Image]:
+    found = []
+    for space in bolt.buckets(f"{root}/{METADATA}", ("v1",)):
+        for name in bolt.buckets(f"{root}/{METADATA}", ("v1", space, "images")):
+            try:
+                found += _named(root, space, name)
+            except UNREADABLE:  # an artifact's configuration may be anything
+                continue
+    return found
+
+
+def _named(root: str, space: str, name: str) -> list[Image]:
+    """One for each platform that the store has."""
+    keys = [("v1", space, "images", name, *it) for it in (("target", "digest"), ("updatedat",))]
+    target, updated = bolt.values(f"{root}/{METADATA}", keys)
+    images = _platforms(f"{root}/{_BLOBS}", target.decode()) if target else []
+    for image in images:
+        image.key, image.names = _key_start(name, _chain_id(image.layers)) + updated.hex(), [name]
+    return images
+
+
+def _platforms(blobs: str, digest: str) -> list[Image]:
+    """Those with the same layers count as one, since a container does not tell them apart."""
     try:
-        manifest = read_json(blobs, *digest.split(":"))
-        if "manifests" in manifest:
-            children = [_add(image, blobs, it["digest"], layers) for it in manifest["manifests"]]
-            fits = any(children)
-        else:
+        if "manifests" not in (manifest := read_json(blobs, *digest.split(":"))):
             config = read_json(blobs, *manifest["config"]["digest"].split(":"))
-            chain = _chain_id(config.get("rootfs", {}).get("diff_ids") or [])
-            fits = layers.partition("-")[0] == chain  # a copy for a user namespace has a suffix
+            (image := Image("", [], [], [], layers=layers_in(config))).add(digest, manifest)
+            return [image]
     except FileNotFoundError:  # another platform's
-        return False
-    if fits:
+        return []
+    found: dict[tuple[str, ...], Image] = {}
+    for image in (it for each in manifest["manifests"] for it in _platforms(blobs, each["digest"])):
+        if (first := found.setdefault(tuple(image.layers), image)) is not image:
+            first.manifests += image.manifests
+            first.indexes += image.indexes
+            first.blobs += image.blobs
+    for image in found.values():
         image.add(digest, manifest)
-    return fits
+    return list(found.values())
+
+
+def _key_start(name: str, chain: str) -> str:
+    return sha256(f"{name}{chain}".encode()).hexdigest() + "-"
 
 
 def _chain_id(layers: list[str]) -> str:

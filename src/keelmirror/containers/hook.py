@@ -4,8 +4,10 @@ import marshal
 import os
 import sys
 
-from keelmirror.containers.bundles import image_of
+from keelmirror.containers.bundles import bases_of, images_of
 from keelmirror.containers.image import (
+    DOUBT_BYTES,
+    DOUBTED,
     SOCKET,
     UNREADABLE,
     Image,
@@ -19,6 +21,7 @@ from keelmirror.run.launcher import at_socket
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import socket
+    from typing import Any
 else:  # its wrapper takes milliseconds to build enums
     import _socket as socket
 
@@ -46,31 +49,59 @@ def _after(option: str, arguments: list[str]) -> str:
 
 def _refusal(bundle: str, home: str, strict: bool) -> str:
     try:
-        image = image_of(bundle, home)
+        images, store = images_of(bundle, home)
     except UnknownImage as error:
         return f"refused a container whose image is not known: {error}" if strict else ""
+    question = {"images": [*map(vars, images)], "store": store, "strict": strict}
     try:
-        return _ask_agent(image, home, strict)
-    except (OSError, ValueError) as error:
+        # The agent may be another user, who cannot read the store.
+        if (answer := _ask_agent(question, home, strict))["unlisted"] and not answer["refusal"]:
+            bases = [*map(vars, bases_of(images, store))]
+            answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
+        return str(answer["refusal"])
+    except (OSError, ValueError, UnknownImage) as error:
         trouble = str(error)
-    for digest in image.digests:
+    if saved := next(filter(None, (_saved_refusal(it, home) for it in images)), ""):
+        return saved
+    if strict and images:
+        name = [*images[0].names, images[0].key][0]
+        return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"
+    return ""
+
+
+def _saved_refusal(image: Image, home: str) -> str:
+    try:
+        with open(f"{home}/{DOUBTED}", "rb") as file:
+            doubted = file.read()
+    except OSError:
+        doubted = b""
+
+    def refusal(digest: str) -> str:
         if (saved := read_stop(home, digest)) is not None:
             try:
                 return str(parse_json(saved)["message"])
             except UNREADABLE:
                 return f"refused sha256:{digest}: {DAMAGED}"
-    if strict:
-        name = [*image.names, image.key][0]
-        return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"
-    return ""
+        # A layer is doubted with any image that has it, so that says nothing of this one.
+        if (
+            digest in (image.config, *image.manifests)
+            and bytes.fromhex(digest)[:DOUBT_BYTES] in doubted
+        ):
+            return (
+                f"refused sha256:{digest}: it was revoked or held, and no newer verdict can be had"
+            )
+        return ""
+
+    of_indexes = [*map(refusal, image.indexes)]
+    return next(filter(None, [*of_indexes * all(of_indexes), *map(refusal, image.own_digests)]), "")
 
 
-def _ask_agent(image: Image, home: str, strict: bool) -> str:
+def _ask_agent(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
     connection, line = socket.socket(socket.AF_UNIX), b""
     connection.settimeout(patience(strict) + 1)
     try:
         at_socket(home, connection.connect, SOCKET)
-        connection.sendall(marshal.dumps({"image": vars(image), "strict": strict}, 2))
+        connection.sendall(marshal.dumps(question, 2))
         connection.shutdown(socket.SHUT_WR)
         while more := connection.recv(65536):
             line += more
@@ -78,4 +109,4 @@ def _ask_agent(image: Image, home: str, strict: bool) -> str:
         connection.close()
     if "trouble" in (answer := parse_json(line)):
         raise ValueError(answer["trouble"])
-    return str(answer["refusal"])
+    return answer

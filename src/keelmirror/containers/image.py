@@ -10,6 +10,11 @@ if TYPE_CHECKING:
 # What reading another program's files may raise, where they are not as expected.
 UNREADABLE = (OSError, ValueError, LookupError, TypeError, AttributeError)
 KNOWN = "images/known"  # in KEEL_HOME: an `Image` under each key
+STORES = "images/stores"  # there too: a link to each runtime's store that the hook has read
+DOUBTED = (
+    "images/doubted"  # the starts of the digests that beats have doubted, and nobody has judged
+)
+DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
 SOCKET = "starts"  # at which the agent answers the hook
 
 
@@ -20,26 +25,54 @@ class UnknownImage(Exception):
 class Image:
     """Digests are SHA-256, in hex. Without `manifests`, the runtime no longer has the image."""
 
-    def __init__(self, key: str, names: list[str], manifests: list[str], blobs: list[str]) -> None:
+    def __init__(
+        self,
+        key: str,
+        names: list[str],
+        manifests: list[str],
+        blobs: list[str],
+        indexes: list[str] | None = None,
+        layers: list[str] | None = None,
+    ) -> None:
         self.key = key  # by which it is remembered
         self.names = names  # as the runtime has them, with host and tag
         self.manifests = manifests  # its indexes too
         self.blobs = blobs  # its configuration, and then its layers
+        # Earlier releases did not say which of several manifests are indexes.
+        self.indexes = manifests * (len(manifests) > 1) if indexes is None else indexes
+        self.layers = layers or []  # unpacked, as its configuration lists them
 
     def add(self, digest: str, manifest: "Any") -> None:
         self.manifests += sha256_of([digest])
+        self.indexes += sha256_of([digest] * ("manifests" in manifest))
         parts = [manifest.get("config"), *(manifest.get("layers") or ())]
         self.blobs += sha256_of([it["digest"] for it in parts if it])
+
+    @property
+    def config(self) -> str:
+        return self.blobs[0] if self.blobs else ""
 
     @property
     def digests(self) -> list[str]:
         return list(dict.fromkeys(self.manifests + self.blobs))
 
+    @property
+    def own_digests(self) -> list[str]:
+        """Without its indexes, of which one may be stopped for another platform's sake."""
+        return [it for it in self.digests if it not in self.indexes]
+
+    def is_built_on(self, other: "Image") -> bool:
+        return bool(other.layers) and self.layers[: len(other.layers)] == other.layers
+
     def encoded(self) -> bytes:
         quoted = encode_basestring_ascii
-        lists = {"names": self.names, "manifests": self.manifests, "blobs": self.blobs}
+        lists = {name: it for name, it in vars(self).items() if name != "key"}
         fields = (f'"{name}":[{",".join(map(quoted, it))}]' for name, it in lists.items())
         return f'{{"key":{quoted(self.key)},{",".join(fields)}}}'.encode()
+
+
+def layers_in(config: "Any") -> list[str]:
+    return list((config.get("rootfs") or {}).get("diff_ids") or ())
 
 
 def patience(strict: bool) -> float:

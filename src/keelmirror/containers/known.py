@@ -1,27 +1,64 @@
 """The images that this machine has pulled or started, in KEEL_HOME."""
 
 import os
+from collections.abc import Iterable
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
-from keelmirror.containers.image import KNOWN, UNREADABLE, Image, read_json
+from keelmirror.containers.bundles import stored_images
+from keelmirror.containers.containerd import METADATA
+from keelmirror.containers.image import (
+    DOUBT_BYTES,
+    DOUBTED,
+    KNOWN,
+    STORES,
+    UNREADABLE,
+    Image,
+    UnknownImage,
+    read_json,
+)
 from keelmirror.disk import replace_file
 
 MAX_IMAGES = 2000
+MAX_DOUBTS = 1 << 18
 
 
 def remember(home: Path, image: Image) -> None:
     """Beyond MAX_IMAGES, the longest unused is forgotten. A full disk fails no pull or start."""
     path, data = home / KNOWN / image.key, image.encoded()
     with suppress(OSError):
-        if path.exists() and path.read_bytes() == data:
-            path.touch()
+        if (
+            same := path
+            if path.exists() and path.read_bytes() == data
+            else _pulled_before(path, image)
+        ):
+            same.touch()
             return
         path.parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, data, sync=False)
+        replace_file(path, data, sync="-" in image.key)  # the store cannot tell that again
         if len(files := _files(path.parent)) > MAX_IMAGES:
             for old in sorted(files, key=lambda it: it.stat().st_mtime)[:-MAX_IMAGES]:
                 os.unlink(old)
+
+
+def _pulled_before(path: Path, image: Image) -> Path | None:
+    """Each pull by containerd has a new key. Gives the last one's record, if it is the same."""
+    start, dash, _ = image.key.partition("-")
+    keys = (it.name for it in _files(path.parent)) if dash else ()
+    if key := max((it for it in keys if it.startswith(start) and it < image.key), default=""):
+        with suppress(*UNREADABLE):
+            if read_json(str(path.parent), key) == vars(image) | {"key": key}:
+                return path.with_name(key)
+    return None
+
+
+def remember_store(home: Path, store: str = "") -> None:
+    """Without one, only that this machine runs containers."""
+    with suppress(OSError):
+        (home / STORES).mkdir(parents=True, exist_ok=True)
+        if store:
+            (home / STORES / sha256(os.fsencode(store)).hexdigest()).symlink_to(store)
 
 
 def _files(folder: Path) -> list[os.DirEntry[str]]:
@@ -35,6 +72,46 @@ class KnownImages:
     def __init__(self, home: Path) -> None:
         self._home = home
         self._read: dict[tuple[str, int], Image] = {}
+        self._stored: dict[Path, tuple[int, list[Image]]] = {}  # by store, with its last change
+        self._doubted: dict[bytes, None] = {}
+        self._saved = b""
+        with suppress(OSError):
+            data = self._saved = (home / DOUBTED).read_bytes()
+            self._doubted = {
+                data[at : at + DOUBT_BYTES]: None for at in range(0, len(data), DOUBT_BYTES)
+            }
+
+    def read_stores(self) -> None:
+        """Those that the hook has named and the usual ones, as far as this user may read them."""
+        if not (folder := self._home / STORES).exists():
+            return
+        data = Path(os.environ.get("XDG_DATA_HOME") or os.path.expanduser("~/.local/share"))
+        stores = {Path("/var/lib/containerd"), *map(Path.readlink, folder.iterdir())}
+        for each in (data, Path("/var/lib")):
+            with suppress(OSError):
+                stores.update(each.glob("containers/storage/*-images"))
+        for store in stores:
+            with suppress(OSError, UnknownImage):
+                is_podmans = store.name.endswith("-images")
+                changed = (store / ("images.json" if is_podmans else METADATA)).stat().st_mtime_ns
+                if changed != self._stored.get(store, (0,))[0]:
+                    old = {it.key for it in self._stored.get(store, (0, []))[1]}
+                    self._stored[store] = changed, (images := stored_images(str(store)))
+                    # A base or a container may outlive its image.
+                    for image in [it for it in images if it.key not in old][-MAX_IMAGES // 2 :]:
+                        remember(self._home, image)
+
+    def note_doubts(self, doubted: Iterable[bytes], judged: Iterable[str]) -> None:
+        """They stand in for the stops of images that the agent has not met."""
+        if (self._home / STORES).exists():
+            self._doubted |= dict.fromkeys(doubted)
+            for digest in judged:
+                self._doubted.pop(bytes.fromhex(digest)[:DOUBT_BYTES], None)
+            if len(self._doubted) > MAX_DOUBTS:
+                self._doubted = dict.fromkeys([*self._doubted][-MAX_DOUBTS:])
+            if (data := b"".join(self._doubted)) != self._saved:
+                replace_file(self._home / DOUBTED, data)
+                self._saved = data
 
     def images(self) -> list[Image]:
         found = {}
@@ -43,4 +120,5 @@ class KnownImages:
                 key = file.name, file.stat().st_mtime_ns
                 found[key] = self._read.get(key) or Image(**read_json(file.path))
         self._read = found
-        return list(found.values())
+        stored = (it for _, images in self._stored.values() for it in images)
+        return list({it.key: it for it in (*found.values(), *stored)}.values())

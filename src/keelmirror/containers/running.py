@@ -1,16 +1,17 @@
 """The containers that are running on this machine, found by the process that watches over each."""
 
 import os
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.containers.bundles import image_of
+from keelmirror.containers.bundles import bases_of, images_of
 from keelmirror.containers.image import Image, UnknownImage
 
 
-def running_containers(home: Path) -> tuple[dict[str, Image], dict[str, str]]:
-    """Their images by their ids, and for the others why the image cannot be told."""
+def running_containers(home: Path) -> tuple[dict[str, list[Image]], list[Image], dict[str, str]]:
+    """Their images by their ids, what those are built on, and why the others' cannot be told."""
     bundles, images, unknown = dict[str, Path](), {}, {}
     for process in Path("/proc").glob("[0-9]*"):
         try:
@@ -20,12 +21,20 @@ def running_containers(home: Path) -> tuple[dict[str, Image], dict[str, str]]:
             unknown[f"of process {process.name}"] = "it is another user's: check as root"
         except UnknownImage as error:
             unknown[f"of process {process.name}"] = str(error)
+    stores = defaultdict[str, list[str]](list)
     for container, bundle in sorted(bundles.items()):
         try:
-            images[container] = image_of(str(bundle), str(home), running=True)
+            images[container], store = images_of(str(bundle), str(home), running=True)
+            stores[store].append(container)
         except UnknownImage as error:
             unknown[container] = str(error)
-    return images, unknown
+    bases = []
+    for store, containers in stores.items():
+        try:
+            bases += bases_of([it for each in containers for it in images[each]], store)
+        except UnknownImage as error:
+            unknown |= dict.fromkeys(containers, str(error))
+    return images, bases, unknown
 
 
 def _watched_by(process: Path) -> Iterator[tuple[str, Path]]:
@@ -34,6 +43,8 @@ def _watched_by(process: Path) -> Iterator[tuple[str, Path]]:
     if program == "conmon" and "-b" in words and "-e" not in words:  # that is for an exec
         bundle = Path(words[words.index("-b") + 1])
         yield bundle.parent.name[:12], bundle
+    elif program == "conmonrs":
+        raise UnknownImage("keel cannot tell which containers conmon-rs watches")
     elif program.startswith("containerd-shim"):
         # One serves a whole pod, and works in its first container's bundle.
         bundles = (process / "cwd").readlink().parent

@@ -1,7 +1,9 @@
 """The files that send containerd's and Podman's pulls to the agent alone, and call the hook."""
 
 import json
+import os
 import shlex
+import shutil
 import sys
 from collections.abc import Iterable
 from itertools import count
@@ -12,7 +14,31 @@ from keelmirror.disk import replace_file
 from keelmirror.errors import KeelError
 
 HOOK, RUNC = "keel-hook", "keel-runc"
+PROGRAMS = (
+    "/usr/local/sbin"  # where links to `bin` go: it is first on the PATH of services and root
+)
+OWN_DROP_IN = ".config/containers/registries.conf.d/keel.conf"
 _MARK = "Written by `keel setup --containers`"
+_USUAL = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+_RUNTIME = """case " $* " in *" --bundle "*) {};; esac
+exec "$real" "$@"
+"""
+# ctr has no setting for this. The option goes after the first verb that downloads.
+_CTR = """before= given=
+for word; do
+    shift
+    set -- "$@" "$word"
+    case "$given$before $word" in "images pull"|"image pull"|"i pull"|"content fetch"*)
+        set -- "$@" --hosts-dir {}; given=yes;;
+    esac
+    before=$word
+done
+exec "$real" "$@"
+"""
+_PROFILE = """if [ -e "$HOME/.config/containers/registries.conf" ] && [ ! -e "$HOME/{1}" ]; then
+    mkdir -p "$HOME/.config/containers/registries.conf.d" && ln -sf {0} "$HOME/{1}"
+fi
+"""
 
 
 def files_for(
@@ -36,13 +62,57 @@ def files_for(
     )
     start = f"#!/bin/sh\n# {_MARK}\n"
     files[HOOK] = f'{start}exec {shlex.join([sys.executable, "-ISc", code])} "$@"\n'
-    files[RUNC] = (
-        f'{start}case " $* " in *" --bundle "*) exec {shlex.quote(str(folder / HOOK))} runc "$@";;'
-        ' esac\nexec runc "$@"\n'
+    run_hook = f'exec {shlex.quote(str(folder / HOOK))} "$real" "$@"'
+    # Podman prefers crun, and would take a wrapper of it for the program.
+    has_crun = shutil.which("crun", path=f"{os.environ.get('PATH', '')}:{_USUAL}")
+    runtimes = {f"bin/{it}": it for it in ("runc", "crun")[: 1 + bool(has_crun)]}
+    for name, runtime in (runtimes | {RUNC: "runc"}).items():
+        files[name] = start + _finding(runtime, f"{folder}/bin") + _RUNTIME.format(run_hook)
+    files["bin/ctr"] = (
+        start + _finding("ctr", f"{folder}/bin") + _CTR.format(shlex.quote(str(folder / "certs.d")))
+    )
+    files["containers.conf"] = f"# {_MARK}\n[engine.runtimes]\n"
+    for name, runtime in runtimes.items():
+        paths = json.dumps([str(folder / name)], ensure_ascii=False)
+        files["containers.conf"] += f"{runtime} = {paths}\n"
+    files["profile.sh"] = f"# {_MARK}\n" + _PROFILE.format(
+        shlex.quote(str(folder / "registries.conf")), OWN_DROP_IN
     )
     hook = {"version": "1.0.0", "hook": {"path": str(folder / HOOK)}, "when": {"always": True}}
     files["hooks.d/keel.json"] = json.dumps(hook | {"stages": ["createRuntime"]}, indent=2) + "\n"
     return files
+
+
+def _finding(program: str, own: str) -> str:
+    """Shell that sets `real` to the program on PATH that is no wrapper of it, as this one is.
+
+    Where it is now comes first, since Podman passes a PATH for only some of its calls.
+    """
+    folders = (it for it in os.get_exec_path() if os.path.isabs(it))
+    found = "".join(f"{it}:" for it in folders if shutil.which(program, path=it) and it != own)
+    return f"""real= rest={shlex.quote(found)}$PATH:{_USUAL}:
+while [ -z "$real" ] && [ -n "$rest" ]; do
+    real=${{rest%%:*}}/{program} rest=${{rest#*:}} mark=
+    [ -f "$real" ] && [ -x "$real" ] || real=
+    [ -r "$real" ] && {{ read -r mark; read -r mark; }} <"$real"
+    [ "$mark" != '# {_MARK}' ] || real=
+done
+[ -n "$real" ] || {{ echo "keel: no {program} was on the PATH of keel setup" >&2; exit 127; }}
+"""
+
+
+def link_own_drop_in(folder: Path) -> Path | None:
+    """A user who has a registries.conf gets none of the system's drop-ins."""
+    link = Path(os.path.expanduser("~"), OWN_DROP_IN)
+    try:
+        if not link.parent.with_suffix("").exists() or (link.exists() and not link.is_symlink()):
+            return None
+        link.parent.mkdir(exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(folder / "registries.conf")
+    except OSError as error:
+        raise KeelError(f"cannot write {link}: {error.strerror}") from None
+    return link
 
 
 def write(folder: Path, files: dict[str, str]) -> list[Path]:
@@ -55,7 +125,7 @@ def write(folder: Path, files: dict[str, str]) -> list[Path]:
                 copies = (Path(f"{path}.before-keel.{it}") for it in count(1))
                 kept.append(next(it for it in copies if not it.exists()))
                 replace_file(kept[-1], old)
-            replace_file(path, text.encode(), mode=0o755 if name in (HOOK, RUNC) else 0o644)
+            replace_file(path, text.encode(), mode=0o755 if text.startswith("#!") else 0o644)
     except OSError as error:
         raise KeelError(f"cannot write {error.filename}: {error.strerror}") from None
     return kept

@@ -5,8 +5,17 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Protocol
 
 from keelmirror.ecosystems import ECOSYSTEMS
-from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, Leaf, Links, Release, State, own_key
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.verify.leaves import (
+    Entry,
+    HeldBytes,
+    HoldStatus,
+    Leaf,
+    Links,
+    Release,
+    State,
+    own_key,
+)
 
 MANIFEST, BLOB = "manifest", "blob"
 _DIGEST = re.compile("sha256:([0-9a-f]{64})")
@@ -55,6 +64,13 @@ def formerly_tagged(tag: Target, leaves: Iterable[Leaf]) -> Target | None:
 def awaits_second_person(release: Target, leaves: Sequence[Leaf]) -> bool:
     is_proposed = any(it.proposer for it in release.holds(leaves))
     return is_proposed and release.ruling(leaves).state is not State.REVOKED
+
+
+def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:
+    """Those that have ever been stopped. The config's leaf has an ended hold for each."""
+    holds = (hold for it in leaves if type(it) is HeldBytes for hold in it.holds)
+    ended = (it.via for it in holds if it.status is HoldStatus.ENDED and it.via.startswith("pkg:"))
+    return list(filter(is_linked, map(parse_target, ended)))
 
 
 class Leaves(Protocol):

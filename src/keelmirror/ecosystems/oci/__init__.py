@@ -61,3 +61,8 @@ class Oci(Ecosystem):
 
 
 ECOSYSTEM = OCI = Oci()
+
+
+def with_port(path: str) -> str:
+    """Podman takes no colon in a path, so there an upstream's port follows an underscore."""
+    return re.sub("^([^/]+)_([0-9]+)/", r"\1:\2/", path)

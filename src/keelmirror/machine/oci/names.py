@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from keelmirror.ecosystems.linked import digest_in
-from keelmirror.ecosystems.oci import OCI
+from keelmirror.ecosystems.oci import OCI, with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.machine.oci.routes import OciProblem
@@ -21,9 +21,8 @@ async def repository(exchange: Exchange, name: str = "") -> Repository:
     name, hosts = name or exchange.parts["name"], await _upstream_hosts(exchange)
     if (host := exchange.request.query.get("ns", "").lower()) in hosts:
         name = f"{host}/{name}"
-    # Podman takes no colon in a path, so there a host's port follows an underscore.
-    elif (host := name.partition("/")[0].replace("_", ":")) in hosts:
-        name = host + name[len(host) :]
+    elif with_port(name).partition("/")[0] in hosts:
+        name = with_port(name)
     try:
         if OCI.normalize(name) != name:
             raise KeelError(f"{name!r} is not in lower case")

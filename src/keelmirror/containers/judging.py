@@ -1,0 +1,88 @@
+"""Which stored images are stopped, given what the catalog says of their digests."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from keelmirror.containers.image import Image
+from keelmirror.errors import Refusal
+
+
+@dataclass
+class Answers:
+    """By digest."""
+
+    stops: dict[str, Refusal] = field(default_factory=dict)
+    allowed: set[str] = field(default_factory=set)  # in a repository that an image is named for
+    # Of configurations: the stop of an image in the catalog that has it.
+    former: dict[str, Refusal] = field(default_factory=dict)
+
+
+class Images:
+    """Some images, by their configurations and their layers."""
+
+    def __init__(self, images: Iterable[Image]) -> None:
+        self.all = list({it.key: it for it in images}.values())
+        self._by_config = defaultdict[str, list[Image]](list)
+        self._by_layers = defaultdict[tuple[str, ...], list[Image]](list)
+        for image in (it for it in self.all if it.config):
+            self._by_config[image.config].append(image)
+            self._by_layers[tuple(image.layers)].append(image)
+
+    def alike(self, image: Image) -> list[Image]:
+        """Pushing and saving write other manifests for an image, and keep its configuration."""
+        return self._by_config.get(image.config) or [image]
+
+    def bases(self, image: Image) -> list[list[Image]]:
+        """Those whose layers it starts with, by the number of those, the most first."""
+        layers = max((it.layers for it in self.alike(image)), key=len)
+        starts = (tuple(layers[:count]) for count in range(len(layers), 0, -1))
+        return list(filter(None, map(self._by_layers.get, starts)))
+
+    def related(self, image: Image) -> set[Image]:
+        """All that its verdict rests on."""
+        bases = (it for each in self.bases(image) for it in each)
+        return {it for each in (image, *bases) for it in self.alike(each)}
+
+    def is_listed(self, image: Image, answers: Answers) -> bool:
+        alike = self.alike(image)
+        return any(it in answers.allowed for each in alike for it in (each.config, *each.manifests))
+
+    def stop_of(self, image: Image, answers: Answers) -> Refusal | None:
+        return _own_stop(image, answers) or self.stop_of_contents(image, answers)
+
+    def stop_of_contents(self, image: Image, answers: Answers) -> Refusal | None:
+        """That of every image with its configuration. What the catalog allows is a fix, so it does
+        not stop with its base, and nor does what is built on it.
+        """
+        if (stop := self._stop_of_alike(image, answers)) or self.is_listed(image, answers):
+            return stop
+        stop = answers.former.get(image.config)
+        for bases in () if stop else self.bases(image):
+            bases = [it for it in bases if it.config != image.config]
+            stops = [_own_stop(it, answers) or self._stop_of_alike(it, answers) for it in bases]
+            if any(
+                self.is_listed(it, answers) for it, no in zip(bases, stops, strict=True) if not no
+            ):
+                return None
+            stops += [answers.former.get(it.config) for it in bases]
+            if stop := next(filter(None, stops), None):
+                break
+        # As a hold, since it ends if the catalog comes to allow this image.
+        return stop and stop._replace(
+            package=[*image.names, f"sha256:{image.config}"][0],
+            state="held",
+            reason=f"it has the layers of {stop.package}, which is {stop.state}: {stop.reason}",
+            next_step="pull an allowed image, or build it again on one",
+        )
+
+    def _stop_of_alike(self, image: Image, answers: Answers) -> Refusal | None:
+        digests = (it for each in self.alike(image) for it in each.own_digests)
+        return next(filter(None, map(answers.stops.get, digests)), None)
+
+
+def _own_stop(image: Image, answers: Answers) -> Refusal | None:
+    """Podman keeps every index by which an image was pulled, and one that is allowed will do."""
+    is_fixed = any(it in answers.allowed and it not in answers.stops for it in image.indexes)
+    digests = image.own_digests if is_fixed else image.digests
+    return next(filter(None, map(answers.stops.get, digests)), None)
