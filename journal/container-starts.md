@@ -61,3 +61,24 @@ Of the 148 pulls and starts that began after their image's revocation, none pass
 They run in user, mount and process namespaces that end with the test, and see cgroups as read-only, so nothing can be left. crun refuses a machine with both kinds of cgroup, and Podman's
 `--cgroups=disabled` needs crun. So the tests use runc, and take the cgroup out of each container's specification. `nsenter` stops itself when its child is paused, and
 hung all three runs that were frozen now and then, so a shell forks in its place.
+
+## Judging by contents
+
+Testers then started stopped code by `podman build`, by a mount, and after `save` and `load`. Each makes an image whose manifest no stop names.
+
+Refusing whatever starts with a stopped image's layers had been rejected, since it refuses a fix that only adds a layer. The catalog tells the two apart: a fix has been pushed. So the rule applies only to
+images that it does not allow. The hook sends their bases in a second request, because the agent may be a user who cannot read the store. Allowed images still take one request.
+
+A tombstone on the configuration would have covered loaded copies, but artifacts share configurations and it cannot be undone. An ended hold on it stops nothing, and leads to the manifest.
+
+Reading the stores ahead of an outage is not enough: the agent may not know where one is, or may not read it. Every beat already has the first 8 bytes of each stopped digest, so the agent keeps those too.
+
+Buildah reads no hooks without root, but takes its runtime from `containers.conf`. Our first wrapper looked for runc on the `PATH`, and Podman passes none when it deletes a container.
+So the folders in which `keel setup` finds it come first.
+
+A folder of exported files has no digest, and nothing short of hashing every file could tie it to an image. `--strict` refuses it.
+
+## One table of stops
+
+The gate of `keel run` had a JSON file of releases, which was not synced. A database would have added its import to every start. The hook's folder, with one file for each stop, needs no lock,
+and a file's name is enough to refuse. So both use that, at its old path, and the JSON file is moved into it.

@@ -216,6 +216,30 @@ def test_a_second_person_confirms_the_image_that_was_meant_and_not_its_fix(make_
     agent.revoke(f"{app}@{bad.digest}", config=ben)
     assert app.has_whole(fix) and "revoked" in copy.refusal(platform.path)
 
+    whole = app.push(index(first := image(), second := copy.push(image())))
+    for config in (None, ben):
+        agent.revoke(first.digest, config=config)
+    agent.revoke(whole.digest)
+    assert "second person" in copy.refusal(second.path)
+    agent.revoke(whole.digest, config=ben)
+    assert "second person" not in copy.refusal(second.path)
+
+
+def test_a_held_image_says_whose_hold_it_is(agent, repository):
+    whole = repository.push(index(index(platform := image(part := layer()))))
+    for held, asked in (part.digest, whole), (f"{repository}@{whole.digest}", platform):
+        decide(agent, "hold", held)
+        said = agent.cluster.keel("review", f"{repository}@{asked.digest}", "--json", code=None)
+        assert f'"{held}"' in said.stdout
+        decide(agent, "release", held)
+
+
+def test_a_scanners_package_url_names_its_image(agent, repository):
+    pushed = repository.push(image())
+    url = f"pkg:oci/app@{pushed.digest.replace(':', '%3A')}?arch=amd64&repository_url=a.test%2Fapp"
+    agent.revoke(url)
+    assert not repository.served(pushed)
+
 
 def test_bytes_that_everybody_shares_spread_no_stop(agent, repository, tmp_path):
     empty = Content("application/vnd.oci.empty.v1+json", b"{}")

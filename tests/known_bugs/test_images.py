@@ -7,7 +7,6 @@ from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.images import Repository, docker_registry, image, index, layer
 from tests.support.known_bugs import expect_fixed
-from tests.support.tools import CRANE
 
 __all__ = ["node", "site"]
 

@@ -12,9 +12,11 @@ from keelmirror.authority.sparing import is_reached
 from keelmirror.authority.steps import Step, StopStep
 from keelmirror.authority.stopping import own_leaf, was_rejected
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
+from keelmirror.ecosystems.linked import MANIFEST, variants_below
+from keelmirror.ecosystems.targets import Target
 from keelmirror.node.private_names import pseudonyms
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import Entry, Release, State
+from keelmirror.verify.leaves import Entry, Release, State, Tombstone
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import MAX_REASON, AnyOp
 
@@ -75,6 +77,7 @@ class SecondPersonRule:
         if self._accounts:
             accounts = {*_accounts(plan, who), self._accounts[0]}
             plan.put_setting(PROPOSERS, who, encode(sorted(accounts)))
+        step = _as_named(plan, step)
         reason = step.op.reason[: MAX_REASON - len(AWAITING)] + AWAITING
         return step._replace(op=replace(step.op, action="hold", reason=reason, proposer=who))
 
@@ -93,13 +96,26 @@ class SecondPersonRule:
         if op.action != "revoke":
             return False
         files = plan.files_of(target) if target.filename else []
-        if (target.filename and not files) or not (own := own_leaf(plan, target, files)):
+        if target.filename and not files:
             return False
+        if not (own := own_leaf(plan, target, files)):
+            # An index that one platform took along. Its others are still to be revoked.
+            return (named := _as_named(plan, step)) != step and self._is_alone(plan, named)
         is_revoked = isinstance(leaf := own[1], Entry | Release) and leaf.state is State.REVOKED
         if is_revoked and not any(is_reached(plan, op, it) for _, it in plan.files_of(target)):
             return False
         others = {hold.proposer for hold in active(leaf.holds)} - {"", *self._names}
         return all({*self._accounts} & {*_accounts(plan, proposer)} for proposer in others)
+
+
+def _as_named(plan: DeltaPlan, step: StopStep) -> StopStep:
+    """A tombstone has no holds, so a revoked index has its platforms' proposal on its name."""
+    if (digest := step.target.digest) and type(plan.stop_of(digest)) is Tombstone:
+        variants = variants_below(plan, step.target).digests
+        if any(type(plan.stop_of(it)) is not Tombstone for it in variants):
+            index = next(it for _, it in plan.entries_of(digest) if it.filename == MANIFEST)
+            return step._replace(target=(named := Target.of(index).release), prefix=named.prefix)
+    return step
 
 
 def _is_rejected(plan: DeltaPlan, step: StopStep) -> bool:

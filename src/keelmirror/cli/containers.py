@@ -44,7 +44,7 @@ def set_up(folder: Path, strict: bool) -> None:
         f'              BinaryName = "{folder}/{settings.RUNC}" among the options of runc there',
         f'              hooks_dir = ["{folder}/hooks.d"] for CRI-O',
         "containers.conf covers `podman build` too. At each login, profile.sh links registries.conf"
-        " into ~/.config/containers for a user who has one there, and so reads none of the system's."
+        " into ~/.config/containers for users whose own one hides the system's."
         " bin gives `ctr` the effect of --hosts-dir and --runc-binary.",
     )
     if link := settings.link_own_drop_in(folder):

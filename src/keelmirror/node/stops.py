@@ -1,13 +1,14 @@
 """Reading out of a node's catalog why things are stopped, a page at a time."""
 
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, is_linked, links_in
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.audit_log import subject
 from keelmirror.node.coverage import Coverage, is_admitted
@@ -167,9 +168,16 @@ def would_cover(leaf: Leaf, hold: Hold, asked: Target | None) -> bool:
     return bool(asked.holds([replace(leaf, holds=(replace(hold, status=HoldStatus.ACTIVE),))]))
 
 
+def _indexes(view: View, beside: Target, variant: bytes) -> Sequence[bytes]:
+    releases = (it for _, it in view.indexed(variant) if type(it) is Release)
+    own = (it for it in releases if beside.whole.includes(it))
+    return [digest_in(it.version) or b"" for it in own if it.links and variant in it.links.variants]
+
+
 class _Reader:
     def __init__(self, view: View) -> None:
         self._view, self.pace = view, TimeSlicer()
+        self._followed = defaultdict[Target, set[tuple[bytes, bool]]](set)
 
     async def around(self, parts: Sequence[Target]) -> list[Finding]:
         """The stops that cover some targets from outside. No file is in two of them."""
@@ -192,7 +200,28 @@ class _Reader:
         else:
             stops = self._view.at(tombstone_key(leaf.digest)) if leaf.reason else []
             leaves = [leaf, *(it for it in stops if type(it) is HeldBytes)]
-        return [finding for each in leaves for finding in await self.findings(each, file)]
+        found = [finding for each in leaves for finding in await self.findings(each, file)]
+        is_image = is_linked(leaf) and leaf.filename == MANIFEST
+        for each in self._around_image(file) if is_image and leaf.standing is State.HELD else ():
+            if not asked.includes(each):
+                found += await self.findings(each)
+        return found
+
+    def _around_image(self, file: Target) -> Iterator[Leaf]:
+        """The leaves of what is within it, and of the indexes above it. Each comes only once."""
+        view, own = self._view, digest_in(file.version) or b""
+        waiting = [(own, True), (own, False)]
+        for digest, is_within in waiting:
+            release = file_by_digest(file, digest, MANIFEST).release
+            leaves = [*filter(release.includes, view.at(own_key(release.prefix)))]
+            if digest != own:
+                yield from leaves
+                yield from filter(Target(digest=digest).concerns, view.at(tombstone_key(digest)))
+            others = (
+                links_in(release, leaves).contents if is_within else _indexes(view, file, digest)
+            )
+            waiting += (new := {(it, is_within) for it in others} - self._followed[file.whole])
+            self._followed[file.whole] |= new
 
     async def findings(self, leaf: Leaf, asked: Target | None = None) -> list[Finding]:
         """The stops that one leaf has, as far as they bear on a target."""
