@@ -130,6 +130,8 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
                 put_off(plan, Target.of(part))
     elif plan.setting(SWEEPS, str(bytes_)):
         plan.unfinished.append(bytes_)  # as an earlier attempt at this stop may have left it
+    if ruling.stopped:
+        image_holds.note_on_config(plan, entry, links)
     if image_holds.was_decided_on(plan, (key, entry)):
         image_holds.pass_exemption(plan, (key, entry), links)
         if type(stop) is HeldBytes:
