@@ -1,8 +1,11 @@
 """Plain files: `keel publish --as`, `keel fetch` and the agent's /generic/."""
 
+import gzip
+import hashlib
 import json
 import random
 import tomllib
+from base64 import b64encode
 from urllib.parse import quote
 
 import pytest
@@ -90,3 +93,30 @@ def test_check_finds_a_stopped_file_by_its_bytes_and_in_a_list(shared_cluster, t
     )
     for path in (sbom, file):
         assert "backdoor" in shared_cluster.keel("check", path, code=3).output
+
+
+def test_only_a_whole_body_is_published(agent):
+    path, whole = "/generic/whole/1/file", hashlib.sha256(b"all of it")
+    login = {"Authorization": f"Bearer {agent.cluster.admin_config.token}"}
+    stated = {
+        "X_Checksum_Sha256": whole.hexdigest(),
+        "X_Checksum": hashlib.sha1(b"all of it").hexdigest(),
+        "Content_Digest": f"sha-256=:{b64encode(whole.digest()).decode()}:",
+        "Content_MD5": b64encode(hashlib.md5(b"all of it").digest()).decode(),
+    }
+    for body, headers, status in [
+        (b"of it", {"Content_Range": "bytes 4-8/9"}, 400),
+        (gzip.compress(NOISE[:900])[:400], {"Content_Encoding": "gzip"}, 415),
+        (b"", {"X_Checksum_Deploy": "true"} | stated, 404),
+        (
+            b"--a\r\n\r\nall of it\r\n--a--",
+            {"Content_Type": "multipart/form-data; boundary=a"},
+            415,
+        ),
+        (b"all", {"Content_Digest": "crc32c=:AAAA:"}, 400),
+        (b"all", {"Digest": "none"}, 400),
+        *((b"all", {name: it}, 400) for name, it in stated.items()),
+    ]:
+        assert agent.request("PUT", path, body, **login, **headers).status == status
+    assert agent.request("PUT", path, b"all of it", **login, **stated).status == 200
+    assert agent.get(path).body == b"all of it"

@@ -28,6 +28,8 @@ class Hub(BaseHTTPRequestHandler):
             (scope,) = parse_qs(urlsplit(self.path).query)["scope"]
             hub.tokens[f"Bearer {(token := os.urandom(8).hex())}"] = scope.split(":")[1]
             self.answer(200 if login == LOGIN else 401, {}, json.dumps({"token": token}).encode())
+        elif said := hub.instead(self):
+            self.answer(*said)
         elif self.server is hub.second:
             self.answer(400) if login else self.pass_on()
         elif not self.path.startswith(f"/v2/{hub.tokens.get(login)}/"):
@@ -52,7 +54,7 @@ class Hub(BaseHTTPRequestHandler):
 
     def answer(self, status, headers=(), body=b""):
         self.send_response(status)
-        for name, value in {**dict(headers), "Content-Length": len(body)}.items():
+        for name, value in {"Content-Length": len(body), **dict(headers)}.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body if self.command == "GET" else b"")
@@ -76,6 +78,7 @@ def hub(tmp_path_factory):
         hub.hub = second.hub = hub
         hub.registry, hub.second = registry, second
         hub.tokens, hub.pages, hub.failures, hub.asked = {}, {}, [], []
+        hub.instead = lambda _: None
         yield hub
 
 
@@ -287,3 +290,94 @@ def test_a_teams_token_revokes_no_upstreams_index_through_a_layer(agent, theirs,
     done = agent.cluster.revoke(part.digest, config=agent.cluster.base / "team.toml", code=None)
     agent.catch_up()
     assert ours.served(whole) and repository.has_whole(copied) and ours.name in done["message"]
+
+
+def test_an_index_that_was_stopped_unread_is_read_when_it_is_asked_for(agent, theirs, ours):
+    whole = theirs.push(index(index(platform := image())))
+    agent.revoke(whole.digest, reason="a backdoor")
+    assert "a backdoor" in ours.refusal(whole.path)
+    eventually(lambda: not ours.served(whole, platform))
+
+
+def test_a_short_name_is_the_companys_too_also_without_intake(make_cluster, hub):
+    agent = RunningAgent(cluster := make_cluster(upstream=f"oci:docker.io={hub.registry.url}"))
+    for name in ("pulled", "short"):
+        Repository(hub.registry, f"library/{name}").push(image(), "v1")
+    assert agent.get("/v2/library/pulled/manifests/v1?ns=docker.io").status == 200
+    for name in ("pulled", "short"):
+        Repository(agent, name, cluster.admin_config.token).push(image(), "v1")
+    assert b"published here" in agent.get("/v2/library/short/manifests/v1?ns=docker.io").body
+    cluster.kill(*cluster.names("intake"))
+    assert b"published here" in agent.get("/v2/library/pulled/manifests/v1?ns=docker.io").body
+
+
+def test_a_failed_pull_keeps_no_other_tag_old(make_cluster, hub, theirs, monkeypatch):
+    upstream = f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}"
+    ours = Repository(RunningAgent(make_cluster(upstream=upstream)), f"docker.io/{theirs.name}")
+    assert theirs.push(image(), "v1").data == ours.get("manifests/v1").body
+    monkeypatch.setattr(hub, "instead", lambda it: it.path.endswith("/typo") and [401])
+    new = theirs.push(image(), "v1")
+    eventually(
+        lambda: (
+            ours.get("manifests/typo").status == 503 and ours.get("manifests/v1").body == new.data
+        )
+    )
+
+
+def test_a_404_for_every_path_removes_no_tag(hub, theirs, ours, monkeypatch):
+    pulled = theirs.push(image(), "v1")
+    assert ours.get("manifests/v1").body == pulled.data
+    monkeypatch.setattr(hub, "instead", lambda _: [404])
+    assert [ours.get("manifests/v1").body for _ in range(2)] == [pulled.data] * 2
+    assert ours.get("tags/list").json["tags"] == ["v1"] and ours.get("manifests/v2").status == 503
+
+
+def test_a_tag_that_upstream_has_removed_can_still_be_revoked(agent, theirs, ours):
+    pulled = theirs.push(image(), "v1")
+    assert (
+        ours.get("manifests/v1").status == 200
+        and theirs.request("DELETE", pulled.path).status == 202
+    )
+    eventually(lambda: ours.get("manifests/v1").status == 404, 300)
+    agent.revoke(f"{ours}@v1")
+    assert not ours.served(pulled)
+
+
+def test_a_token_is_renewed_however_upstream_refuses_it(hub, theirs, ours, monkeypatch):
+    assert ours.served(theirs.push(image()))
+    old = set(hub.tokens)
+    monkeypatch.setattr(hub, "instead", lambda it: it.headers["Authorization"] in old and [400])
+    assert ours.served(theirs.push(image()))
+
+
+@pytest.mark.parametrize("status", [400, 401, 406])
+def test_an_upstream_may_lack_referrers_in_several_ways(hub, ours, monkeypatch, status):
+    monkeypatch.setattr(hub, "instead", lambda it: "/referrers/" in it.path and [status])
+    assert ours.get(f"referrers/{image().digest}").status == 404
+
+
+def test_a_layer_that_keeps_being_cut_is_resumed(hub, theirs, ours, monkeypatch):
+    def a_tenth(request):
+        start, size = int(request.headers.get("Range", "bytes=0-")[6:-1]), len(part.data)
+        headers = {
+            "Content-Length": size - start,
+            "Content-Range": f"bytes {start}-{size - 1}/{size}",
+        }
+        answer = 206 if start else 200, headers, part.data[start : start + size // 10]
+        return request.path.endswith(part.path) and answer
+
+    part = layer(20_000_000)
+    assert ours.served(theirs.push(image(part)))
+    monkeypatch.setattr(hub, "instead", a_tenth)
+    assert ours.served(part)
+
+
+def test_a_used_up_limit_of_manifests_is_named_and_spares_layers(
+    make_cluster, hub, theirs, monkeypatch
+):
+    upstream = f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}"
+    ours = Repository(RunningAgent(make_cluster(upstream=upstream)), f"docker.io/{theirs.name}")
+    assert ours.served(pulled := theirs.push(image()))
+    limit = 429, {"Retry-After": "600"}
+    monkeypatch.setattr(hub, "instead", lambda it: "/manifests/" in it.path and limit)
+    assert b"rate limit" in ours.get(theirs.push(image()).path).body and ours.has_whole(pulled)

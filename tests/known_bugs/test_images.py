@@ -5,7 +5,7 @@ import pytest
 from tests.containers.test_runtimes import node, site
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
-from tests.support.images import Repository, docker_registry, image, index, layer
+from tests.support.images import Repository, docker_registry, image, index
 from tests.support.known_bugs import expect_fixed
 
 __all__ = ["node", "site"]
@@ -22,20 +22,9 @@ def test_an_index_that_is_revoked_unread_stops_its_platforms(make_cluster, tmp_p
         if name == "acme/app":
             ours.push(platform)
             assert ours.put(whole, "v1").status == 403
+        served = ours.served(platform)
         assert "a backdoor" in ours.refusal(whole.path)
-        expect_fixed(not ours.served(platform), f"{platform} is served")
-
-
-@pytest.mark.known_bug("image-revocation-fails-push-under-way")
-def test_a_push_keeps_a_layer_that_it_was_told_is_there(make_cluster):
-    agent = RunningAgent(make_cluster())
-    app = Repository(agent, "acme/app", agent.cluster.admin_config.token)
-    app.push(image(base := layer(), layer()), "v1")
-    fixed = image(base)
-    assert app.request("HEAD", base.path).status == 200 and app.put(fixed.within[0]).status == 201
-    agent.revoke(f"{app}@v1")
-    answer = app.put(fixed, "v2")
-    expect_fixed(answer.status == 201, answer.body)
+        expect_fixed(not served, f"{platform} is served")
 
 
 @pytest.mark.known_bug("image-local-copy-starts")

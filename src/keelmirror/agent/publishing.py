@@ -17,7 +17,8 @@ from keelmirror.client.client import Client
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.ecosystems.archives import InspectedArchive, inspect
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Refused, Rejected, inert
+from keelmirror.errors import Refused, inert
+from keelmirror.machine.oci.staging import BytesNeeded
 from keelmirror.machine.registry import Problem, json_answer
 from keelmirror.trust.tokens import reading_token
 from keelmirror.verify.leaves import Entry
@@ -90,7 +91,7 @@ async def publisher(request: web.Request, ecosystem: str) -> AsyncIterator[Agent
 
 
 def _mounted() -> bytes:
-    raise Rejected("a mounted blob has been erased since: push the image again")
+    raise BytesNeeded
 
 
 async def require_publisher(request: web.Request, file: Entry) -> None:

@@ -114,7 +114,7 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
     """With its blobs. Returns what to mark next."""
     file, bytes_, following = Target.of(entry), Target(digest=entry.digest), []
     links, ruling = images.links_of(plan, key, entry), images.ruling(plan, key, entry)
-    plan.files += 2 + len(links.contents) // 4
+    plan.files += 6 + len(links.contents) // 2
     stop = _stop_of_bytes(entry, ruling, [entry, *plan.owners(key)], plan.stop_of(entry.digest))
     if stop and plan.amend(tombstone_key(entry.digest), stop):
         following += [bytes_] * (plan.count_naming(entry.digest) > bool(plan.find(key, entry)))

@@ -293,9 +293,12 @@ class Client:
         """As `fetch`, without the bytes."""
         return (await self._release(self._lookup(targets), from_upstream=True)).files
 
-    async def verdicts(self, targets: Sequence[Target]) -> list[Refusal]:
-        """Which targets are revoked, held or unlisted. Raises Refused if that cannot be told."""
-        return (await self._decide(self._lookup(targets))).refusals
+    async def verdicts(self, targets: Sequence[Target], *, insist: bool = False) -> list[Refusal]:
+        """Which targets are revoked, held or unlisted. Raises Refused if that cannot be told.
+
+        With `insist`, one is unlisted only by a beat that has every write saved so far.
+        """
+        return (await self._decide(self._lookup(targets), insist=insist)).refusals
 
     async def lookup(
         self, targets: Sequence[Target], *, from_upstream: bool = True, unless_young: bool = False

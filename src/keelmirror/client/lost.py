@@ -26,7 +26,7 @@ class LostBlobs:
 
         Only a signed mark counts: a mirror that withholds a manifest must not choose the version.
         """
-        lost = await self._among(filter(None, map(_description, leaves)), head)
+        lost = await self.among(filter(None, map(_description, leaves)), head)
         kept: list[Leaf] = []
         for leaf in leaves:
             if not ((blob := _description(leaf)) and blob.digest.hex() in lost):
@@ -39,7 +39,7 @@ class LostBlobs:
         self, refusals: list[Refusal], files: list[list[Entry]], head: Statement
     ) -> list[Refusal]:
         """Those of bytes that have not come, given each target's files."""
-        lost = await self._among((it.blob for no in refusals for it in files[no.position]), head)
+        lost = await self.among((it.blob for no in refusals for it in files[no.position]), head)
 
         def explain(no: Refusal) -> Refusal:
             names = ", ".join(it.filename for it in files[no.position] if it.digest.hex() in lost)
@@ -49,7 +49,7 @@ class LostBlobs:
 
         return [*map(explain, refusals)]
 
-    async def _among(self, blobs: Iterable[Blob], head: Statement | None) -> set[str]:
+    async def among(self, blobs: Iterable[Blob], head: Statement | None) -> set[str]:
         """The digests, in hex, of those that are lost."""
         if head != self._asked_at:
             self._asked_at = head

@@ -60,6 +60,7 @@ class Upstream:
         self.ecosystems = set(config.upstreams)  # with an upstream; `learn` adds the catalog's
         self._seal_ms = int(SEAL_BEATS * period(config.max_age) * 1000)
         self._resting_until, self._rest = 0.0, REST_SECONDS
+        self._failed_until: dict[str, float] = {}  # by ecosystem. It puts off no revalidation
         self._announced: tuple[bytes, list[Announcement]] = b"", []  # as proved at a record
         self._addresses: list[UpstreamAddress] = []
         self._at_default: set[Target] = set()  # projects
@@ -183,7 +184,8 @@ class Upstream:
         optional = all(
             lookup.targets[at].version is None and allowed_files(lookup.leaves(at)) for at in wanted
         )
-        if not wanted or (optional and time.monotonic() < self._resting_until):
+        failed = (self._failed_until.get(lookup.targets[at].ecosystem, 0) for at in wanted)
+        if not wanted or (optional and time.monotonic() < max(self._resting_until, min(failed))):
             return
         timeout, deadline = lookup.patience.timeout, lookup.patience.deadline()
         patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
@@ -274,7 +276,7 @@ class Upstream:
             if refusal := undecided(target, why := _why(miss), at):
                 lookup.misses[at] = refusal
             elif miss.kind == "failed":
-                self._resting_until = time.monotonic() + REST_SECONDS
+                self._failed_until[target.ecosystem] = time.monotonic() + REST_SECONDS
                 lookup.misses[at] = unavailable(target, "it from upstream", why, at)
             elif refusal := refusal_of(target, Verdict(State.UNLISTED), at):
                 lookup.misses[at] = refusal._replace(reason=why)

@@ -5,6 +5,7 @@ import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -22,7 +23,7 @@ from keelmirror.ecosystems.linked import (
     tagged,
     version_of,
 )
-from keelmirror.ecosystems.oci import OCI
+from keelmirror.ecosystems.oci import OCI, namesakes
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
@@ -71,7 +72,7 @@ class ImageAdmitter:
         host, _, name = target.project.partition("/")
         if not (name and host in self._registries):
             raise Absent("its name does not start with the host of an upstream")
-        for project in (target.whole, Target(OCI.name, name)):
+        for project in (Target(OCI.name, it) for it in namesakes(target.project)):
             if self._reconciler.is_reserved(project):
                 raise _OwnName("its name is reserved, so it is never taken from upstream")
             if (leaf := self._reconciler.project(project)) and not leaf.upstream:
@@ -150,6 +151,12 @@ class ImageAdmitter:
         if file.filename == MANIFEST and view.tombstone(digest) and not is_listed:
             # It may be an index, whose platforms are to be stopped with it.
             return self._store_manifest
+        if (
+            file.filename == MANIFEST
+            and not is_listed
+            and Target(digest=digest).ruling(leaves).stopped
+        ):
+            return self._list_within
         if (verdict := file.verdict(leaves)).files or verdict.stopped:
             return None
         if file.filename != BLOB:
@@ -273,17 +280,17 @@ class ImageAdmitter:
         return index
 
     async def answer(self, kind: str, subjects: list[Target]) -> bytes | None:
-        """Upstream's list of tags or of referrers. None if it has none, or is not to be asked."""
+        """One of the queries. None if upstream has no such thing, or is not to be asked."""
+        read: Callable[[ImageRegistry, str], Awaitable[object]]
         match kind, subjects:
             case "tags", [subject]:
-                path, field = "tags/list", "tags"
+                read = ImageRegistry.tags
             case "referrers", [subject] if digest_in(subject.version):
-                path, field = f"referrers/{subject.version}", "manifests"
+                read = partial(ImageRegistry.referrers, version=subject.version or "")
             case "contents", [subject] if subject.version:
                 return await self._contents(subject)
             case _:
                 raise UsageError(f"this intake node cannot ask for {kind}: upgrade it")
         with suppress(Absent):
-            registry, name = self._place(subject)
-            return msgspec.json.encode(await registry.listed(name, path, field))
+            return msgspec.json.encode(await read(*self._place(subject)))
         return None

@@ -32,6 +32,7 @@ CONNECTIONS = 32  # for each source's pages, and as many for its files
 PATIENCE = 20.0
 ATTEMPTS = 4
 RATE_LIMIT_SECONDS = 120  # that one request goes on waiting for its turn
+QUOTA_SECONDS = 10  # likewise, where the limit is known to last for hours
 MAX_PAUSE_SECONDS = 600  # of a Retry-After, so that one wrong header cannot stop intake for days
 MAX_BACKOFF_SECONDS = 60  # after a 429 that names no time
 MAX_REDIRECTS = 10
@@ -48,6 +49,14 @@ class Silent(Trouble):
 
 class Blocked(Trouble):
     """A 403 or a 451: a takedown, or else a refusal of this caller."""
+
+    def __init__(self, message: str, status: int) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Declined(Trouble):
+    """Another status below 500, which says that the request itself is at fault."""
 
     def __init__(self, message: str, status: int) -> None:
         super().__init__(message)
@@ -232,18 +241,25 @@ class Web:
         body: bytes | None = None,
         content_type: str = "",
         login: str = "",
+        quota: str = "",
     ) -> WebPage:
-        """With a `body`, it is a POST that changes nothing, and so may be sent again."""
+        """With a `body`, it is a POST that changes nothing, and so may be sent again.
+
+        `quota` names requests that upstream limits apart from the others.
+        """
         headers = {"Accept": accept, "Accept-Encoding": "gzip", "If-None-Match": etag}
         headers |= {"Content-Type": content_type, "Authorization": login}
 
         async def attempt() -> WebPage:
-            answer, request = BytesIO(), self._open(url, source, headers, raw=False, body=body)
+            answer, request = (
+                BytesIO(),
+                self._open(url, source, headers, raw=False, body=body, quota=quota),
+            )
             async with Activity.current().turn(self._page_turns[source]), request as response:
                 reply = await self._copy(response, answer, MAX_PAGE_BYTES, source)
             return reply._replace(body=answer.getvalue())
 
-        return await self._insist(url, attempt)
+        return await self._insist(url, attempt, QUOTA_SECONDS if quota else 0)
 
     async def download(
         self,
@@ -255,17 +271,30 @@ class Web:
         source: str = "",
         login: str = "",
         hashed: bool = False,
+        resume: bool = False,
     ) -> WebPage:
-        """The bytes as they are sent. If the source has `hashed` them, anybody may send them."""
+        """The bytes as they are sent. If the source has `hashed` them, anybody may send them.
+
+        Only a caller that checks their digest may `resume`.
+        """
         headers = {"Accept-Encoding": "identity", "If-None-Match": etag, "Authorization": login}
+        kept = 0
 
         async def attempt() -> WebPage:
-            request = self._open(url, source, headers, raw=True, hashed=hashed)
-            async with Activity.current().turn(self._file_turns[source]), request as response:
-                with naming_disk_trouble(path.parent):
-                    file = path.open("wb", buffering=0)
-                with file:
-                    return await self._copy(response, file, limit, source)
+            nonlocal kept
+            while True:
+                before, rest = kept, {"Range": f"bytes={kept}-" if kept else ""}
+                request = self._open(url, source, headers | rest, raw=True, hashed=hashed)
+                async with Activity.current().turn(self._file_turns[source]), request as response:
+                    with naming_disk_trouble(path.parent):
+                        file = path.open("ab" if response.status == 206 else "wb", buffering=0)
+                    with file:
+                        try:
+                            return await self._copy(response, file, limit, source)
+                        except (aiohttp.ClientError, OSError):
+                            # A cut after progress is no failed attempt.
+                            if (kept := file.tell() * resume) < before + STEP_BYTES:
+                                raise
 
         return await self._insist(url, attempt)
 
@@ -311,18 +340,18 @@ class Web:
         links = ", ".join(response.headers.getall("Link", ()))
         return WebPage(str(response.url), etag, encoding, response.status == 304, links=links)
 
-    async def _insist(self, url: str, attempt: Callable[[], Awaitable[T]]) -> T:
+    async def _insist(self, url: str, attempt: Callable[[], Awaitable[T]], wait: float = 0) -> T:
         with Activity.current().asking():
-            return await self._retry(url, attempt)
+            return await self._retry(url, attempt, wait or RATE_LIMIT_SECONDS)
 
-    async def _retry(self, url: str, attempt: Callable[[], Awaitable[T]]) -> T:
-        failures, end = 0, time.monotonic() + RATE_LIMIT_SECONDS
+    async def _retry(self, url: str, attempt: Callable[[], Awaitable[T]], wait: float) -> T:
+        failures, end = 0, time.monotonic() + wait
         while True:
             try:
                 return await attempt()
             except _Paused as error:
                 if time.monotonic() + error.seconds > end:
-                    raise Trouble(f"{shown(url)}: {error}") from None
+                    raise Trouble(f"{shown(url)}: {error}, by its rate limit") from None
                 with Activity.current().queued():  # without a turn, which other sources need
                     await asyncio.sleep(min(error.seconds, 1))  # an answer to another may end it
             except (aiohttp.InvalidURL, ValueError):
@@ -337,8 +366,8 @@ class Web:
                         said = cannot_connect(error.host, error.port, error.os_error)
                     raise Trouble(f"{shown(url)}: {said or describe(error)}") from None
                 await asyncio.sleep(0.05 * 2**failures)
-            except Blocked as error:
-                raise Blocked(f"{shown(url)}: {error}", error.status) from None
+            except (Blocked, Declined) as error:
+                raise type(error)(f"{shown(url)}: {error}", error.status) from None
             except Unauthorized as error:
                 raise Unauthorized(f"{shown(url)}: {error}", error.challenge) from None
             except Trouble as error:
@@ -354,13 +383,14 @@ class Web:
         raw: bool,
         body: bytes | None = None,
         method: str = "GET",
+        quota: str = "",
         hashed: bool = False,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = _parse(link)
         for _ in range(MAX_REDIRECTS):
             proxy = self._proxy_for(url)
             await self._check(url, proxied=bool(proxy))
-            limit, began = self._limits[origin(url), source], time.monotonic()
+            limit, began = self._limits[origin(url), source + quota], time.monotonic()
             if pause := limit.wait(began):
                 raise _Paused(pause)
             is_own = origin(url) == origin(_parse(link))
@@ -383,7 +413,7 @@ class Web:
                     method, url = "GET", _parse(link)
                     continue
                 if response.status not in (301, 302, 303, 307, 308):
-                    _check_status(response, bool(headers.get("If-None-Match")), is_own)
+                    _check_status(response, headers, is_own)
                     with Activity.current().reading(response.content):
                         yield response
                     return
@@ -431,9 +461,9 @@ def _note_limit(limit: Limit, response: aiohttp.ClientResponse, sent: float) -> 
         raise _Paused(0)  # the next attempt learns how long
 
 
-def _check_status(response: aiohttp.ClientResponse, conditional: bool, is_own: bool) -> None:
+def _check_status(response: aiohttp.ClientResponse, asked: Mapping[str, str], is_own: bool) -> None:
     status = response.status
-    if status == 200 or (status == 304 and conditional):
+    if status == 200 or asked.get({206: "Range", 304: "If-None-Match"}.get(status, "")):
         return
     if status in (404, 410):
         raise NotFound(response.url)
@@ -441,7 +471,7 @@ def _check_status(response: aiohttp.ClientResponse, conditional: bool, is_own: b
         raise Blocked(f"HTTP {status}", status)
     if status == 401:
         raise Unauthorized("HTTP 401", response.headers.get("WWW-Authenticate", "") * is_own)
-    raise (_Again if status >= 500 else Trouble)(f"HTTP {status}")
+    raise _Again(f"HTTP {status}") if status >= 500 else Declined(f"HTTP {status}", status)
 
 
 def _session(fence: Fence | None) -> aiohttp.ClientSession:

@@ -204,17 +204,6 @@ def json_answer(message: object, status: int = 200) -> web.Response:
     )
 
 
-async def receive(request: web.Request, path: Path, limit: int) -> None:
-    """Write a request's body to a file."""
-    too_large = Problem(413, f"the file is over the limit of {limit >> 20:,} MiB")
-    if (request.content_length or 0) > limit:
-        raise too_large
-    with path.open("wb") as spool:
-        async for chunk in request.content.iter_any():
-            if spool.tell() + spool.write(chunk) > limit:
-                raise too_large
-
-
 async def read_json(request: web.Request, shape: type[T], limit: int = 8 << 20) -> T:
     try:
         return msgspec.json.decode(await request.clone(client_max_size=limit).read(), type=shape)

@@ -66,3 +66,10 @@ ECOSYSTEM = OCI = Oci()
 def with_port(path: str) -> str:
     """Podman takes no colon in a path, so there an upstream's port follows an underscore."""
     return re.sub("^([^/]+)_([0-9]+)/", r"\1:\2/", path)
+
+
+def namesakes(repository: str) -> list[str]:
+    """The names of which a runtime may have made an upstream's HOST/NAME, and that itself."""
+    host, _, name = repository.partition("/")
+    short = name.removeprefix("library/") if host == "docker.io" and name.count("/") == 1 else name
+    return list(dict.fromkeys((repository, name, short)))

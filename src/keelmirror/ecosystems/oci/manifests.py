@@ -19,6 +19,11 @@ IMAGE = "application/vnd.oci.image.manifest.v1+json"
 INDEX = "application/vnd.oci.image.index.v1+json"
 IMAGES = IMAGE, "application/vnd.docker.distribution.manifest.v2+json"
 INDEXES = INDEX, "application/vnd.docker.distribution.manifest.list.v2+json"
+# How the types start that BuildKit's cache has in an index, although they are blobs.
+_BLOBS = tuple(
+    f"application/vnd.{it}."
+    for it in ("oci.image.layer", "docker.image.rootfs", "buildkit.cacheconfig")
+)
 _LINKING_KEYS = {"config", "layers", "manifests", "digest"}
 
 
@@ -63,6 +68,11 @@ class ImageManifest(NamedTuple):
         parts, variants = ({it.digest: None for it in each} for each in (self.parts, self.variants))
         return Contents(tuple(parts), tuple(variants), self.subject)
 
+    @property
+    def runnable(self) -> tuple[bytes, ...]:
+        """The digests of its config and layers, unless it is an index."""
+        return self.contents.parts if self.media_type in IMAGES else ()
+
 
 def read_manifest(data: bytes) -> ImageManifest:
     """Its type follows from its bytes alone, so that one digest means one thing to every client."""
@@ -79,6 +89,8 @@ def read_manifest(data: bytes) -> ImageManifest:
     types = IMAGES if config else INDEXES
     if document.media_type not in ("", *types) or (variants if config else layers):
         raise BadManifest("it is neither an image with a config, nor an index with manifests")
+    layers = layers or [it for it in variants if it.media_type.startswith(_BLOBS)]
+    variants = [it for it in variants if not it.media_type.startswith(_BLOBS)]
     manifest = ImageManifest(
         document.media_type or types[0],
         [it.blob for it in (config, *layers) if it],

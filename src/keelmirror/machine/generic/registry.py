@@ -5,7 +5,8 @@ from aiohttp import web
 from keelmirror.ecosystems.generic import GENERIC
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.machine.registry import READ, Exchange, Problem, Route, receive
+from keelmirror.machine.registry import READ, Exchange, Problem, Route
+from keelmirror.machine.uploads import receive
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 _FILE = "(?P<name>.+)/(?P<version>[^/]+)/(?P<file>[^/]+)"

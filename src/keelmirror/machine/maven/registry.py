@@ -41,8 +41,8 @@ from keelmirror.machine.registry import (
     PassOn,
     Problem,
     json_answer,
-    receive,
 )
+from keelmirror.machine.uploads import receive
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 _CENTRAL = "maven2/"

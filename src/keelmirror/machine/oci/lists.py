@@ -19,7 +19,13 @@ from keelmirror.ecosystems.linked import (
 from keelmirror.ecosystems.oci.manifests import INDEX, MAX_BYTES, read_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
-from keelmirror.machine.oci.names import leaves_of, repository, required_digest
+from keelmirror.machine.oci.names import (
+    leaves_of,
+    refuse_namesake,
+    repository,
+    required_digest,
+    sure_refusals,
+)
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.registry import Exchange, Problem, json_answer
 from keelmirror.verify.leaves import Blob, Entry, Release
@@ -34,19 +40,35 @@ async def tags(exchange: Exchange) -> web.StreamResponse:
     (project, is_upstreams), query = await repository(exchange), exchange.request.query
     if not re.fullmatch("[0-9]{0,18}", count := query.get("n", "")):
         raise OciProblem(400, "PAGINATION_NUMBER_INVALID", "n is no whole number")
+    if is_upstreams:
+        await refuse_namesake(exchange, project)
     leaves = await leaves_of(exchange, project)
+    if not (is_upstreams or any(type(it) is Entry for it in leaves)):
+        await sure_refusals(exchange, project)
+        leaves = await leaves_of(exchange, project)
     allowed = {it.version for it in project.verdict(leaves).files if it.filename == MANIFEST}
     known = {it.version: it.links.points_to for it in leaves if type(it) is Release and it.links}
-    if is_upstreams and (listed := await exchange.ask_upstream("tags", [project])):
+    admitted = [tag for tag, version in known.items() if version in allowed]
+    if is_upstreams and (listed := await _upstreams_tags(exchange, project, bool(admitted))):
         names = [it for it in _read(listed, list[str]) if not known.get(it) or known[it] in allowed]
     elif any(type(it) is Entry for it in leaves):
-        names = [tag for tag, version in known.items() if version in allowed]
+        names = admitted
     else:
         raise Problem(404, f"there is no repository {project.project}")
     names = sorted(it for it in names if it > query.get("last", ""))
     page = names[: int(count)] if count else names
     response = json_answer({"name": exchange.parts["name"], "tags": page})
     return _continued(exchange, response, page[-1]) if 0 < len(page) < len(names) else response
+
+
+async def _upstreams_tags(exchange: Exchange, project: Target, optional: bool) -> bytes | None:
+    """What is admitted keeps working while upstream is down, so then they are `optional`."""
+    try:
+        return await exchange.ask_upstream("tags", [project])
+    except Refused as error:
+        if optional and error.cause is Cause.UNAVAILABLE:
+            return None
+        raise
 
 
 def _read(listed: bytes, shape: type[T]) -> T:

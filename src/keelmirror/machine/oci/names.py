@@ -3,12 +3,12 @@
 from typing import NamedTuple
 
 from keelmirror.ecosystems.linked import digest_in
-from keelmirror.ecosystems.oci import OCI, with_port
+from keelmirror.ecosystems.oci import OCI, namesakes, with_port
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.machine.oci.routes import OciProblem
-from keelmirror.machine.registry import Exchange
-from keelmirror.verify.leaves import Leaf
+from keelmirror.machine.registry import Exchange, Problem
+from keelmirror.verify.leaves import Leaf, Project
 
 
 class Repository(NamedTuple):
@@ -42,6 +42,27 @@ async def leaves_of(exchange: Exchange, *targets: Target) -> list[Leaf]:
     """No upstream hears of them."""
     found = await exchange.client.lookup(targets, from_upstream=False) if targets else []
     return [leaf for each in found for leaf in each]
+
+
+async def refuse_namesake(exchange: Exchange, project: Target) -> None:
+    """Of an upstream's tags. Intake does so too, but a tag that it took earlier needs no intake."""
+    # With a version, the proof has the project's own leaf and not all its images.
+    names = (Target(OCI.name, it, "latest") for it in namesakes(project.project)[1:])
+    for leaf in await leaves_of(exchange, *names):
+        if type(leaf) is Project and not leaf.upstream:
+            why = "is published here, so it is never taken from upstream"
+            raise Problem(404, f"{Target.of(leaf)} {why}")
+
+
+async def sure_refusals(exchange: Exchange, target: Target) -> list[Refusal]:
+    """Whatever says that something is not there asks here, since a mirror may lag.
+
+    Raises Refused where it is unlisted in a catalog that is not known to have every saved write.
+    """
+    refusals = await exchange.client.verdicts([target], insist=True)
+    if any(it.cause not in (Cause.UNLISTED, Cause.REVOKED) for it in refusals):
+        raise Refused(refusals)
+    return refusals
 
 
 def required_digest(text: str) -> bytes:

@@ -1,16 +1,25 @@
 """Answering pulls: manifests and blobs."""
 
+from contextlib import suppress
+
 from aiohttp import web
 
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, file_by_digest, version_of
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.oci.manifests import read_manifest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, KeelError, Refusal, Refused
-from keelmirror.machine.oci.names import Repository, repository, required_digest
+from keelmirror.errors import Cause, KeelError, Refused
+from keelmirror.machine.oci.names import (
+    leaves_of,
+    refuse_namesake,
+    repository,
+    required_digest,
+    sure_refusals,
+)
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.oci.staging import Staging
 from keelmirror.machine.registry import Exchange, Problem, json_answer
+from keelmirror.verify.leaves import Blob, Entry
 
 DIGEST_HEADER = "Docker-Content-Digest"
 
@@ -35,43 +44,76 @@ async def manifest(exchange: Exchange) -> web.StreamResponse:
             OCI.check_tag(reference)
         except KeelError as error:
             raise Problem(404, str(error)) from None
+        if place.is_upstreams:
+            await refuse_namesake(exchange, place.project)
         tag = Target(OCI.name, place.project.project, reference)
         reference = (
             await exchange.client.tagged(tag, from_upstream=place.is_upstreams)
         ).version or ""
     file = file_by_digest(place.project, required_digest(reference), MANIFEST)
-    if refusals := await _own_refusals(exchange, place, file):
-        raise Refused(refusals)
-    body = await exchange.content(_with_digest(file))
+    if not place.is_upstreams:
+        if refusals := await sure_refusals(exchange, _with_digest(file)):
+            raise Refused(refusals)
+        await _hide_if_lost(exchange, required_digest(reference))
+    try:
+        body = await exchange.content(_with_digest(file))
+    except Refused as error:
+        if place.is_upstreams and error.cause is Cause.REVOKED:
+            await _have_read(exchange, file)
+        raise
     headers = {DIGEST_HEADER: reference, "ETag": f'"{reference}"', "Cache-Control": "no-store"}
     headers["Content-Type"] = (found := read_manifest(body)).media_type
-    exchange.watch_image(place.project, required_digest(reference), found.contents.parts)
+    exchange.watch_image(place.project, required_digest(reference), found.runnable)
     return web.Response(body=body, headers=headers)
+
+
+async def _have_read(exchange: Exchange, file: Target) -> None:
+    """A digest that was stopped unread may be an index, whose platforms are to be stopped too."""
+    with suppress(Refused):
+        leaves = await leaves_of(exchange, stopped := _with_digest(file))
+        is_unread = not any(type(it) is Entry for it in leaves)
+        if is_unread and Target(digest=stopped.digest).ruling(leaves).stopped:
+            await exchange.ask_upstream("contents", [file.release], optional=True)
+            await exchange.client.refresh(current=True)
+
+
+async def _hide_if_lost(exchange: Exchange, digest: bytes) -> None:
+    """From a push, which asks with HEAD and then sends what is not there."""
+    client = exchange.client
+    if exchange.request.method == "HEAD" and await client.lost.among(
+        [Blob(digest, 0)], client.head
+    ):
+        raise Problem(404, "its bytes were lost when the authority was restored: push it again")
 
 
 async def blob(exchange: Exchange) -> web.StreamResponse:
     place, digest = await repository(exchange), required_digest(exchange.parts["reference"])
-    file, headers = file_by_digest(place.project, digest, BLOB), {DIGEST_HEADER: version_of(digest)}
-    if not (refusals := await _own_refusals(exchange, place, file)):
-        return await exchange.serve_exactly(_with_digest(file), headers)
-    staged = Staging(exchange.home, place.project).find(digest)
+    file = file_by_digest(place.project, digest, BLOB).with_digest(digest)
+    headers = {DIGEST_HEADER: version_of(digest)}
+    if place.is_upstreams:
+        return await exchange.serve_exactly(file, headers)
+    staging, is_push = Staging(exchange.home, place.project), exchange.request.method == "HEAD"
+    if not (refusals := await exchange.verdicts([file])):
+        await _hide_if_lost(exchange, digest)
+        for entry in await exchange.require(file) if is_push else ():
+            staging.promise(entry)
+        return await exchange.serve_exactly(file, headers)
+    is_unlisted = refusals[0].cause is Cause.UNLISTED
+    may_be_staged = is_push or (is_unlisted and not staging.is_withheld(digest))
+    staged = may_be_staged and await staging.checked(digest)
     if staged and not await exchange.stops([Target(digest=digest)]):
         if isinstance(staged.source, Target):
             return await exchange.serve_exactly(staged.source, headers)
         headers |= {"Content-Type": "application/octet-stream", "Cache-Control": "no-store"}
         return web.FileResponse(staged.source, headers=headers)
-    error = Refused(refusals)
-    if error.cause is Cause.REVOKED and exchange.request.method == "HEAD":
-        # A push then sends it, and either succeeds or gets an answer that has room for the reason.
-        raise Problem(404, str(error))
-    raise error
+    if is_push and refusals[0].cause in (Cause.UNLISTED, Cause.REVOKED):
+        # It then sends the blob, and either succeeds or gets an answer with room for the reason.
+        raise Problem(404, str(Refused(refusals)))
+    if is_unlisted and not (refusals := await sure_refusals(exchange, file)):
+        return await exchange.serve_exactly(file, headers)
+    raise Refused(refusals)
 
 
 def _with_digest(file: Target) -> Target:
     """So that bytes which the repository lacks are refused as stopped, and not sought upstream."""
     return file.with_digest(required_digest(file.version or ""))
-
-
-async def _own_refusals(exchange: Exchange, place: Repository, file: Target) -> list[Refusal]:
-    """Asking first keeps the company's own names from intake, and pushes from waiting for it."""
-    return [] if place.is_upstreams else await exchange.verdicts([_with_digest(file)])

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from keelmirror.blobs.spool import naming_disk_trouble
 from keelmirror.ecosystems.archives import InspectedArchive, hash_file
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, file_by_digest, version_of
 from keelmirror.ecosystems.oci import OCI
@@ -20,12 +21,13 @@ from keelmirror.ecosystems.oci.manifests import (
     read_manifest,
 )
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, Refused
-from keelmirror.machine.oci.names import leaves_of, repository, required_digest
+from keelmirror.errors import KeelError, Refused, Rejected
+from keelmirror.machine.oci.names import leaves_of, repository, required_digest, sure_refusals
 from keelmirror.machine.oci.pulling import DIGEST_HEADER
 from keelmirror.machine.oci.routes import OciProblem
-from keelmirror.machine.oci.staging import Staged, Staging, append
-from keelmirror.machine.registry import READ, Exchange, Problem, Publisher, receive
+from keelmirror.machine.oci.staging import BytesNeeded, Staged, Staging, append, write_all
+from keelmirror.machine.registry import READ, Exchange, Problem, Publisher
+from keelmirror.machine.uploads import receive
 from keelmirror.verify.leaves import Blob, Entry
 from keelmirror.wire.writes import Tag
 
@@ -59,8 +61,9 @@ async def begin(exchange: Exchange) -> web.StreamResponse:
         with suppress(OciProblem):  # it is no name, so the blob is uploaded instead
             file = file_by_digest((await repository(exchange, query["from"])).project, digest, BLOB)
             for entry in file.verdict(await leaves_of(exchange, file)).files:
-                staging.keep(InspectedArchive(entry, []))
-                return _created(exchange, BLOB, digest)
+                if not await exchange.client.lost.among([entry.blob], exchange.client.head):
+                    staging.keep(InspectedArchive(entry, []))
+                    return _created(exchange, BLOB, digest)
     name = staging.begin()
     if "digest" not in query:
         return web.Response(status=202, headers=_progress(exchange, name, 0))
@@ -102,6 +105,8 @@ async def _add(exchange: Exchange, project: Target, name: str) -> web.Response:
         if stops := await exchange.stops([Target(digest=digest)]):
             staging.cancel(name)
             raise Refused(stops)
+        with naming_disk_trouble(exchange.home):
+            await asyncio.to_thread(os.fsync, file.fileno())
         staging.keep(describe(project, BLOB, blob, chunks), name)
     return _created(exchange, BLOB, digest)
 
@@ -129,7 +134,7 @@ async def manifest(exchange: Exchange) -> web.StreamResponse:
         if exchange.request.content_type in {*IMAGES, *INDEXES} - {found.media_type}:
             raise Problem(400, f"the Content-Type is not the manifest's, {found.media_type}")
         await _save(exchange, publisher, describe(project, MANIFEST, blob).entry, found, tag)
-    exchange.watch_image(project, blob.digest, found.contents.parts)
+    exchange.watch_image(project, blob.digest, found.runnable)
     response = _created(exchange, MANIFEST, blob.digest)
     if found.subject:
         response.headers["OCI-Subject"] = version_of(found.subject)
@@ -142,37 +147,83 @@ async def _save(
     staging = Staging(exchange.home, project := Target.of(entry).whole)
     contents = found.contents
     digests = entry.digest, *contents.parts, *contents.variants
-    if not (stops := await exchange.stops([Target(digest=it) for it in digests])):
-        with ExitStack() as stack:
-            taken = (stack.enter_context(staging.taken(it)) for it in contents.parts)
-            await _check_sizes(exchange, project, found, staged := list(filter(None, taken)))
-            blobs = [(InspectedArchive(it.entry, it.attachments), _path(it)) for it in staged]
-            await publisher.publish_manifest(entry, contents, blobs, tag)
-    # Any other failure keeps them, since a client may then send only the manifest again.
-    for digest in contents.parts:
-        staging.discard(digest)
-    if stops:
+    if stops := await exchange.stops([Target(digest=it) for it in digests]):
+        for digest in contents.parts:
+            staging.withhold(digest)
+        for stop in stops:
+            staging.discard(digests[stop.position])
         raise Refused(stops)
+
+    async def publish(staged: list[Staged]) -> None:
+        blobs = [(InspectedArchive(it.entry, it.attachments), _path(it)) for it in staged]
+        await publisher.publish_manifest(entry, contents, blobs, tag)
+        # A failure keeps them, since a client may then send only the manifest again.
+        for it in staged:
+            staging.promise(it.entry)  # to any other push that has uploaded it
+            staging.discard(it.entry.digest)
+
+    with ExitStack() as stack:
+
+        async def gather() -> list[Staged]:
+            taken = (stack.enter_context(staging.taken(it)) for it in contents.parts)
+            return await _completed(exchange, project, found, list(filter(None, taken)))
+
+        staged = await gather()
+        try:
+            await publish(staged)
+        except BytesNeeded:
+            for it in staged:
+                if isinstance(it.source, Target) and it.source.whole != project:
+                    await _copy(exchange, it.source, project)
+            await publish(await gather())
+        except Rejected:  # a revocation may have dropped a blob just now
+            with suppress(Refused):
+                await exchange.client.refresh(current=True)
+            if len(again := await gather()) == len(staged):
+                raise
+            await publish(again)
 
 
 def _path(staged: Staged) -> Path | None:
     return staged.source if isinstance(staged.source, Path) else None
 
 
-async def _check_sizes(
+async def _copy(exchange: Exchange, source: Target, project: Target) -> None:
+    """Stage a mounted blob's bytes, from the mirrors."""
+    staging, (entry,) = Staging(exchange.home, project), await exchange.require(source)
+    with staging.opened(name := staging.begin()) as file:
+        async for chunk in exchange.client.stream(entry):
+            write_all(file, chunk)
+        blob, chunks = await asyncio.to_thread(hash_file, Path(file.name))
+        staging.keep(describe(project, BLOB, blob, chunks), name)
+
+
+async def _completed(
     exchange: Exchange, project: Target, found: ImageManifest, staged: list[Staged]
-) -> None:
-    """And that nothing is missing, for the error's code. The authority checks that again."""
-    blobs, kind = (found.parts, BLOB) if found.parts else (found.variants, MANIFEST)
-    sizes = {it.entry.digest: it.entry.size for it in staged}
-    files = [file_by_digest(project, it.digest, kind) for it in blobs if it.digest not in sizes]
-    sizes |= {it.digest: it.size for it in await leaves_of(exchange, *files) if type(it) is Entry}
-    for blob in blobs:
-        name = f"{kind} {version_of(blob.digest)}"
-        if blob.digest not in sizes:
-            raise OciProblem(400, "MANIFEST_BLOB_UNKNOWN", f"{project.project} has no {name}")
-        if blob.size != sizes[blob.digest]:
-            raise Problem(400, f"the {name} has {sizes[blob.digest]} bytes, and not {blob.size}")
+) -> list[Staged]:
+    """With the promised blobs that the catalog has dropped.
+
+    It checks sizes, and that nothing is missing, for the error's code. So does the authority.
+    """
+    sizes = {Target.of(it.entry): it.entry.size for it in staged}
+    kinds = (found.parts, BLOB), (found.variants, MANIFEST)
+    files = [(file_by_digest(project, it.digest, kind), it) for each, kind in kinds for it in each]
+    leaves = await leaves_of(exchange, *(it for it, _ in files if it not in sizes))
+    sizes |= {Target.of(it): it.size for it in leaves if type(it) is Entry}
+    for file, blob in files:
+        name = f"{file.filename} {file.version}"
+        if file not in sizes:
+            if file.filename == BLOB and (
+                it := Staging(exchange.home, project).promised(blob.digest)
+            ):
+                staged, sizes[file] = [*staged, it], it.entry.size
+            elif await sure_refusals(exchange, file):
+                raise OciProblem(400, "MANIFEST_BLOB_UNKNOWN", f"{project.project} has no {name}")
+            else:
+                sizes[file] = (await exchange.require(file))[0].size
+        if blob.size != sizes[file]:
+            raise Problem(400, f"the {name} has {sizes[file]} bytes, and not {blob.size}")
+    return staged
 
 
 async def delete_tag(exchange: Exchange) -> web.StreamResponse:

@@ -1,7 +1,8 @@
 """The blobs of pushes that have no manifest yet. They wait on this machine, and not in the catalog.
 
 All is in files, since a gateway has several processes. A finished blob is its bytes and a note with
-its entry. A mounted one has only the note, with the entry of the repository that has it.
+its entry. A mounted one has only the note, with the entry of the repository that has it. One
+that a push was told is in the catalog has a promise, with that entry.
 """
 
 import asyncio
@@ -21,8 +22,9 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.blobs.spool import naming_disk_trouble
-from keelmirror.ecosystems.archives import InspectedArchive
+from keelmirror.ecosystems.archives import InspectedArchive, hash_file
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Rejected
 from keelmirror.machine.registry import Problem
 from keelmirror.verify.leaves import Entry
 from keelmirror.wire.writes import MAX_FILE_BYTES
@@ -33,6 +35,13 @@ MAX_FILES = 10_000  # of one repository
 FREE_BYTES = 64 << 20  # that an upload leaves, so that the machine can still save its beats
 
 _timers: dict[Path, asyncio.TimerHandle] = {}
+
+
+class BytesNeeded(Rejected):
+    """The leader lacks a blob that was not uploaded, since the catalog had it."""
+
+    def __init__(self) -> None:
+        super().__init__("a blob that was there has been erased since: push the image again")
 
 
 class Staged(NamedTuple):
@@ -57,7 +66,7 @@ class Staging:
         """Returns the name of a new upload."""
         with naming_disk_trouble(self._folder):
             path = self._new_path()
-            if len(os.listdir(self._folder)) >= MAX_FILES:
+            if sum(not it.endswith(".promise") for it in os.listdir(self._folder)) >= MAX_FILES:
                 raise Problem(429, f"{self._project} has too many unfinished uploads")
             path.touch(0o600)
         return path.name
@@ -109,6 +118,39 @@ class Staging:
                 return Staged(entry, attachments, name)
         return None
 
+    async def checked(self, digest: bytes) -> Staged | None:
+        """As `find`, but bytes that have been damaged are discarded."""
+        if (staged := self.find(digest)) and isinstance(staged.source, Path):
+            with suppress(OSError):
+                if (await asyncio.to_thread(hash_file, staged.source))[0].digest == digest:
+                    return staged
+                self.discard(digest)
+            return None
+        return staged
+
+    def promise(self, entry: Entry) -> None:
+        """A push will not send it, and a revocation may drop it before the manifest comes."""
+        with suppress(OSError):  # a full disk fails only such a push
+            (note := self._new_path()).write_bytes(msgspec.msgpack.encode(entry))
+            note.replace(self._folder / f"{entry.digest.hex()}.promise")
+
+    def promised(self, digest: bytes) -> Staged | None:
+        with suppress(OSError, msgspec.DecodeError):
+            note = (self._folder / f"{digest.hex()}.promise").read_bytes()
+            return Staged(entry := msgspec.msgpack.decode(note, type=Entry), [], Target.of(entry))
+        return None
+
+    def withhold(self, digest: bytes) -> None:
+        """Keep a refused image's blob from readers. Another push may still need it."""
+        if self.find(digest):
+            try:
+                (self._folder / f"{digest.hex()}.withheld").touch()
+            except OSError:
+                self.discard(digest)
+
+    def is_withheld(self, digest: bytes) -> bool:
+        return (self._folder / f"{digest.hex()}.withheld").exists()
+
     @contextmanager
     def taken(self, digest: bytes) -> Iterator[Staged | None]:
         """As `find`, with bytes that stay although another push has them too, and ends first."""
@@ -126,7 +168,7 @@ class Staging:
                 link.unlink(missing_ok=True)
 
     def discard(self, digest: bytes) -> None:
-        for suffix in (".note", ""):
+        for suffix in (".note", "", ".withheld"):
             (self._folder / f"{digest.hex()}{suffix}").unlink(missing_ok=True)
 
 
@@ -146,10 +188,15 @@ async def append(request: web.Request, file: BinaryIO) -> None:
 
     require_room(request.content_length or 0)
     async for chunk in request.content.iter_any():
-        require_room(len(left := memoryview(chunk)))
-        with naming_disk_trouble(folder):
-            while left:
-                left = left[file.write(left) :]
+        require_room(len(chunk))
+        write_all(file, chunk)
+
+
+def write_all(file: BinaryIO, data: bytes) -> None:
+    left = memoryview(data)
+    with naming_disk_trouble(Path(file.name).parent):
+        while left:
+            left = left[file.write(left) :]
 
 
 def _keep_clean(folder: Path) -> None:

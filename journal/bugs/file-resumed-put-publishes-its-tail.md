@@ -1,0 +1,8 @@
+# file-resumed-put-publishes-its-tail
+
+- **Found by:** an independent tester
+- **How it showed:** `curl -C -T` got 200, and the file's tail took its version.
+- **Cause:** Nothing read `Content-Range`.
+- **Fix:** `machine/uploads.py` refuses every header that makes the body a part, for Maven's files and manifests too.
+- **Cost:** not measured
+- **Test:** tests/generic/test_plain_files.py::test_only_a_whole_body_is_published

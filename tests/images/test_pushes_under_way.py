@@ -1,0 +1,72 @@
+"""Blobs that wait for their manifest, while stops, other pushes and faults happen."""
+
+from tests.cluster.test_lost_bytes import restore
+from tests.cluster.test_restores import on_replica
+from tests.support.agent import RunningAgent
+from tests.support.cluster import eventually
+from tests.support.images import Repository, image, index, layer
+
+
+def test_a_push_keeps_a_layer_that_it_was_told_is_there(agent, repository):
+    repository.push(image(base := layer(2_500_000), layer()), "v1")
+    fixed = image(base)
+    assert repository.request("HEAD", base.path).status == 200
+    assert repository.put(fixed.within[0]).status == 201
+    agent.revoke(f"{repository}@v1")
+    assert repository.put(fixed, "v2").status == 201 and repository.has_whole(fixed)
+
+
+def test_an_unfinished_push_gives_readers_no_held_layer(agent, repository):
+    repository.push(image(part := layer()), "v1")
+    agent.cluster.keel("hold", f"{repository}@v1", "--reason=a suspicion")
+    agent.catch_up()
+    assert repository.put(part).status == 201 and "a suspicion" in repository.refusal(part.path)
+
+
+def test_a_refused_push_takes_no_layer_from_another(agent, repository):
+    bad, fix = repository.push(image(base := layer(), layer())), image(base, layer())
+    agent.revoke(bad.digest)
+    assert [repository.put(it).status for it in (*fix.within, *bad.everything)] == [201] * 6 + [403]
+    assert not repository.served(*bad.everything)
+    assert repository.put(fix).status == 201 and repository.has_whole(fix)
+
+
+def test_a_damaged_blob_is_not_served_and_is_asked_for_again(agent, repository):
+    whole = image(part := layer())
+    assert repository.put(part).status == 201
+    (file,) = agent.cluster.base.glob(f"**/pushes/*/{part.digest[7:]}")
+    file.write_bytes(bytes(len(part.data)))
+    assert repository.request("HEAD", part.path).status == 404 and not repository.served(part)
+    assert repository.has_whole(repository.push(whole))
+
+
+def test_a_build_cache_may_be_an_index_of_blobs(repository):
+    assert repository.has_whole(repository.push(index(layer(), layer()), "cache"))
+
+
+def test_nothing_is_called_unknown_while_the_catalog_may_be_old(make_cluster):
+    agent = RunningAgent(cluster := make_cluster(max_age=90))
+    app = Repository(agent, "acme/app", cluster.admin_config.token)
+    absent = image()
+    assert app.get(absent.path).status == 404
+    cluster.pause(*cluster.names("authority"))
+    try:
+        for path in (absent.path, absent.within[0].path, "tags/list"):
+            assert app.get(path).status == 412
+    finally:
+        cluster.resume(*cluster.names("authority"))
+    eventually(lambda: b"MANIFEST_BLOB_UNKNOWN" in app.put(index(absent)).body)
+
+
+def test_an_image_that_a_restore_has_lost_is_asked_for_again(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    app = Repository(RunningAgent(cluster), "app", cluster.admin_config.token)
+    app.push(image())
+    on_replica(cluster, "backup", tmp_path / "backup")
+    lost = app.push(image(), "v1")
+    restore(cluster, tmp_path / "backup")
+    app.server = RunningAgent(cluster, "fresh")
+    eventually(lambda: all(app.request("HEAD", it.path).status == 404 for it in lost.everything))
+    app.push(lost, "v1")
+    eventually(lambda: all(app.request("HEAD", it.path).status == 200 for it in lost.everything))
+    assert app.has_whole(lost)
