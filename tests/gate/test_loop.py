@@ -217,7 +217,10 @@ def test_an_ordinary_user_has_the_gate_and_hears_of_a_process_that_it_cannot_see
     result = gated.sh("grep NoNewPrivs /proc/self/status; cat bad/code", before=ORDINARY, code=3)
     assert result.stdout.split() == ["NoNewPrivs:", "1"]
     code = "import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); print(open('good/code').read())"
-    result = gated.python(code, before=ORDINARY)
+    result = gated.python(code, before=ORDINARY, code=1)
+    assert not result.stdout and "the kernel hides" in result.stderr
+    script = f'ln -s {os.path.realpath(sys.executable)} signer; ./signer -c "{code}"'
+    result = gated.sh(script, before=ORDINARY)
     assert "good/code" in result.stdout and "were not judged" in result.stderr
 
 

@@ -100,7 +100,8 @@ def test_without_fresh_metadata_installed_code_runs_and_nothing_installs(alone, 
 def test_a_repositorys_own_sources_can_be_read_in_a_folder_named_node_modules(unlisted):
     trial = unlisted
     (package := trial.project / "packages/node_modules" / trial.name).mkdir(parents=True)
-    (package / "package.json").write_text(f'{{"name": "{trial.name}", "version": "1.0.0"}}')
+    manifest = f'{{"name": "{trial.name}", "version": "1.0.0", "private": true}}'
+    (package / "package.json").write_text(manifest)
     (source := package / "index.js").write_text("the next version")
     trial.cluster.revoke(f"pkg:npm/{trial.name}@1.0.0", reason=REASON, code=5)
     trial.refuses("cat", source)

@@ -1,4 +1,6 @@
-"""Installers below `keel run` that have lost keel's variables, so that only the gate sees them."""
+"""Installers without keel's variables. `keel run` starts only those that can download nothing, and
+the gate alone keeps stopped packages from all of them.
+"""
 
 import shutil
 import sys
@@ -20,7 +22,11 @@ def cleared(trial, *command, **options):
     ]
     # For root, Yarn 1 would otherwise share these with every test on the machine.
     kept += (f"XDG_{it}_HOME={trial.user}/own" for it in ("CACHE", "DATA"))
-    return trial.run("env", "-i", *kept, *command, cwd=trial.user, **options)
+    if "--no-index" in command:
+        return trial.run("env", "-i", *kept, *command, cwd=trial.user, **options)
+    refused = trial.run("env", "-i", *kept, *command, cwd=trial.user, code=3)
+    assert "lost keel's variables" in refused.stderr and not refused.stdout
+    return trial.below_gate_alone("env", "-i", *kept, *command, cwd=trial.user, **options)
 
 
 def by_path(js):

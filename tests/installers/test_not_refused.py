@@ -157,7 +157,7 @@ def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
     trial.revoke()
     kept = (f"{it}={trial.env[it]}" for it in ("HOME", "POETRY_KEYRING_ENABLED"))
     command = "env", "-i", "PATH=/usr/bin:/bin", *kept, POETRY, "install", "--only", "main"
-    result = trial.run(*command, code=None)
+    result = trial.below_gate_alone(*command, code=None)
     assert not py.has()
     assert result.returncode == 0, result.output
 

@@ -232,6 +232,8 @@ def test_allowed_files_still_install_offline_after_a_neighbour_is_held(py):
     py.trial.run(*py.install, "--offline", good)
     assert "held" in py.trial.run(*py.install, "--offline", py.name, code=3).stderr
     py.trial.keel("release", py.trial.victim)
+    py.trial.run(*py.install, py.name)  # the hold has taken it out of the cache
+    py.reset()
     py.trial.run(*py.install, "--offline", py.name)
 
 
@@ -300,7 +302,9 @@ def test_pip_is_vetted_where_a_tool_passes_on_only_the_path(py):
     archive = py.bad_wheel()
     py.trial.revoke()
     script = f"env -i PATH=$PATH {py.python} -I -m pip install {archive}"
-    assert REASON in py.trial.run("sh", "-c", script, code=3).stderr
+    py.trial.run("sh", "-c", script, code=3)
+    assert REASON in py.trial.run("sh", "-c", f"{script} --no-index", code=3).stderr
+    assert not py.has()
 
 
 @pytest.mark.parametrize("installer", ["pip"])

@@ -96,7 +96,7 @@ def test_the_old_agent_is_replaced_and_the_installers_caches_stay_vetted(site, t
     new.revoke("pkg:pypi/lib@1.0", "pkg:npm/lib@1.0.0")
     site.settle()
     assert install(new, "revoked", code=None) == []
-    assert not any(map(can_read, tarballs | modules))
+    assert cached().isdisjoint(kept)
 
 
 def test_what_it_had_proved_needs_no_new_proof_once_the_machine_is_upgraded(site):

@@ -112,6 +112,12 @@ class Trial:
             return self.plain(*command, **options)
         return self.keel("run", "--", *command, **options)
 
+    def below_gate_alone(self, *command, **options):
+        """With nothing else of `keel run`, so that no installer is refused for lack of a proxy."""
+        self.start_agent()
+        program = Path(__file__).with_name("gate_alone.py")
+        return self.plain(sys.executable, "-I", program, *command, **options)
+
     def start_agent(self):
         """For a control that uses the agent as a plain registry."""
         self.keel("run", "--", "true")

@@ -1,13 +1,14 @@
 """The installers' private caches, and the durable record of what may be in them.
 
-Commands below the gate share one set. What is stopped stays there, since the gate denies it, and a
-stop discards only what may have been derived from it. Commands without a gate have another set,
-which starts anew at each stop of something that this machine has had. Programs find either through
-a link, which leads to an empty folder without fresh metadata or a live agent.
+Commands below the gate share one set. A stop takes its package out of that, with what may have been
+derived from it, and the others stay warm. Commands without a gate have another set, which starts
+anew at each stop of something that this machine has had. Programs find either through a link,
+which leads to an empty folder without fresh metadata or a live agent.
 """
 
 import asyncio
 import errno
+import logging
 import os
 import subprocess
 import sys
@@ -24,14 +25,18 @@ from keelmirror.client.budget import Unit
 from keelmirror.client.client import Client
 from keelmirror.disk import locked, replace_file, sync_folder
 from keelmirror.ecosystems import ECOSYSTEMS
+from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import EVICTED
+from keelmirror.machine.receipts import load_record, save_record
 from keelmirror.run.installers import INSTALLERS
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES
 
-HEADER = b"keel served 4\n"
+HEADER = b"keel served 5\n"
+_KEEPING_STOPPED = b"keel served 4\n"  # its cache kept stopped packages, which it does not name
 _EARLIER_HEADERS = b"keel served 2\n", b"keel served 3\n"  # with nothing stopped in their caches
 OTHER = "other"  # beside the ecosystems' folders, for the programs that keel does not know
 # An installer may store a file this long after it was served, so its stop is acted on again then.
@@ -39,8 +44,7 @@ SETTLING_SECONDS = 30
 _GENERATIONS_KEPT = 8
 _VETTED, _UNGATED, _EMPTY, IN_USE = "vetted", "ungated", "empty", "in-use.lock"
 _LINKS = {True: "gated", False: "current"}
-# Projects' environments lie there, which are no cache. The gate judges them as any other.
-_LASTING = "npm/pnpm-store/*/python-envs"
+_EVICTIONS_KEPT = 200
 _ORPHANED = "orphaned"  # as empty, and kept so for the watchdog, which cannot furnish one
 
 
@@ -74,7 +78,10 @@ class InstallerCache:
         self._by_project: dict[str, set[Target]] = {}  # likewise
         try:
             record = self._record.read_bytes()
-            if not record.startswith((HEADER, *_EARLIER_HEADERS)) or not record.endswith(b"\n"):
+            clean = () if (self.folder / EVICTED).exists() else (_KEEPING_STOPPED,)
+            if not (
+                record.startswith((HEADER, *clean, *_EARLIER_HEADERS)) and record[-1:] == b"\n"
+            ):
                 raise ValueError
             self._served = dict(_lines.decode_lines(record[len(HEADER) :]))
             self._index(self._served)
@@ -107,7 +114,13 @@ class InstallerCache:
         used, self.evictions = self.folder.exists(), self.evictions + 1
         self._record.unlink(missing_ok=True)
         _renew_ungated(self._root)
-        discard(self._root, [*_but_lasting(self.folder), *self._root.glob(f"{_VETTED}/{OTHER}/*")])
+        discard(
+            self._root,
+            [
+                *_without(self.folder, _lasting(self.folder)),
+                *self._root.glob(f"{_VETTED}/{OTHER}/*"),
+            ],
+        )
         self._served, self._unchecked, self._evicted = {}, set(), set()
         self.folder.mkdir(parents=True, exist_ok=True)
         _furnish(self.folder)
@@ -216,6 +229,8 @@ class InstallerCache:
                 gone.add(key)
                 named.update([key] if question.project and refusal.cause is Cause.REVOKED else [])
                 stopping(question, refusal)
+        if gone:
+            self._note_taken_out(gone)
         # The gate denies neither what is only unlisted, nor a tarball's copy for its digest alone.
         if any(it.filename or self._ecosystem == "npm" for it in gone - named):
             await self.erase()
@@ -229,7 +244,7 @@ class InstallerCache:
     async def _evict(self, gone: set[Target]) -> None:
         async with self._writing:
             now = time.monotonic()
-            if not await asyncio.to_thread(self._take_out):
+            if not await asyncio.to_thread(self._take_out, gone):
                 self._erase()
                 return
             settled = {it for it in gone if self._settled_at.get(it, 0) < now}
@@ -239,18 +254,32 @@ class InstallerCache:
                 with suppress(OSError):  # a record that names too much is sound
                     await asyncio.to_thread(self._rewrite)
 
-    def _take_out(self) -> bool:
+    def _take_out(self, gone: set[Target]) -> bool:
         self.evictions += 1
-        ours = [each for each in INSTALLERS if each.ecosystem == self._ecosystem]
+        served = {it: self._served.get(it, Served()) for it in gone if it.project}
+        sizes = {key: it.size for key, it in served.items()}
+        stopped = Eviction(sizes, (it.digest_start for it in served.values()))
+        ours = [it for it in INSTALLERS if self._ecosystem in (it.ecosystem, *it.also_caches)]
         try:
             (self.folder / EVICTED).touch()
-            paths = [it for each in ours for at in each.derived for it in self.folder.glob(at)]
             _renew_ungated(self._root)
-            paths = [it for it in paths if not it.match(_LASTING)]
-            discard(self._root, [*paths, *self._root.glob(f"{_VETTED}/{OTHER}/*")])
-        except OSError:
+            vetted = self.folder.parent
+            paths = [path for it in ours for path in it.evict(vetted / it.ecosystem, stopped)]
+            discard(self._root, [*paths, *vetted.glob(f"{OTHER}/*")])
+        except READ_ERRORS as error:
+            logging.warning("the caches of %s start anew: %r", self._ecosystem, error)
             return False
         return True
+
+    def taken_out(self) -> dict[Target, int]:
+        """The latest that stops have taken out, and when. An installer may just miss them."""
+        path = self._root / EVICTED / self._ecosystem
+        return dict(load_record(path, list[tuple[Target, int]]) or ())
+
+    def _note_taken_out(self, gone: set[Target]) -> None:
+        dated = self.taken_out() | {it: time.time_ns() for it in gone if it.project}
+        latest = sorted(dated.items(), key=lambda it: it[1])[-_EVICTIONS_KEPT:]
+        save_record(self._root / EVICTED / self._ecosystem, latest, len(ECOSYSTEMS))
 
     async def _has_other_bytes(self, client: Client) -> bool:
         served = {key: it.digest_start for key, it in self._served.items() if self.has_served(key)}
@@ -333,7 +362,7 @@ class Caches(dict[str, InstallerCache]):
             self._watchdog.communicate()
 
     def _make_empty(self, folder: Path) -> None:
-        discard(self.root, folder.glob("*/*"))
+        discard(self.root, [it for each in folder.glob("*") for it in _contents(each)])
         _furnish_all(folder)
 
     def served_as(self, digest: bytes) -> Target | None:
@@ -415,7 +444,7 @@ def cache_units(home: Path) -> Iterator[Unit]:
 def _remove(root: Path, folder: Path) -> bool:
     try:
         with locked(root / IN_USE, wait=False):
-            discard(root, [it for each in folder.iterdir() for it in _but_lasting(each)])
+            discard(root, _contents(folder))
             if folder.parent.name == _VETTED:
                 (root / f"{folder.name}.served").unlink(missing_ok=True)
     except BlockingIOError:
@@ -424,13 +453,26 @@ def _remove(root: Path, folder: Path) -> bool:
     return True
 
 
-def _but_lasting(path: Path) -> list[Path]:
-    """What to discard in its place."""
-    tails = (_LASTING.split("/", it)[-1] for it in range(4))
-    lasting = (it for tail in tails for it in path.glob(tail) if it.match(_LASTING))
-    if path.match(_LASTING):
-        return []
-    return [it for each in path.iterdir() for it in _but_lasting(each)] if any(lasting) else [path]
+def _lasting(folder: Path) -> list[Path]:
+    """In an ecosystem's folder."""
+    return [path for it in INSTALLERS if it.ecosystem == folder.name for path in it.lasting(folder)]
+
+
+def _contents(folder: Path) -> list[Path]:
+    """What to discard in order to empty an ecosystem's folder."""
+    lasting = _lasting(folder)
+    return [it for each in folder.glob("*") for it in _without(each, lasting)]
+
+
+def _but_lasting(generation: Path) -> list[Path]:
+    return _without(generation, [it for each in generation.glob("*") for it in _lasting(each)])
+
+
+def _without(path: Path, kept: list[Path]) -> list[Path]:
+    """What to discard in place of a path, so that those stay."""
+    if not (below := [it for it in kept if it.is_relative_to(path)]):
+        return [path]
+    return [] if path in below else [it for each in path.iterdir() for it in _without(each, below)]
 
 
 def _furnish(folder: Path) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from keelmirror.agent import copies, downloads
 from keelmirror.agent.cached_archives import download_at, is_in_a_cache
+from keelmirror.agent.caches import OTHER
 from keelmirror.agent.callers import Process
 from keelmirror.agent.downloads import Download, is_taking, taker_of
 from keelmirror.agent.gate_verdicts import Verdicts
@@ -38,8 +39,15 @@ class DownloadVetting:
             return not (caches and any(map(caches.served_as, holding.pins[0].digests)))
         return taker == "cargo" or not self._is_private(holding.path)  # see `Restores`
 
+    def is_due_by_maven(self, holding: Holding) -> bool:
+        """Likewise, for a parent POM, a BOM or a program in a repository that is not keel's."""
+        is_mavens = any(it.release and it.release.ecosystem == "maven" for it in holding.pins)
+        return is_mavens and self.may_vet(holding.path)
+
     def _is_private(self, path: Path) -> bool:
-        return str(path).startswith(self._private)
+        """The caches of programs that keel does not know are compared with nothing."""
+        below = str(path).removeprefix(self._private)
+        return below != str(path) and below.split("/")[1:2] != [OTHER]
 
     async def of_unpacked(self, holding: Holding, pid: int) -> tuple[bool, Refusal | None]:
         """Whether that process is its installer, and then the refusal."""

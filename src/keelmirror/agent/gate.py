@@ -8,31 +8,39 @@ import random
 import socket
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any
 
+from keelmirror.agent import local_wheels
+from keelmirror.agent.cache_misses import named_among
 from keelmirror.agent.cached_archives import is_bystander
 from keelmirror.agent.callers import Process
-from keelmirror.agent.commands import Commands
+from keelmirror.agent.commands import Command, Commands
 from keelmirror.agent.control import Folder
 from keelmirror.agent.download_vetting import DownloadVetting
 from keelmirror.agent.downloads import taker_of
-from keelmirror.agent.gate_starts import is_installing, refusal_to_start
+from keelmirror.agent.gate_starts import Install, Start, is_installing
 from keelmirror.agent.gate_verdicts import Source, Verdicts
-from keelmirror.agent.project_caches import may_be_yarns, unlisted
+from keelmirror.agent.guard import CacheWatcher
+from keelmirror.agent.judging import Found
+from keelmirror.agent.leftovers import take_out
+from keelmirror.agent.mount_views import sees_as
+from keelmirror.agent.project_caches import may_be_yarns, unlisted, would_be_deleted
+from keelmirror.agent.service import Service
 from keelmirror.client import installs
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
-from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal, Refused, error_lines
 from keelmirror.gate.line import HEAD, SOCKET, encoded
 from keelmirror.gate.marks import DAEMON
+from keelmirror.machine.installer import Destination, unsafe
 from keelmirror.machine.maven.stopped_poms import without_its_pom
 from keelmirror.machine.opened import stated_by, way_out_of
 from keelmirror.machine.pypi import wheel_digests
-from keelmirror.machine.unpacked import Unpacked, Unsettled, unpacked_in
+from keelmirror.machine.unpacked import Content, Unpacked, Unreadable, Unsettled, unpacked_in
+from keelmirror.run.installers import TOOLCHAINS
 
 Message = dict[str, Any]
 
@@ -41,11 +49,11 @@ _LEAST_PAUSE = 0.5  # seconds, between two changes of which a gate is told
 _RUN_IN_PLACE = (".jar", ".zip", ".egg")
 
 
-async def serve_gates(folder: Folder, current: Callable[[], Source], commands: Commands) -> None:
+async def serve_gates(folder: Folder, current: Callable[[], Service], guard: CacheWatcher) -> None:
     """Until cancelled."""
     installs.begin(installs.NO_INSTALL)  # running what is installed needs no mirror's answer
     loop = asyncio.get_running_loop()
-    server = GateServer(current, commands)
+    server = GateServer(current, guard.commands, lambda: guard.check(current()))
     with folder.listen(SOCKET) as listener:
         listener.setblocking(False)
         try:
@@ -61,7 +69,13 @@ async def serve_gates(folder: Folder, current: Callable[[], Source], commands: C
 
 
 class GateServer:
-    def __init__(self, current: Callable[[], Source], commands: Commands | None) -> None:
+    def __init__(
+        self,
+        current: Callable[[], Source],
+        commands: Commands | None,
+        vet_caches: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        self._vet_caches = vet_caches
         self._current, self._commands, self._verdicts = current, commands, Verdicts(current())
         self._vetting = DownloadVetting(self._verdicts)
         self._talks = set[asyncio.Task[None]]()
@@ -105,6 +119,8 @@ class GateServer:
         if since := question.get("denied since"):
             denied = (it for when, it in self._denied if when >= since)
             return {"stops": [*denied, *self._refused_to_daemons(question["mark"])]}
+        if not sees_as(question["gate"], question["mounts"], _paths_in(question)):
+            return {"unseen": True}
         if self._verdicts.service is not (service := self._current()):
             self._verdicts = Verdicts(service)
             self._vetting = DownloadVetting(self._verdicts)
@@ -113,7 +129,7 @@ class GateServer:
             with service.in_use():
                 judge = self._archive if "archive" in question else self._folders
                 judge = self._start if "starting" in question else judge
-                judge = self._catch_up if "catching up" in question else judge
+                judge = self._installed if "installs" in question else judge
                 judge = self._use if "using" in question else judge
                 answer = await judge(self._verdicts, question)
         except Exception as error:
@@ -157,20 +173,103 @@ class GateServer:
     def _note_told(self) -> None:
         self._told_at = time.monotonic()
 
-    async def _catch_up(self, verdicts: Verdicts, question: Message) -> Message:
-        if is_install := is_installing(question["catching up"]):
-            await verdicts.catch_up()
-        return {"installs": is_install, "unchecked": False}
-
     async def _start(self, verdicts: Verdicts, question: Message) -> Message:
-        install, since = self._install_of(question), question["since"]
-        call, pid = question["starting"], question["by"]
-        is_delegate = b"\0publish\0" in call and self._verb_above(pid) == "publish"
-        found = await refusal_to_start(verdicts, call, pid, install, since, is_delegate)
-        if DAEMON in question["starting"]:
-            self._daemons.append(question["by"])
-        stops = [_told(*found)] if found else []
-        return {"stops": stops, "unchecked": False, "mark": verdicts.service.withheld.mark}
+        """An install may take all from a cache, so it needs fresh metadata to start."""
+        install, line, pid = self._install_of(question), question["starting"], question["by"]
+        start, found = Start(line, pid), None
+        is_launched = question["launched"] and not start.builds and self._launches(start, pid)
+        catches_up = start.installs and not (is_launched or start.builds)
+        try:
+            if not is_launched:
+                is_delegate = b"\0publish\0" in line and self._verb_above(pid) == "publish"
+                await start.check(question["proxy"], is_delegate)
+            if start.installs and not is_launched:
+                await verdicts.require_fresh(install)
+            if catches_up:
+                await verdicts.catch_up()
+            if catches_up and self._vet_caches:
+                await self._vet_caches()
+            if start.builds:
+                found = await start.refusal_to_build(verdicts, install, question["since"])
+        except Refused as error:
+            found = error.refusals[0], Holding(start.call.program, ())
+        described = None if found else await asyncio.to_thread(start.as_install, verdicts.service)
+        if described and not is_launched and self._commands:
+            with suppress(OSError):  # it has been killed
+                below = Command(Process(pid), False, call=start.call, installer=start.installer)
+                for each in self._commands.above(below.process):
+                    each.below.append(below)  # so that a refused download sets the exit code
+        if DAEMON in line:
+            self._daemons.append(pid)
+        return {
+            "stops": [_told(*found)] if found else [],
+            "unchecked": False,
+            "mark": verdicts.service.withheld.mark,
+            "caught up": catches_up,
+            "installs": start.installs,
+            "install": described,
+        }
+
+    def _launches(self, start: Start, pid: int) -> bool:
+        """Or a launcher's script has replaced itself by that installer."""
+        with suppress(OSError):
+            above = self._commands.above(Process(pid))[:1] if self._commands else ()
+            return any(it.installer is start.installer for it in above)
+        return False
+
+    async def _installed(self, verdicts: Verdicts, question: Message) -> Message:
+        """The end of a command's installs, whatever files they were seen to open."""
+        service, since = verdicts.service, question["since"]
+        ended: list[Install] = question["installs"]
+
+        def read() -> Iterator[Holding]:
+            for each in ended:
+                places = [Destination(Path(it)) for it in each["folders"]]
+                for holding in TOOLCHAINS[each["ecosystem"]].installed_in(places, 0):
+                    yield local_wheels.with_digests(service, holding, since)
+
+        holdings = await asyncio.to_thread(list, read())
+        stopped = await _stopped_now(verdicts, [pin for it in holdings for pin in it.pins])
+        found = [
+            Found(it, pin, stopped[pin]) for it in holdings for pin in it.pins if pin in stopped
+        ]
+        found = [it for it in found if f"refused {it.refusal.package}" not in question["told"]]
+        kept = await asyncio.to_thread(take_out, service.home, found, since / 1e9)
+        own = ((it.refusal, it.holding._replace(pins=(it.pin,))) for it in found)
+        stops = [_told(refusal, self._advised(it, question)) for refusal, it in own]
+        if question["failed"] and not (stops or question["told"]):
+            for each in (it for it in question["installs"] if it["is_own"]):  # no shim has told
+                stops += await self._missed_in_cache(verdicts, each, question)
+        return {"stops": stops, "kept": kept, "unchecked": False}
+
+    async def _missed_in_cache(
+        self, verdicts: Verdicts, install: Install, question: Message
+    ) -> list[Message]:
+        """What it may have looked for in its cache. Only what it names sets the exit code."""
+        caches = verdicts.service.caches
+        dated = caches[install["ecosystem"]].taken_out() if caches else {}
+        # Otherwise it asks the agent for the file, and is told why it is gone.
+        files = [
+            it
+            for it, when in dated.items()
+            if install["offline"] or when >= question["since"] or not it.filename
+        ]
+        pins = {Pin(it.release, filenames=(*filter(None, [it.filename]),)): it for it in files}
+        if not (stopped := await _stopped_now(verdicts, [*pins])):
+            return []
+        named = await asyncio.to_thread(
+            named_among, files, install["arguments"], Path(install["cwd"])
+        )
+        stops = []
+        for pin in [
+            it for it in stopped if pins[it] in named or (install["offline"] and not named)
+        ]:
+            way_out = self._advised(Holding(Path(), (pin,)), question).way_out
+            step = (way_out or "use another version of {name}").replace("{name}", pins[pin].project)
+            reason = f"{stopped[pin].reason}; it was taken out of keel's cache"
+            lines = error_lines(Refused([stopped[pin]._replace(reason=reason, next_step=step)]))
+            stops.append({"code": int(stopped[pin].cause) * (pins[pin] in named), "lines": lines})
+        return stops
 
     def _verb_above(self, pid: int) -> str:
         with suppress(OSError):
@@ -189,10 +288,18 @@ class GateServer:
         laid = set(left["laid"]) if left else set()
         wanted = laid.union(left["met"]) if left else None
 
-        def read() -> list[list[Unpacked | Unsettled]]:
+        def with_digests(it: Content) -> Content:
+            if not (isinstance(it, Unpacked) and it.holding.path.suffix == ".dist-info"):
+                return it
+            return it._replace(
+                holding=local_wheels.with_digests(verdicts.service, it.holding, since)
+            )
+
+        def read() -> list[list[Content]]:
             for info in (Path(it) for it in laid if it.endswith(".dist-info")):
-                _mark_wheel(verdicts.service, info, since)
-            return [list(_read(kind, at, since, wanted)) for kind, at in question["folders"]]
+                local_wheels.mark(verdicts.service, info, since)
+            found = (_read(kind, at, since, wanted) for kind, at in question["folders"])
+            return [[*map(with_digests, it)] for it in found]
 
         folders = await asyncio.to_thread(read)
         packages = [it for each in folders for it in each if isinstance(it, Unpacked)]
@@ -215,24 +322,33 @@ class GateServer:
             ):
                 unjudged[holding.path] = no
 
-        def told(found: list[Unpacked | Unsettled]) -> Message:
-            stops = [
-                _told(refusal, self._advised(it.holding, question))
-                | {"place": str(it.holding.path), "files": [*it.files()], "installed": it.installed}
+        def told(found: list[Content]) -> Message:
+            refused = [
+                (it, refusal)
                 for it in found
                 if isinstance(it, Unpacked)
                 if (refusal := _first(stopped, it.holding) or unjudged.get(it.holding.path))
             ]
+            places = {it.holding.path for it, _ in refused}
+            stops = [
+                _told(refusal, self._advised(it.holding, question))
+                | {"place": str(it.holding.path), "installed": it.installed}
+                | {"files": [*it.files(places)]}
+                for it, refusal in refused
+            ]
+            stops += (_unreadable(it) for it in found if isinstance(it, Unreadable))
             unsettled = dict(it for it in found if isinstance(it, Unsettled))
             sole = [it.holding for it in found if len(found) == 1 and isinstance(it, Unpacked)]
             is_due = any(
                 self._vetting.is_due(it) or _is_from_own_store(it, question) for it in sole
             )
+            holdings = (it.holding for it in found if isinstance(it, Unpacked))
+            is_due = (is_due and not stops) or any(map(self._vetting.is_due_by_maven, holdings))
             return {
                 "stops": stops,
                 "unsettled": unsettled,
                 "unchecked": bool(failure),
-                "unvetted": is_due and not stops,
+                "unvetted": is_due,
             }
 
         record = verdicts.record if pins else None
@@ -243,15 +359,24 @@ class GateServer:
         the gate asks about are only the neighbours of one, so they are not vetted before this.
         """
         kind, folder = question["using"]
-        found = await asyncio.to_thread(list, _read(kind, folder, question["since"], [folder]))
+        wanted, pid = None if kind == "maven" else [folder], question["by"]
+        found = await asyncio.to_thread(list, _read(kind, folder, question["since"], wanted))
         is_vetted, stops = True, []
         for holding in (it.holding for it in found if isinstance(it, Unpacked) and it.holding.pins):
-            if _is_from_own_store(holding, question):
+            if kind == "maven":
+                is_vetted, (digest,) = not is_bystander(pid), holding.pins[0].digests
+                is_due = self._vetting.is_due_by_maven(holding)
+                refusal = (
+                    await self._vetting.of_archive(holding.path, digest, pid, 0) if is_due else None
+                )
+            elif _is_from_own_store(holding, question):
                 refusal = await self._vetting.of_laid(holding)
             else:
                 is_vetted, refusal = await self._vetting.of_unpacked(holding, question["by"])
             if refusal:
-                stops.append(_told(refusal, holding) | {"place": folder, "foreign": True})
+                stops.append(
+                    _told(refusal, holding) | {"place": str(holding.path), "foreign": True}
+                )
         return {"stops": stops, "vetted": is_vetted, "unchecked": False}
 
     async def _archive(self, verdicts: Verdicts, question: Message) -> Message:
@@ -265,15 +390,16 @@ class GateServer:
             pass
         if lacking := without_its_pom(named, lambda: time.time() - Process(question["by"]).age):
             return {"stops": [_told(lacking, Holding(named, ()))], "unchecked": False}
-        status = path.stat()
-        is_new = min(status.st_mtime_ns, status.st_ctime_ns) >= question["since"]
+        is_new = question["new"]
         if await verdicts.is_served(digest := await asyncio.to_thread(digest_of, path)):
             return {"unchecked": False}
 
         def read() -> tuple[Pin, ...]:
             if path.suffix == ".whl":
-                wheel_digests.remember(_wheels(verdicts.service), path, is_new)
-            return _pins(path, digest, is_new)
+                wheel_digests.remember(local_wheels.memory_of(verdicts.service), path, is_new)
+            return _pins(
+                path, digest, is_new, _running_in(question["by"]) if path.suffix == ".zip" else None
+            )
 
         pins = await asyncio.to_thread(read)
         holding = Holding(named, pins, way_out_of(named))
@@ -303,6 +429,8 @@ class GateServer:
                 refusal = refusal._replace(reason=f"{refusal.reason}; it calls itself {release}")
         stops = [_told(refusal, self._advised(holding, question))] if refusal else []
         answer = {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
+        if bool(stops) and await asyncio.to_thread(would_be_deleted, named, pins, question["by"]):
+            return answer | {"ends": True}
         if may_be_yarns(named) or self._vetting.may_vet(named):
             return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
         return answer
@@ -352,34 +480,50 @@ def _is_from_own_store(holding: Holding, question: Message) -> bool:
     return False
 
 
-def _pins(path: Path, digest: bytes, is_new: bool) -> tuple[Pin, ...]:
-    stated = stated_by(path, is_new)
+def _running_in(pid: int) -> Path | None:
+    """The folder of a process, unless it is an install, which has yet to write its lockfile."""
+    with suppress(OSError):
+        process = Process(pid)
+        is_install = process.installer and process.installer.installs(process.call)
+        return None if is_install else process.call.cwd
+    return Path("/")
+
+
+def _pins(path: Path, digest: bytes, is_new: bool, cwd: Path | None = None) -> tuple[Pin, ...]:
+    stated = stated_by(path, is_new, cwd)
     return stated if any(digest in it.digests for it in stated) else (Pin(None, (digest,)), *stated)
 
 
-def _read(
-    ecosystem: str, folder: str, since: int, wanted: Collection[str] | None
-) -> Iterator[Unpacked | Unsettled]:
-    """A description that is gone or garbled names no release, and its installer cannot use it."""
-    with suppress(*READ_ERRORS):
-        for it in unpacked_in(ecosystem, folder, since):
-            if wanted is None or (isinstance(it, Unpacked) and str(it.holding.path) in wanted):
-                yield it
+def _read(kind: str, folder: str, since: int, wanted: Collection[str] | None) -> Iterator[Content]:
+    for it in unpacked_in(kind, folder, since):
+        path = str(it.holding.path) if isinstance(it, Unpacked) else it.path
+        if wanted is None or (path in wanted and not isinstance(it, Unsettled)):
+            yield it
 
 
-def _wheels(service: Source) -> Path:
-    return service.home / "run/wheels"
+def _paths_in(question: Message) -> Iterator[str]:
+    """Those that the agent would read for its answer."""
+    yield from (at for _, at in question.get("folders", ()))
+    yield from question.get("using", ())[1:]
+    yield from (at for it in question.get("installs", ()) for at in it["folders"])
+    if "archive" in question:
+        yield os.path.dirname(question["archive"])
+    if "starting" in question:
+        with suppress(OSError):
+            yield os.readlink(f"/proc/{question['by']}/cwd")
 
 
-def _mark_wheel(service: Source, info: Path, since: int) -> None:
-    """An earlier command's wheel counts only if the installer cannot have the catalog's instead."""
+async def _stopped_now(verdicts: Verdicts, pins: list[Pin]) -> dict[Pin, Refusal]:
+    """For the end of an install, which has had fresh metadata at its start."""
+    try:
+        return await verdicts.on(pins, None, time.time_ns())
+    except Refused:
+        return verdicts.known_among(pins)
 
-    def earliest(release: Target) -> int:
-        return (
-            since if not service.caches or service.caches["pypi"].has_served_release(release) else 0
-        )
 
-    wheel_digests.mark(_wheels(service), info, earliest)
+def _unreadable(it: Unreadable) -> Message:
+    error = unsafe(it.path, f"keel cannot tell which package it is: {it.cause}", "make it readable")
+    return {"code": int(error.exit_code), "lines": error_lines(error), "place": it.path}
 
 
 def _first(stopped: dict[Pin, Refusal], holding: Holding) -> Refusal | None:

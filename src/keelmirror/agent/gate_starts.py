@@ -2,45 +2,111 @@
 
 import asyncio
 import os
+from collections.abc import Mapping
 from contextlib import suppress
+from pathlib import Path
+from typing import TypedDict
 
+from keelmirror.agent.cache_misses import is_offline
 from keelmirror.agent.callers import Process, call_of, installer_of
-from keelmirror.agent.gate_verdicts import Verdicts
+from keelmirror.agent.gate_verdicts import Source, Verdicts
+from keelmirror.agent.leftovers import destinations_of
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
 from keelmirror.gate.marks import INSTALLED
-from keelmirror.machine.installer import Installer, Invocation
+from keelmirror.machine.installer import Destination, Installer, Invocation, unsafe
 from keelmirror.machine.maven.installers.wrappers import started_from
+from keelmirror.machine.pypi.installers.common import named_destinations
 from keelmirror.run.launcher import PROXY
 
 
+class Install(TypedDict):
+    """What the gate keeps of an installer's start, for the end of its command."""
+
+    ecosystem: str
+    folders: list[str]  # which must then hold nothing stopped
+    cwd: str
+    arguments: list[str]
+    offline: bool  # it can take only what is cached
+
+
 def is_installing(command_line: bytes) -> bool:
-    call = _call(command_line)
-    return bool((installer := installer_of(call)) and installer.installs(call))
-
-
-async def refusal_to_start(
-    verdicts: Verdicts, command_line: bytes, pid: int, install: int, since: int, is_delegate: bool
-) -> tuple[Refusal, Holding] | None:
-    """A build needs fresh metadata, and what its wrapper has unpacked must not be stopped.
-
-    A delegate does what its launcher's command was asked to, as npm publishes for pnpm 10.
+    """Whether it fails for a stopped package that it has looked at. With another destination,
+    that may be one of the environment in which the installer itself runs.
     """
     call = _call(command_line)
-    try:
-        installer = installer_of(call)
-        if installer and not is_delegate and PROXY in (own := _as_started(call, pid)).env:
-            await asyncio.to_thread(_check_start, installer, own)
-        if installer and installer.ecosystem not in INSTALLED and installer.installs(call):
-            await verdicts.require_fresh(install)
-            if caches := verdicts.service.caches:  # its script may have just written its settings
-                await asyncio.to_thread(installer.furnish, caches[installer.ecosystem].folder)
-            for holding in await asyncio.to_thread(list, started_from(call)):
-                for refusal in (await verdicts.on(holding.pins, install, since)).values():
-                    return refusal, holding
-    except Refused as error:
-        return error.refusals[0], Holding(call.program, ())
-    return None
+    if not ((installer := installer_of(call)) and installer.installs(call)):
+        return False
+    return not (installer.ecosystem == "pypi" and named_destinations(call))
+
+
+class Start:
+    """A program that the gate has paused before its own code runs."""
+
+    def __init__(self, command_line: bytes, pid: int) -> None:
+        self.installer = installer_of(call := _call(command_line))
+        self.call = _as_started(call, pid) if self.installer else call
+        self._program = Path(os.fsdecode(command_line.partition(b"\0")[0]))
+        self._is_seen = self.call is not call
+
+    @property
+    def installs(self) -> bool:
+        return bool(self.installer and self.installer.installs(self.call))
+
+    @property
+    def builds(self) -> bool:
+        return bool(self.installer and self.installs and self.installer.ecosystem not in INSTALLED)
+
+    async def check(self, proxy: str, is_delegate: bool) -> None:
+        """Raises Refused if it could download past that proxy, which its command was given.
+        A delegate does what its launcher's command was asked to, as npm publishes for pnpm 10.
+        """
+        installer, call = self.installer, self.call
+        if installer and PROXY in call.env and not is_delegate:
+            await asyncio.to_thread(_check_start, installer, call)
+        is_lost = proxy and self._is_seen and not _has_proxy(call.env, proxy)
+        if installer and is_lost and installer.may_download(call):
+            why = "it has lost keel's variables, so it would download past the catalog"
+            step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
+            raise unsafe(f"this {(installer.commands or [call.name])[0]}", why, step)
+
+    async def refusal_to_build(
+        self, verdicts: Verdicts, install: int, since: int
+    ) -> tuple[Refusal, Holding] | None:
+        """What its wrapper has unpacked must not be stopped."""
+        installer = self.installer
+        assert installer
+        if caches := verdicts.service.caches:  # its script may have just written its settings
+            await asyncio.to_thread(installer.furnish, caches[installer.ecosystem].folder)
+        for holding in await asyncio.to_thread(list, started_from(self.call)):
+            for refusal in (await verdicts.on(holding.pins, install, since)).values():
+                return refusal, holding
+        return None
+
+    def as_install(self, service: Source) -> Install | None:
+        """Nothing for a call that takes no packages."""
+        installer, call = self.installer, self.call._replace(program=self._program)
+        if not (installer and self._is_seen and (self.installs or installer.may_download(call))):
+            return None
+        places = list[Destination]()
+        with suppress(*READ_ERRORS):  # which the installer will report in its own words
+            places = [it for it in destinations_of(service, installer, call) if it.is_whole]
+        return Install(
+            ecosystem=installer.ecosystem,
+            folders=[f"{os.path.realpath(it.folder.parent)}/{it.folder.name}" for it in places],
+            cwd=str(call.cwd),
+            arguments=[*call.arguments],
+            offline=is_offline(installer, call),
+        )
+
+
+def _has_proxy(env: Mapping[str, str], proxy: str) -> bool:
+    """A tool such as tox passes on only the usual variables."""
+    return PROXY in env or proxy in (
+        env.get("https_proxy"),
+        env.get("HTTPS_PROXY"),
+        env.get("PIP_PROXY"),
+    )
 
 
 def _check_start(installer: Installer, call: Invocation) -> None:

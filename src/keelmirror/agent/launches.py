@@ -24,6 +24,7 @@ from keelmirror.agent.gate_verdicts import OFFLINE
 from keelmirror.agent.guard import CacheWatcher
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.leftovers import left_by, require_clear
+from keelmirror.agent.mount_views import sees_as
 from keelmirror.agent.preparing import Preparer
 from keelmirror.agent.service import Service
 from keelmirror.client import installs
@@ -111,6 +112,8 @@ class LaunchServer:
                 tempfile.tempdir = None
             if _is_elsewhere(fields.pop("place", None), fields.pop("users", None), writer):
                 return say({"elsewhere": True})
+            if not _sees_its_folder(fields, writer):
+                return say({"elsewhere": True})
             if fields.pop("format", None) != launcher.FORMAT:
                 return None
             if fields["how"] == "install":
@@ -138,7 +141,7 @@ class LaunchServer:
             await asyncio.to_thread(command.ending.close)
             if ending:
                 try:
-                    await self._judge_ended(command, request.env, request.cwd)
+                    await self._judge_ended(service, command, request.env, request.cwd)
                 except KeelError:
                     # A signal, or the cause that ended it, says more. Both are failures too.
                     if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
@@ -178,9 +181,11 @@ class LaunchServer:
             with (service := await self._service_for(dict(env), cwd, "run")).in_use():
                 await serve_install(service, fields, say, hear)
 
-    async def _judge_ended(self, command: Command, env: dict[str, str], cwd: str) -> None:
+    async def _judge_ended(
+        self, service: Service, command: Command, env: dict[str, str], cwd: str
+    ) -> None:
         """Raises the refusal of what a command without a gate has left."""
-        if not command.gated and (holdings := await asyncio.to_thread(left_by, command)):
+        if not command.gated and (holdings := await asyncio.to_thread(left_by, service, command)):
             with (service := await self._service_for(env, cwd, "")).in_use():
                 await require_clear(service, holdings, command.since)
 
@@ -316,6 +321,21 @@ def _is_elsewhere(place: object, users: object, writer: asyncio.StreamWriter) ->
     with suppress(PermissionError):
         return not _peer(writer).call
     return True
+
+
+def _sees_its_folder(fields: Message, writer: asyncio.StreamWriter) -> bool:
+    """A job with mounts of its own needs its own agent, unless it has a gate to read for it."""
+    env = fields.get("env", {})
+    if (
+        fields.get("how") not in ("run", "shim")
+        or launcher.GATED in env
+        or launcher.ISOLATED in env
+    ):
+        return True
+    with suppress(OSError):
+        pid = _peer(writer).pid
+        return sees_as(pid, os.readlink(f"/proc/{pid}/ns/mnt"), [fields["cwd"]])
+    return True  # it has ended
 
 
 def _peer(writer: asyncio.StreamWriter) -> Process:

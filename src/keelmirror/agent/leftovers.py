@@ -1,4 +1,4 @@
-"""Judging what a command without a gate has left, once it has ended."""
+"""Judging what a command has left in its projects, once it has ended."""
 
 import asyncio
 import os
@@ -6,15 +6,30 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from keelmirror.agent import local_wheels
 from keelmirror.agent.commands import Command
+from keelmirror.agent.gate_verdicts import Source
+from keelmirror.agent.judging import Found
 from keelmirror.agent.service import Service
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refused
 from keelmirror.gate.taken_out import keep_copy
+from keelmirror.machine.installer import Destination, Installer, Invocation
 from keelmirror.run.installers import TOOLCHAINS
 
 
-def left_by(command: Command) -> list[Holding]:
+def destinations_of(service: Source, installer: Installer, call: Invocation) -> list[Destination]:
+    """Where a call installs, if it does. The local wheels of what is there are noted."""
+    if not installer.installs(call) or "--dry-run" in call.arguments:
+        return []
+    places = [*installer.destinations(call)]
+    if installer.ecosystem == "pypi":
+        with suppress(*READ_ERRORS):  # then the installer cannot read them either
+            local_wheels.remember_linked(service, installer, call, places)
+    return places
+
+
+def left_by(service: Source, command: Command) -> list[Holding]:
     """What has come into its project. After an install, also what was there before."""
     if not (call := command.call):
         return []
@@ -24,29 +39,39 @@ def left_by(command: Command) -> list[Holding]:
     for name, toolchain in TOOLCHAINS.items():
         is_whole = installer and installer.ecosystem == name and installer.installs(call)
         found += toolchain.arrivals(call, (lambda _: 0) if is_whole else (lambda _: began))
-    return [it for it in found if it.pins]
+    if installer:
+        places = destinations_of(service, installer, call)
+        found += TOOLCHAINS[installer.ecosystem].installed_in(places, began)
+    found = [it for it in dict.fromkeys(found) if it.pins]
+    return [local_wheels.with_digests(service, it, int(began * 1e9)) for it in found]
 
 
 async def require_clear(service: Service, holdings: list[Holding], since: float) -> None:
     """Raises Refused for the stopped packages, of which it takes out those that came `since`."""
     await service.client.refresh()
     found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
-    kept = list[str]()
-
-    def keep(paths: list[Path]) -> None:
-        if any(map(os.path.lexists, paths)):
-            kept.append(keep_copy(str(service.home), map(str, paths)))
-
-    for holding in holdings:
-        stopped = {
-            it.pin.release for it in found if it.holding.path == holding.path and it.pin.release
-        }
-        for name in {it.ecosystem for it in stopped}:
-            with suppress(OSError):  # then it stays, and is refused all the same
-                await asyncio.to_thread(TOOLCHAINS[name].take_out, holding, stopped, since, keep)
+    kept = await asyncio.to_thread(take_out, service.home, found, since)
     if found:
         *others, last = dict.fromkeys(it.located for it in found)
         if kept:
             where = f"a copy of what was taken out is in {', '.join(kept)}"
             last = last._replace(next_step="; ".join(filter(None, (last.next_step, where))))
         raise Refused([*others, last])
+
+
+def take_out(home: Path, found: list[Found], since: float) -> list[str]:
+    """Those that came after that time. Gives the copies that were kept."""
+    kept = list[str]()
+
+    def keep(paths: list[Path]) -> None:
+        if any(map(os.path.lexists, paths)):
+            kept.append(keep_copy(str(home), map(str, paths)))
+
+    for holding in {it.holding.path: it.holding for it in found}.values():
+        stopped = {
+            it.pin.release for it in found if it.holding.path == holding.path and it.pin.release
+        }
+        for name in {it.ecosystem for it in stopped}:
+            with suppress(OSError):  # then it stays, and is refused all the same
+                TOOLCHAINS[name].take_out(holding, stopped, since, keep)
+    return kept

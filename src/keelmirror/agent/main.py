@@ -80,7 +80,7 @@ async def serve(
                 _serve_http(listener, namespaces, secret, services, guard, talks.preparer),
                 give_back_memory(),
                 _serve_installs(folder, services),
-                serve_gates(folder, lambda: services.current, guard.commands),
+                serve_gates(folder, lambda: services.current, guard),
                 serve_hooks(folder, lambda: services.current.images),
                 _watch_caches(guard, services),
             ]

@@ -27,6 +27,11 @@ def may_be_yarns(path: Path) -> bool:
     return bool(is_zip or _VERSIONED.search(path.name))
 
 
+def would_be_deleted(path: Path, pins: Sequence[Pin], pid: int) -> bool:
+    """Yarn 1 deletes a file of its offline mirror if it can neither read nor download it."""
+    return path.suffix == ".tgz" and may_be_yarns(path) and bool(_as_download(path, pins, pid))
+
+
 async def unlisted(client: Client, path: Path, pins: Sequence[Pin], pid: int) -> Refusal | None:
     """For an archive that this process opens. A zip does not show the digest of its tarball."""
     if not may_be_yarns(path):

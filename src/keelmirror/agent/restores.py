@@ -181,17 +181,20 @@ class Restores:
     async def _foreign_among(
         self, unknown: dict[str, tuple[Pin, ...]], ecosystem: str, gated: bool
     ) -> tuple[str | None, set[str]]:
-        """The gate denies a stopped copy, so that can stay. Also gives those that are only held.
+        """A stopped copy is noted, so that it is taken out. Also gives those that are only held.
 
         Without the gate local archives go unseen, so what may be from one is judged by its name.
         """
         holdings = [Holding(Path(it), pins) for it, pins in unknown.items()]
         found = await self._judge.stopped(holdings, every_digest=False) if holdings else []
         stopped = {str(it.holding.path): it.refusal.state for it in found}
+        cache = self._caches[ecosystem]
         if gated:
+            names = {it.pin.release for it in found if it.pin.release}
+            unnoted = (it for it in names if not any(map(cache.has_served, cache.files_of(it))))
+            await cache.note([], unnoted)
             held = {it for it in stopped if stopped[it] != "revoked"}
             return next((it for it in unknown if it not in stopped), None), held
-        cache = self._caches[ecosystem]
         for copy, pins in unknown.items():
             may_be_local = copy.endswith(".dist-info") or "/node_modules/" in copy
             if copy in stopped or not may_be_local or self._served(pins):

@@ -13,8 +13,8 @@
 #include <sys/uio.h>
 
 enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM };    /* as in kernel.py */
-enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED }; /* questions, as in loop.py */
-enum { NO, YES, THIS_ONCE };                                    /* answers */
+enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE }; /* questions, as in loop.py */
+enum { NO, YES, THIS_ONCE, AGAIN };                                    /* answers */
 enum { JOINING = -0x6b65656c, HEAD = 512, SLOTS = 1 << 15, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64 };
 enum { NOT_READING = O_WRONLY | O_TRUNC | O_EXCL | O_DIRECTORY | O_PATH };
 enum { OPENAT2 = 437, IN_ROOT = 0x10, TRUSTED_NS = 10000000, SETTLED_NS = 20000000 };
@@ -31,6 +31,8 @@ static pthread_mutex_t slots_lock = PTHREAD_MUTEX_INITIALIZER;
 /* `forget` raises the epoch, and each start, mkdir and rename the age. */
 static _Atomic uint64_t epoch, age, received, receivers;
 
+static _Thread_local int again; /* the call is to be decided once more, as its process's user */
+
 static int ask(struct gate *gate, int question, int pid, const char *path, int fd) {
     PyGILState_STATE state = PyGILState_Ensure();
     PyObject *said = PyObject_CallFunction(gate->ask, "iiyi", question, pid, path, fd);
@@ -38,6 +40,7 @@ static int ask(struct gate *gate, int question, int pid, const char *path, int f
     if (PyErr_Occurred()) PyErr_Clear(), answer = question == JOIN ? -1 : NO;
     Py_XDECREF(said);
     PyGILState_Release(state);
+    if (question == UNSEEN && answer == AGAIN) again = 1;
     return answer;
 }
 
@@ -241,6 +244,12 @@ static void run(struct gate *gate) {
         receivers--;
         struct seccomp_notif_resp reply = {paused.id, 0, 0, 1 /* let the call go on */};
         decide(gate, &paused, &reply);
+        if (again) {
+            ask(gate, AS_ITS_USER, paused.pid, "", -1);
+            decide(gate, &paused, &reply);
+            ask(gate, AS_THE_GATE, paused.pid, "", -1);
+            again = 0;
+        }
         ioctl(gate->listener, _IOWR('!', 1, struct seccomp_notif_resp), &reply);
     }
 }

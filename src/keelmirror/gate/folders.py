@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import os
 import time
 
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 _TICK = 20_000_000  # ns. Within one, a folder can change again and keep its date
 _BRIEFLY, _LONGEST_PAUSE = 0.5, 5  # seconds
+_OUT_OF_MEANS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EIO
 _MANY_NAMES = 200
 _MOST_FOLDERS = 200_000
 
@@ -71,7 +73,7 @@ class Answer:
     def settle(self, stops: list[Stop]) -> None:
         """With the outcome of vetting it."""
         if stops:
-            self.stops, self._until = stops, time.monotonic() + _BRIEFLY
+            self.stops, self._until = self.stops + stops, time.monotonic() + _BRIEFLY
         self.is_unvetted = False
 
     def holds(self) -> bool:
@@ -80,7 +82,10 @@ class Answer:
 
 
 class Folders:
-    def __init__(self) -> None:
+    def __init__(self, forget: Callable[[], None]) -> None:
+        """`forget` is called if a folder that was taken for clean may hold packages after all."""
+        self._forget = forget
+        self._linked: dict[str, str] = {}  # each folder that a link named node_modules leads to
         self._listed: dict[str, tuple[int, float, list[Key]]] = {}
         self._answers: dict[Key, Answer] = {}
         self._looked_around: dict[Key, float] = {}
@@ -102,6 +107,20 @@ class Folders:
     def marked(self, folder: str) -> list[Key]:
         if marks.is_in_modules(folder):
             return [("npm", folder)]
+        keys, link = self._by_names(folder), self._linked.get(folder)
+        if link and os.path.realpath(link) == folder:
+            others = (it for it in keys if it[0] != marks.OTHER_MODULES)
+            return [*others, (marks.OTHER_MODULES, link)]
+        return keys
+
+    def _note_link(self, link: str) -> None:
+        """A program reads or starts in a project before it follows that project's link."""
+        real = os.path.realpath(link) if os.path.islink(link) else link
+        if not real.endswith(f"/{marks.MODULES}") and self._linked.get(real) != link:
+            self._linked[real] = link
+            self._forget()
+
+    def _by_names(self, folder: str) -> list[Key]:
         date, known = changed_at(folder), self._listed.get(folder)
         if known and (known[0] == date or time.monotonic() < known[1]):
             return known[2]
@@ -111,8 +130,13 @@ class Folders:
             self._listed[folder] = known[0], float("inf"), known[2]
         try:
             names = os.listdir(folder)
-        except OSError:
+        except OSError as error:
+            if error.errno in _OUT_OF_MEANS:
+                self.forget_listing(folder)
+                raise
             names = []
+        if marks.MODULES in names:
+            self._note_link(f"{folder}/{marks.MODULES}")
         keys = [(it, folder) for it in marks.ecosystems_in(folder, names)]
         keys += (("pypi", it) for it in marks.sites_beside(folder))
         # A folder that a build fills must not be listed again for each file.
@@ -165,4 +189,6 @@ def _sources(key: Key) -> list[str]:
     ecosystem, folder = key
     if ecosystem == "npm":
         return [f"{folder}/package.json"]
-    return [f"{folder}/modules.txt" if folder.endswith("/vendor") else folder]
+    if ecosystem == marks.OTHER_MODULES:
+        return [folder, *marks.scopes_in(folder)]
+    return [folder, f"{folder}/modules.txt"] if ecosystem == "golang" else [folder]

@@ -16,6 +16,8 @@ import time
 from keelmirror.gate import bytecode, marks
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
+from keelmirror.gate.programs import call_of_installer, command_line
+from keelmirror.gate.renames import Movers, Renames
 from keelmirror.home import home_of
 
 TYPE_CHECKING = False
@@ -28,18 +30,20 @@ if TYPE_CHECKING:
 _FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
 _SHOWN = 20
 _KILLED = -9  # as a program is that may not start
-_MOST_MOVERS = 10_000
+_MOST_PROGRAMS = 100_000
 _ANYONE, _BYSTANDERS = "anyone", "bystanders"
-_LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
 
 
 class Command:
     """What the processes below one `keel run` or shim have done."""
 
-    def __init__(self, pid: int) -> None:
+    def __init__(self, pid: int, proxy: str = "") -> None:
+        self.proxy = proxy  # the agent's, if it was given that
+        self.installs: dict[str, Message] = {}  # as the agent has described their starts
+        self.renames = Renames()
         self.pid, self.since = pid, time.clock_gettime_ns(_FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
-        self.made: set[str] = set()  # the folders that stand for packages
+        self.made: dict[str, int] = {}  # the folders that stand for packages, by `renames.count`
         # For each command line, the folders whose descriptions and notes it has read.
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
@@ -59,8 +63,9 @@ class GateJudge:
 
     def __init__(self, home: str, env: dict[str, str], forget: Callable[[], None]) -> None:
         self._agent, self._forget = AgentLine(home, env), forget
-        self._home, self._folders = home, Folders()
-        self._moving: dict[int, tuple[str, tuple[int, int] | None]] = {}  # each thread's last
+        self._home, self._folders = home, Folders(forget)
+        self._movers, self._mounts = Movers(), os.readlink("/proc/self/ns/mnt")
+        self._started: dict[int, tuple[int, bool]] = {}  # when, and whether it is an install
         self._archives: set[tuple[object, object]] = set()  # which may be opened, and by whom
         self._bystanders: set[tuple[int, bytes]] = set()  # programs that are no installers
         self._commands: list[Command] = []  # the outermost first
@@ -86,57 +91,53 @@ class GateJudge:
         is_note = name.startswith(".") and folder.endswith(f"/{marks.MODULES}")
         if is_note or marks.is_description(path):
             for command in self._commands_above(pid):
-                command.consulted.setdefault(_command_line(pid), set()).add(folder)
+                command.consulted.setdefault(command_line(pid), set()).add(folder)
             return True
         stop = self._stop_of(path, folder, pid)
-        if not stop or not os.path.lexists(path) or self._is_moving(path, pid):
+        if not stop or not os.path.lexists(path) or self._movers.is_copying(path, pid):
             return True
         return _is_uv_copying(stop, pid) or not self._deny(stop, pid)
 
     def moving(self, path: str, pid: int) -> None:
-        if len(self._moving) > _MOST_MOVERS:
-            del self._moving[next(iter(self._moving))]
-        self._moving[pid] = path, _identity(path)
-
-    def _is_moving(self, path: str, pid: int) -> bool:
-        """Where a rename fails, as between file systems or out of an image's layer, the program
-        copies instead. That gives it no more than the rename would have, and pip removes files so.
-        """
-        moved, identity = self._moving.get(pid, ("", None))
-        return (
-            bool(identity) and f"{path}/".startswith(f"{moved}/") and _identity(moved) == identity
-        )
+        if (target := self._movers.moving(path, pid)) and os.path.isdir(path):
+            for command in self._commands_above(pid):
+                command.renames.note(path, target)
 
     def may_run_in(self, folder: str, pid: int) -> bool:
         return not ((stop := self._stop_of(folder, folder, pid)) and self._deny(stop, pid))
 
     def may_start(self, program: str, pid: int) -> bool:
-        """A build takes packages from a cache as an install does, so it needs fresh metadata. An
-        installer without a launcher may have settings that lead it past the agent.
-        """
-        name = program.rpartition("/")[2]
-        if name not in (*marks.BUILDERS, *marks.JAVASCRIPT, marks.UV):
+        """An install needs fresh metadata and keel's proxy. Its project is judged at the end."""
+        if len(self._started) > _MOST_PROGRAMS:
+            running = {*os.listdir("/proc")}
+            self._started = {at: it for at, it in [*self._started.items()] if str(at) in running}
+        self._started[pid] = (now := time.time_ns()), False
+        if not (call := call_of_installer(program, command_line(pid))):
             return True
-        call = _command_line(pid)
-        if name in marks.JAVASCRIPT and not any(it in call for it in marks.JS_INSTALLERS):
-            return True
-        if name not in marks.BUILDERS and self._has_launcher(pid):
-            return True
-        if name in marks.JAVASCRIPT:
-            self._catch_up_for(call, pid)
-        answer = self._ask({"starting": call, "by": pid}, self._command(pid))
-        for command in self._commands_above(pid) if marks.WITH_DAEMON in call else ():
-            command.mark = answer["mark"] if command.mark is None else command.mark
+        command = self._command(pid)
+        facts = {"by": pid, "launched": self._has_launcher(pid), "proxy": command.proxy}
+        answer = self._ask({"starting": call} | facts, command)
+        self._started[pid] = now, answer["installs"]
+        if answer["caught up"]:
+            self._forget_verdicts()
+        for each in self._commands_above(pid):
+            if install := answer["install"]:
+                more = {"renames": each.renames.count, "is_own": each is command}
+                each.installs.setdefault(repr(install), install | more)
+            if marks.WITH_DAEMON in call and each.mark is None:
+                each.mark = answer["mark"]
         stops = answer["stops"]
         return not (stops and self._deny(Stop(stops[0]), pid))
 
     def _has_launcher(self, pid: int) -> bool:
         return not {os.getpid(), self._command(pid).pid}.isdisjoint([*_lineage(pid)][1:2])
 
-    def _catch_up_for(self, call: bytes, pid: int) -> None:
-        """An install without a launcher may take all from a cache, before word of a stop comes."""
-        if self._ask({"catching up": call}, self._command(pid))["installs"]:
-            self._forget_verdicts()
+    def _is_own_work(self, written: int, pid: int) -> bool:
+        """Whether a file is younger than the program that reads it, or than an install above that.
+        What an earlier step of a script has written may as well be a copy of any release.
+        """
+        known = [it for each in _lineage(pid) if (it := self._started.get(each))]
+        return any(written > began for began, _ in (*known[:1], *(it for it in known if it[1])))
 
     def _stop_of(self, path: str, folder: str, pid: int) -> Stop | None:
         sources = bytecode.sources(path) if path.endswith(bytecode.SUFFIX) else []
@@ -160,18 +161,22 @@ class GateJudge:
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
-        is_new = command.since <= min(status.st_mtime_ns, status.st_ctime_ns)
+        written = min(status.st_mtime_ns, status.st_ctime_ns)
+        is_new = command.since <= written and self._is_own_work(written, pid)
         key = path, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns, is_new
         if (key, _ANYONE) in allowed:
             return True
         # What `cat` may read in a cache, its installer may not be allowed to take from there.
-        program = (reader := next(iter(_lineage(pid)), pid)), _command_line(pid)
+        program = (reader := next(iter(_lineage(pid)), pid)), command_line(pid)
         if (key, _BYSTANDERS if program in self._bystanders else program) in allowed:
             return True
         question = {"archive": path, "open": f"/proc/{os.getpid()}/fd/{fd}", "by": reader}
-        answer = self._ask(question, command)
+        answer = self._ask(question | {"new": is_new}, command)
         if answer.get("stops"):
-            return not self._deny(Stop(answer["stops"][0]), pid)
+            self._deny(Stop(answer["stops"][0]), pid)
+            if answer.get("ends"):
+                os.kill(reader, -_KILLED)
+            return False
         # A daemon may get its next job before word of a stop has reached its gate.
         if self._commands and not answer.get("unchecked"):
             if answer.get("only for") == _BYSTANDERS:
@@ -182,15 +187,16 @@ class GateJudge:
         return True
 
     def made(self, path: str, pid: int) -> None:
+        self._movers.made(path, pid)
         if holder := marks.holder_of(path):
             self._folders.forget_listing(holder)
         if holder or (path.endswith(f"/{marks.MODULES}") and not os.path.lexists(path)):
             for command in self._commands_above(pid):
-                command.made.add(path)
+                command.made.setdefault(path, command.renames.count)
 
     def begin(self, argv: list[str], cwd: str, env: dict[str, str], pid: int) -> Command:
         """Its launcher has just had the agent catch up, of which no word may have come yet."""
-        command = Command(pid)
+        command = Command(pid, env.get("KEEL_PROXY", ""))
         self._commands, self._above = [*self._commands, command], {}
         self._forget_verdicts()
         return command
@@ -201,8 +207,10 @@ class GateJudge:
         stops = self._left_by(command)
         denied = [*command.denied.values()]
         code = 1 if denied and code == _KILLED else code
+        by_installs = self._left_by_installs(command, [*stops, *denied * (code > 0)], code > 0)
+        stops += (it for it in by_installs if it.code)
         # Where a repair has got by without a package and removed it, there is nothing to say.
-        told = [*stops, *(it for it in denied if code or it.is_still_there())]
+        told = [*stops, *by_installs, *(it for it in denied if code or it.is_still_there())]
         stops += denied if code > 0 else ()
         if code > 0 and not told and command.mark is not None:
             answer = self._agent.ask_briefly({"denied since": command.since, "mark": command.mark})
@@ -217,9 +225,24 @@ class GateJudge:
         # A signal says more, and is a failure too.
         return min(it.code for it in stops) if stops and code >= 0 else None, lines
 
+    def _left_by_installs(self, command: Command, told: list[Stop], has_failed: bool) -> list[Stop]:
+        """What else is stopped in its installs' projects, wherever those are by now."""
+        if not command.installs:
+            return []
+        follow = command.renames.follow
+        installs = [
+            it | {"folders": [*follow(dict.fromkeys(it["folders"], int(it["renames"])))]}
+            for it in [*command.installs.values()]
+        ]
+        said = [it.lines[0].partition(": ")[0] for it in told]
+        answer = self._ask({"installs": installs, "told": said, "failed": has_failed}, command)
+        command.kept += answer["kept"]
+        return [*map(Stop, answer["stops"])]
+
     def _left_by(self, command: Command) -> list[Stop]:
         """The stopped packages that are still there. Those that it has installed are taken out."""
-        laid, seen = {it for it in command.made if changed_at(it) >= command.since}, set[str]()
+        made = *command.made, *filter(_may_be_installed, command.renames.follow(command.made))
+        laid, seen = {it for it in made if changed_at(it) >= command.since}, set[str]()
         for modules in [it for it in laid if it.endswith(f"/{marks.MODULES}")]:
             laid.update(marks.installed(modules))  # it may have been moved there whole
         for package in [*filter(marks.is_in_modules, laid)]:  # and so has what it bundles
@@ -253,7 +276,7 @@ class GateJudge:
 
     def _ask(self, question: Message, command: Command) -> Message:
         facts = {"since": command.since, "pid": command.pid, "own store": command.has_own_store}
-        answer = self._agent.ask(question | facts)
+        answer = self._agent.ask(question | facts | {"gate": os.getpid(), "mounts": self._mounts})
         if "error" in answer:
             raise OSError(answer["error"])
         record = answer["record"]
@@ -281,7 +304,7 @@ class GateJudge:
         for command in self._commands_above(pid):
             command.denied[stop.lines] = stop
             if stop.place.endswith(".dist-info"):  # an installer that goes on has met it
-                command.consulted.setdefault(_command_line(pid), set()).add(stop.place)
+                command.consulted.setdefault(command_line(pid), set()).add(stop.place)
         if not self._commands:  # a daemon, which may be working for a command below another gate
             self._agent.ask_briefly({"denied": {"code": stop.code, "lines": stop.lines}})
         return True
@@ -311,14 +334,6 @@ def _lineage(pid: int) -> Iterable[int]:
         yield own
 
 
-def _command_line(pid: int) -> bytes:
-    try:
-        with open(f"/proc/{pid}/cmdline", "rb", buffering=0) as file:
-            return file.read(_LONGEST_CALL)
-    except OSError:
-        return b""
-
-
 def _is_uv_copying(stop: Stop, pid: int) -> bool:
     """A denial would leave half a package installed. The whole copy is denied, and taken out."""
     if stop.is_foreign or not stop.place.rpartition("/")[0].rpartition("/")[2].startswith(
@@ -328,13 +343,11 @@ def _is_uv_copying(stop: Stop, pid: int) -> bool:
     return os.path.realpath(f"/proc/{pid}/exe").endswith("/uv")
 
 
-def _identity(path: str) -> tuple[int, int] | None:
-    """A rename that succeeds changes it, also if it is undone."""
-    try:
-        status = os.lstat(path)
-    except OSError:
-        return None
-    return status.st_ino, status.st_ctime_ns
+def _may_be_installed(path: str) -> bool:
+    """uv also renames the wheels that it unpacks into its cache."""
+    if path.endswith(".dist-info"):
+        return os.path.exists(f"{path}/INSTALLER")
+    return bool(marks.holder_of(path)) or path.endswith(f"/{marks.MODULES}")
 
 
 def _take_out(stop: Stop, since: int, home: str) -> list[str]:

@@ -76,7 +76,9 @@ class _Connections:
 
 
 class AgentLine:
-    """While the agent is gone or hangs, a stand-in answers, which the gate starts as its child."""
+    """While the agent is gone or hangs, a stand-in answers, which the gate starts as its child.
+    So it does for good once the agent could not see a folder, as among a job's own mounts.
+    """
 
     def __init__(self, home: str, env: dict[str, str]) -> None:
         self._folder, self._env = f"{home}/run", env | {"KEEL_HOME": home}
@@ -96,8 +98,10 @@ class AgentLine:
             except OSError:
                 pass
             else:
-                self.end_stand_in()
-                return answer
+                if "unseen" not in answer:
+                    self.end_stand_in()
+                    return answer
+                self._hung_until = float("inf")
         for _ in range(_STAND_INS if may_start else bool(self._child)):
             try:
                 return self._stand_in.ask(question, lambda: self._to_stand_in(may_start))

@@ -12,9 +12,10 @@ import fcntl
 import os
 import time
 
-from keelmirror.gate import below, kernel
+from keelmirror.gate import below, kernel, other_users
 from keelmirror.gate import plain_loop as plain
-from keelmirror.gate.plain_loop import NO, THIS_ONCE, YES
+from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
+from keelmirror.gate.programs import command_line, loads_packages
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -32,6 +33,10 @@ else:
 _SET_FLAGS, _WAKE_ON_THIS_CORE = 0x40082104, 1  # Linux 6.6
 _BRIEF_SECONDS, _IDLE_SECONDS = 0.002, 0.1
 _MOST_THREADS, _MOST_NOTES = 256, 20
+_HIDDEN = (
+    "the files of {}, and so denied them: the kernel hides a process that has changed its user or"
+    " guards its memory. Start keel as that user, give it CAP_SYS_PTRACE, or use --no-gate"
+)
 
 
 class Loop:
@@ -41,6 +46,7 @@ class Loop:
         self.unseen: dict[str, None] = {}  # programs that went on unjudged
         self.failures: dict[str, None] = {}  # of calls that were denied for want of an answer
         self.forget = built.forget
+        self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
         self._join, self._threads = join, list[None]()
 
     def start(self, listener: int) -> None:
@@ -79,6 +85,21 @@ class Loop:
             last = now
 
     def _ask(self, question: int, pid: int, raw_path: bytes, fd: int) -> int:
+        """The judges always work with the gate's own ids."""
+        thread, answer = _thread.get_ident(), YES
+        if question == plain.AS_ITS_USER:
+            self._taken[thread] = other_users.ids_of(pid)
+        elif question == plain.AS_THE_GATE:
+            del self._taken[thread]
+        elif thread in self._taken:
+            other_users.take(None)
+            answer = self._answer(question, pid, raw_path, fd)
+        else:
+            return self._answer(question, pid, raw_path, fd)
+        other_users.take(self._taken.get(thread))
+        return answer
+
+    def _answer(self, question: int, pid: int, raw_path: bytes, fd: int) -> int:
         path, judges = os.fsdecode(raw_path), self.judges
         try:
             if question == plain.JOIN:
@@ -92,7 +113,7 @@ class Loop:
             if (name := below.name_of(pid)) == below.OWN_NAME:
                 return THIS_ONCE
             if question == plain.UNSEEN:
-                return self._note_unseen(os.fsdecode(name), fd)
+                return self._note_unseen(pid, os.fsdecode(name), fd)
             if question == plain.FOLDER:
                 return all(judge.folder_is_clean(path) for judge in judges)
             if question == plain.OPEN:
@@ -105,10 +126,19 @@ class Loop:
                 self.failures[f"{path or 'a file'}: {error!r}"] = None
             return -1 if question == plain.JOIN else NO
 
-    def _note_unseen(self, name: str, error: int) -> int:
+    def _note_unseen(self, pid: int, name: str, error: int) -> int:
         """The kernel hides a process that guards secrets, as gpg does, or is another user's."""
         if error in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EOVERFLOW):
             raise OSError(error, os.strerror(error))
+        if (
+            error == errno.EPERM
+            and _thread.get_ident() not in self._taken
+            and other_users.ids_of(pid)
+        ):
+            return AGAIN
+        if error == errno.EPERM and loads_packages(name, command_line(pid)):
+            self.failures[_HIDDEN.format(name)] = None
+            return NO
         if name and error != errno.ESRCH and len(self.unseen) < _MOST_NOTES:
             self.unseen[name] = None
         return YES

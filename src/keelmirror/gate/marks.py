@@ -14,15 +14,15 @@ if TYPE_CHECKING:
 
 MODULES = "node_modules"
 INSTALLED = ("npm", "pypi")  # the others are built from caches, whose unused packages do no harm
-BUILDERS = ("cargo", "go", "java")  # the programs that may do so
-JAVASCRIPT, UV = ("node", "pnpm", "bun"), "uv"
-JS_INSTALLERS = (b"npm", b"yarn", b"bun")  # one is in the command line of each
+OTHER_MODULES = "modules"  # the kind of a folder of modules whose real name is not node_modules
+_NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"
+_CONDA = "repodata_record.json"
 WITH_DAEMON, DAEMON = b"-Dorg.gradle.appname=", b".GradleDaemon\0"  # in their command lines
 _STORES = (".pnpm", ".bun", ".store")  # in a node_modules, with the folders that its links lead to
 _PLUGINS = ".pnpm-config"
-_PYTHON = (".dist-info", ".egg-info", ".egg")
+_PYTHON = (".dist-info", ".egg-info", ".egg", ".keel-old-info", ".keel-new-info")
 _DESCRIPTIONS = {"package.json", "go.mod", "PKG-INFO", ".cargo-ok", ".cargo-checksum.json"}
-_DESCRIPTIONS |= {".yarn-metadata.json"}
+_DESCRIPTIONS |= {".yarn-metadata.json", _CONDA}
 
 
 def ecosystems_in(folder: str, names: Collection[str]) -> list[str]:
@@ -37,10 +37,14 @@ def ecosystems_in(folder: str, names: Collection[str]) -> list[str]:
     if ".cargo-ok" in names or ".cargo-checksum.json" in names or parent.endswith("/.fingerprint"):
         found.append("cargo")
     is_downloaded = name == "@v" and "/cache/download/" in folder
-    if "@v" in name[1:] or is_downloaded or (name == "vendor" and "modules.txt" in names):
+    if "@v" in name[1:] or is_downloaded or "modules.txt" in names:
         found.append("golang")
     if any(it.endswith(".pom") for it in names):
         found.append("maven")
+    if name != MODULES and any(it in names for it in _NOTES):
+        found.append(OTHER_MODULES)
+    if "info" in names and os.path.exists(f"{folder}/info/{_CONDA}"):
+        found.append("conda")
     return found
 
 
@@ -91,6 +95,10 @@ def holder_of(made: str) -> str | None:
     return made if is_in_modules(made) else None
 
 
+def scopes_in(modules: str) -> list[str]:
+    return [f"{modules}/{it}" for it in _names(modules, "@")]
+
+
 def releases_in(site: str) -> list[str]:
     return [f"{site}/{it}" for it in _names(site) if it.endswith(_PYTHON)]
 
@@ -100,7 +108,9 @@ def sites_beside(folder: str) -> list[str]:
     prefix, _, name = folder.rpartition("/")
     if name != "bin":
         return []
-    sites = (f"{prefix}/lib/{it}/site-packages" for it in _names(f"{prefix}/lib", "py"))
+    libraries = (it for it in (f"{prefix}/lib", f"{prefix}/lib64") if not os.path.islink(it))
+    pythons = [f"{each}/{it}" for each in libraries for it in _names(each, "py")]
+    sites = (f"{each}/{it}-packages" for each in pythons for it in ("site", "dist"))
     return [it for it in sites if os.path.isdir(it)]
 
 

@@ -29,7 +29,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
 FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED = range(9)  # questions
-NO, YES, THIS_ONCE = range(3)  # answers
+AS_ITS_USER, AS_THE_GATE = 9, 10
+NO, YES, THIS_ONCE, AGAIN = range(4)  # answers
 CALL, MAGIC, HEAD = struct.Struct("Iiiii"), struct.Struct("II24s"), 512
 
 _PAUSED, _REPLY = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
@@ -76,6 +77,11 @@ def serve(
         _receivers.pop()
         call, pid, _, number, arch, _, *arguments = _PAUSED.unpack(paused)
         reply = gate.decide(call, pid, arch, number, arguments)
+        if gate.again:
+            ask(AS_ITS_USER, pid, b"", -1)
+            reply = gate.decide(call, pid, arch, number, arguments)
+            ask(AS_THE_GATE, pid, b"", -1)
+            gate.again = False
         try:  # noqa: SIM105 (contextlib is slow to import)
             fcntl.ioctl(listener, _SEND, _REPLY.pack(call, *reply))
         except OSError:  # it was killed
@@ -86,9 +92,14 @@ class _Gate:
     def __init__(
         self, listener: int, calls: bytes, magics: bytes, ask: Callable[[int, int, bytes, int], int]
     ) -> None:
-        self._listener, self._ask = listener, ask
+        self._listener, self._asking, self.again = listener, ask, False
         self._calls = {it[:2]: it[2:] for it in CALL.iter_unpack(calls)}
         self._magics = [(at, magic[:size]) for at, size, magic in MAGIC.iter_unpack(magics)]
+
+    def _ask(self, question: int, pid: int, path: bytes, fd: int) -> int:
+        answer = self._asking(question, pid, path, fd)
+        self.again |= question == UNSEEN and answer == AGAIN
+        return answer
 
     def decide(
         self, call: int, pid: int, arch: int, number: int, arguments: list[int]

@@ -7,10 +7,11 @@ import os
 import re
 import shlex
 import tempfile
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlsplit
@@ -19,6 +20,7 @@ from keelmirror.disk import replace_file
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.machine.eviction import Eviction
 
 if TYPE_CHECKING:
     from keelmirror.machine.toolchain import AgentServices
@@ -28,6 +30,9 @@ Changes = dict[str, str | None]  # to environment variables; None removes one
 
 LAUNCHER = Path(__file__).parents[1] / "run" / "launcher.py"
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps the user's own value
+_TAKES_NO_VALUE = re.compile(
+    r"-[gnqsv]+|--(.*=.*|no-.*|global|json|quiet|silent|verbose|offline|preview|native-tls|dry-run)"
+)
 _OF_JAVASCRIPT = ("npm_config_", "pnpm_config_", "yarn_")
 # For a setting that takes no such value, so that the installer stops and shows it.
 NOT_HANDED_OVER = (
@@ -60,6 +65,13 @@ class Invocation(NamedTuple):
     arguments: Sequence[str]
     cwd: Path
     env: Mapping[str, str]  # with every installer's baseline applied
+
+
+class Destination(NamedTuple):
+    """A folder of modules, or an environment, which is judged when an install into it ends."""
+
+    folder: Path
+    is_whole: bool = True  # or only what arrives counts, since the install may go elsewhere
 
 
 class AgentAccess(NamedTuple):
@@ -111,10 +123,12 @@ class Installer:
     commands: tuple[str, ...]  # the names of its programs, each of which gets a shim
     also_named: tuple[str, ...] = ()  # its other files and modules
     suffixes: tuple[str, ...] = ()  # that those files may have, other than a version
-    # Its verbs. The first argument that is one of these counts. No protection depends on them.
+    valued: tuple[str, ...] = ()  # options whose value may be any word, such as a folder's name
+    # Its verbs. The first argument that is one of these, and no option's value, counts.
     installing: tuple[str, ...] = ()
     running: tuple[str, ...] = ()  # the words after these may be another program's, or names
     managing: tuple[str, ...] = ()
+    downloading: tuple[str, ...] = ()  # those that may fetch packages, though they are no install
     # What a `keel setup` shell sets, and `keel run` puts back. With it, a copy that the preloaded
     # library cannot reach, such as a static one, either fails or starts the `stand_in` from PATH.
     in_shell: Mapping[str, str | None] = {}
@@ -124,7 +138,7 @@ class Installer:
     starts_by_shell = False  # its own program is a shell script
     takes_any_cache = False  # an empty folder will do, and nothing runs from it after the command
     skips_indexes = False  # it passes over an index that refuses, and takes another's namesake
-    derived: tuple[str, ...] = ()  # glob patterns of what a stop discards from its caches
+    also_caches: tuple[str, ...] = ()  # other ecosystems whose packages its caches may have
     cache_keys = ""  # a pattern of the settings in `source_files` that move its caches
     usual_caches: tuple[str, ...] = ()  # from the user's home, besides those in `.cache`
     other_hosts: tuple[str, ...] = ()  # those that it needs for other things than packages
@@ -150,6 +164,16 @@ class Installer:
         """The folders inside a baseline's user's own caches in which it installs."""
         return ()
 
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """What to discard so that it can take none of those files from its caches. It may also
+        edit an index there. If this raises, the ecosystem's whole folder starts anew.
+        """
+        return self.caches(cache).values()
+
+    def lasting(self, cache: Path) -> Iterable[Path]:
+        """What lies in an ecosystem's folder and is no cache, so that it is never discarded."""
+        return ()
+
     def furnish(self, cache: Path) -> None:
         """Put what it must find there into an ecosystem's folder, which may have been emptied."""
         return
@@ -162,7 +186,15 @@ class Installer:
 
     def verb(self, call: Invocation) -> str:
         verbs = (*self.installing, *self.running, *self.managing)
-        return next((it for it in call.arguments if it in verbs), "")
+        found = [(it, is_sure) for it, is_sure in self.plain_words(call) if it in verbs]
+        likely = (it for it, is_sure in found if is_sure or it not in self.managing)
+        return next(likely, found[0][0] if found else "")
+
+    def plain_words(self, call: Invocation) -> Iterator[tuple[str, bool]]:
+        """The arguments that may be verbs. One after an unknown option is not sure to be one."""
+        for before, word in pairwise(["", *call.arguments]):
+            if not (word.startswith("-") or before in self.valued):
+                yield word, not before.startswith("-") or bool(_TAKES_NO_VALUE.fullmatch(before))
 
     def installs(self, call: Invocation) -> bool:
         """Whether a call is there to bring in packages. It then needs fresh metadata to start, and
@@ -174,7 +206,20 @@ class Installer:
         """Whether a call is about accounts, publishing or settings, and neither installs nor runs
         the project's code. It then gets the user's own network and caches.
         """
-        return self.verb(call) in self.managing
+        return self.verb(call) in self.managing and self.starts_with_verb(call)
+
+    def starts_with_verb(self, call: Invocation) -> bool:
+        """Whether its verb is the first argument that cannot be an option's value."""
+        sure = (it for it, is_sure in self.plain_words(call) if is_sure and it[:1] != "+")
+        return next(sure, None) == self.verb(call)
+
+    def may_download(self, call: Invocation) -> bool:
+        """Whether a call may fetch packages, and so needs keel's proxy."""
+        return self.installs(call) or self.verb(call) in self.downloading
+
+    def destinations(self, call: Invocation) -> Iterable[Destination]:
+        """Where an install that is about to start will put its packages."""
+        return ()
 
     def check_start(self, call: Invocation) -> None:
         """The gate has paused a copy that is starting, which no shim may have seen. Raises Refused

@@ -6,25 +6,32 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, by_identity, digest_of
+from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.unpack import members
 from keelmirror.machine.contents import read_archive
 from keelmirror.machine.maven.holdings import at_hand
 from keelmirror.machine.maven.placed import artifact_at, way_round
 from keelmirror.machine.npm.installed import stated_release
+from keelmirror.machine.npm.yarn_zips import is_from_tarball
 
-_MAX_TARBALL = 64 << 20  # a larger one is slow to read, and is judged where it is unpacked
+_MAX_TARBALL = 64 << 20  # a larger one is slow to read, and as a rule holds other data
 _PACKED_BY_YARN = re.compile(r"node_modules/(.*/node_modules/)?(@[^/]++/)?[^/]++/package\.json")
 _FROM_SOURCES = re.compile(
     r"-(file|portal|link|exec|https?|git(\+\w+)?|ssh|github)-[0-9a-f]{10}[-.]"
 )
 
 
-def stated_by(path: Path, is_new: bool) -> tuple[Pin, ...]:
-    """An archive that the command has itself written `is_new`, and says only what its sources are
+def stated_by(path: Path, is_new: bool, cwd: Path | None = None) -> tuple[Pin, ...]:
+    """An archive that its reader has itself written `is_new`, and says only what its sources are
     called. Such is a wheel that is built from a fork. Only Yarn repacks what it has downloaded.
+    `cwd` is the folder of a program that may run it.
     """
-    if path.suffix == ".zip" and (pins := _in_yarns_zip(path)) is not None:
-        return pins if "-npm-" in path.name or not is_new else ()
+    if path.suffix == ".zip" and (packed := _in_yarns_zip(path)) is not None:
+        own, bundled = packed
+        if _FROM_SOURCES.search(path.name) and not (cwd and is_from_tarball(path, cwd)):
+            own = ()
+        return (*own, *bundled) if "-npm-" in path.name or not is_new else ()
     if placed := artifact_at(path):
         return (
             at_hand(path, placed),
@@ -61,12 +68,24 @@ def _is_built(path: Path) -> bool:
     return path.suffix == ".whl" and any(it.exists() for it in beside)
 
 
+def _may_be_package(path: Path) -> bool:
+    """By its name, or by its first member's, as npm and Python's build tools choose them."""
+    top = ""
+    with suppress(*READ_ERRORS):
+        top = next((it for it, _ in members(path)), "").removeprefix("./").partition("/")[0]
+    return (
+        top == "package"
+        or path.suffix == ".tgz"
+        or any(map(file_target, (path.name, f"{top}.tar.gz")))
+    )
+
+
 @by_identity
 def _stated(path: Path) -> tuple[Pin, ...]:
     """What lies inside counts only in a jar or a zip, which can be run without being unpacked."""
     with path.open("rb") as file:
         is_zip = file.read(2) == b"PK"
-    if not is_zip and path.stat().st_size > _MAX_TARBALL:
+    if not is_zip and path.stat().st_size > _MAX_TARBALL and not _may_be_package(path):
         return ()
     with suppress(*READ_ERRORS):  # its digest still counts
         return tuple(it for it in read_archive(path, "content").pins if is_zip or it.local)
@@ -74,14 +93,15 @@ def _stated(path: Path) -> tuple[Pin, ...]:
 
 
 @by_identity
-def _in_yarns_zip(path: Path) -> tuple[Pin, ...] | None:
-    pins: list[Pin] = []
+def _in_yarns_zip(path: Path) -> tuple[tuple[Pin, ...], tuple[Pin, ...]] | None:
+    """The package, and those that it bundles."""
+    own, bundled = list[Pin](), list[Pin]()
     with suppress(*READ_ERRORS, zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
         if not all(it.startswith("node_modules/") for it in archive.namelist()):
             return None
         for found in filter(None, map(_PACKED_BY_YARN.fullmatch, archive.namelist())):
-            if found[1] or not _FROM_SOURCES.search(path.name):
-                with suppress(*READ_ERRORS), archive.open(found[0]) as member:
-                    pins += map(Pin, filter(None, [stated_release(member.read(_MAX_TARBALL))]))
-        return tuple(pins)
+            with suppress(*READ_ERRORS), archive.open(found[0]) as member:
+                if release := stated_release(member.read(_MAX_TARBALL)):
+                    (bundled if found[1] else own).append(Pin(release))
+        return tuple(own), tuple(bundled)
     return None

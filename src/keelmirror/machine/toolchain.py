@@ -9,7 +9,7 @@ from typing import Protocol
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
-from keelmirror.machine.installer import Fill, Installer, Invocation, Plan
+from keelmirror.machine.installer import Destination, Fill, Installer, Invocation, Plan
 from keelmirror.verify.leaves import Blob, Entry, Leaf
 
 Keep = Callable[[list[Path]], None]  # saves a copy of what is about to be taken out
@@ -99,6 +99,10 @@ class Toolchain(ABC):
 
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         """What has come into the project of any command. `since` gives a time for each folder."""
+        return []
+
+    def installed_in(self, places: Sequence[Destination], since: float) -> list[Holding]:
+        """What an install that began at that time has left in its destinations."""
         return []
 
     def take_out(

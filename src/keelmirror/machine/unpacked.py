@@ -3,19 +3,24 @@
 An ecosystem whose packages are unpacked has a module `unpacked`, with a function `unpacked_in`.
 """
 
-from collections.abc import Callable, Iterable
+import os
+from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib import import_module
 from pathlib import Path
 from typing import NamedTuple
 
-from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding
+
+# The kinds of folders that are not named after an ecosystem.
+_READERS = {"modules": ("npm.unpacked", "unpacked_below"), "conda": ("conda", "unpacked_in")}
 
 
 class Unpacked(NamedTuple):
     """One package. Its holding's path stands for it, with all that is below."""
 
     holding: Holding
-    files: Callable[[], Iterable[str]] = tuple  # its other files. Asked only if it is stopped
+    # Its other files, given all that is stopped beside it. Asked only if it is stopped.
+    files: Callable[[Collection[Path]], Iterable[str]] = lambda _: ()
     installed: bool = False  # into a project or an environment, and not into a cache
 
 
@@ -26,7 +31,35 @@ class Unsettled(NamedTuple):
     changed: int  # its ctime
 
 
-def unpacked_in(ecosystem: str, folder: str, since: int) -> list[Unpacked | Unsettled]:
+class Unreadable(NamedTuple):
+    """It may be any package, so none of its files can be used."""
+
+    path: str
+    cause: str
+
+
+Content = Unpacked | Unsettled | Unreadable
+
+
+def unpacked_in(kind: str, folder: str, since: int) -> list[Content]:
     """`since` is when the command began, as files are dated."""
-    module = import_module(f"{__package__}.{ecosystem}.unpacked")
-    return list(module.unpacked_in(Path(folder), since))
+    module, function = _READERS.get(kind, (f"{kind}.unpacked", "unpacked_in"))
+    read = getattr(import_module(f"{__package__}.{module}"), function)
+    return list(readable(Path(folder), read(Path(folder), since)))
+
+
+def readable(path: Path, reading: Iterable[Content]) -> Iterator[Content]:
+    """A package is read, absent or unreadable, and only the first two can be clean."""
+    try:
+        yield from reading
+    except (FileNotFoundError, NotADirectoryError, ProcessLookupError):
+        return
+    except OSError as error:
+        yield Unreadable(str(path), f"{error.filename or path}: {error.strerror}")
+    except READ_ERRORS:  # a garbled description names no release, and its installer cannot use it
+        return
+
+
+def real_path(path: str) -> str:
+    """The link in /proc that leads to another mount namespace stays."""
+    return path if path.startswith("/proc/") else os.path.realpath(path)

@@ -17,7 +17,7 @@ _MODULE = re.compile(r"^# (?:.* => )?(\S+) (v\S+)\n((?:(?!# ).*\n)*)", re.MULTIL
 
 
 def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked]:
-    if folder.name == "vendor":
+    if "@v" not in folder.name:
         text = read_bytes(folder / "modules.txt").decode(errors="replace").replace("\r", "")
         for path, version, lines in _MODULE.findall(f"{text}\n"):
             if release := release_of(path, version):
@@ -37,7 +37,7 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked]:
             yield Unpacked(Holding(folder, pins, UPGRADE))
 
 
-def _files_of(vendor: Path, lines: list[str]) -> Iterator[str]:
+def _files_of(vendor: Path, lines: list[str], _stopped: object) -> Iterator[str]:
     """Not whole folders, since another module may lie below one of this module's packages."""
     for package in (vendor / it for it in lines if it and not it.startswith("#")):
         if package.is_dir():

@@ -68,7 +68,7 @@ def pnpm_store(folder: Path) -> Reading:
     unnamed = 0
     for key in keys:
         package = key.rpartition("\t")[2]
-        pins |= dict.fromkeys(found := list(_pins_of(key)))
+        pins |= dict.fromkeys(found := list(pins_of_key(key)))
         if any(it.release for it in found) or _NOTE.fullmatch(key):
             continue
         if _UNNAMED.match(package) or SOURCE_TREE.match(package) or GIT.match(package):
@@ -100,7 +100,7 @@ def _key_of(path: Path) -> str:
     return key.decode()
 
 
-def _pins_of(key: str) -> Iterator[Pin]:
+def pins_of_key(key: str) -> Iterator[Pin]:
     *start, package = key.split("\t")
     digests, (kind, _, rest) = sha256_in(" ".join(start)), package.partition(":")
     if kind == "crate":

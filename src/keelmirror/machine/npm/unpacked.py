@@ -17,61 +17,85 @@ from keelmirror.ecosystems.pins import (
     read_bytes,
 )
 from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError
 from keelmirror.machine.npm.installed import stated_release
-from keelmirror.machine.npm.records import InstallRecords
-from keelmirror.machine.unpacked import Unpacked
+from keelmirror.machine.npm.project import settings
+from keelmirror.machine.npm.records import SOURCE_SLOT, InstallRecords
+from keelmirror.machine.npm.specs import local_tarball
+from keelmirror.machine.unpacked import Unpacked, Unreadable, Unsettled, readable, real_path
 
 _NOTES = (
     ".package-lock.json",
     ".pnpm/lock.yaml",
     ".yarn-integrity",
     ".yarn-state.yml",
-    "../bun.lock",
 )
 # pnpm and Bun name a folder of the virtual store after where its package is from.
 _SLOT = re.compile(r"/node_modules/\.(?:pnpm|bun)/([^/]++)/node_modules/(@[^/]++/)?[^/]++$")
-_SOURCE_SLOT = re.compile(r".[^@]*@(file\+(?!.*\.(tgz|tar))|git(hub|lab)?\+|https\+\+\+codeload)")
 _SOURCE_SPEC = re.compile(
     r"git[+:@]|(github|gitlab|bitbucket):|file:(?!.*\.(tgz|tar))|[\w.-]+/[\w.#-]+$"
 )
+_IN_BUNS_CACHE = re.compile(r"/((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)(@@[^/]*)?@@@\d+$")
 _NEEDS = ("dependencies", "devDependencies", "optionalDependencies", "overrides", "resolutions")
 
 
-def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked]:
+def unpacked_in(folder: Path, since: int, modules: Path | None = None) -> Iterator[Unpacked]:
     """By its own word, and by its installer's. A copy of a source folder or of a git commit is no
-    release: a fork keeps the name and the version that it began with.
+    release: a fork keeps the name and the version that it began with. `modules` is the folder that
+    holds it, if the real name of that is not node_modules.
     """
-    path, releases = str(folder), list[Target | None]()
+    path, releases, digests = str(folder), list[Target | None](), list[bytes]()
     project, in_modules, name = path.partition("/node_modules/")
-    slot, noted = _SLOT.search(path), _noted_at(project) if in_modules else 0
-    is_source = bool(slot and _SOURCE_SLOT.match(slot[1])) or folder.name.startswith(
-        ("@G@", "@GH@")
-    )
-    # Notes that are older than the package may be about the one that it has replaced.
-    if noted >= (written := os.stat(path).st_mtime_ns):
-        if (records := _records(project, noted)).source_of(path):
-            return
-        releases += records.releases_of(path)
-        is_source |= not slot and records.is_from_source(path)
-    elif slot:
-        releases += _records(project, noted).releases_of(path)
-    elif in_modules:
-        is_source |= _is_wanted_as_source(project, name, written) or _is_yarns_source(folder)
-        is_source |= not noted and _is_committed_source(folder, Path(project))
-    with suppress(*READ_ERRORS):
+    if modules:
+        project, in_modules = str(modules.parent), "/"
+        name = "/".join(folder.parts[-2 if folder.parent.name.startswith("@") else -1 :])
+    modules = modules or Path(project, "node_modules")
+    slot, noted = _SLOT.search(path), _noted_at(modules) if in_modules else 0
+    is_source = bool(slot and SOURCE_SLOT.match(slot[1])) or folder.name.startswith(("@G@", "@GH@"))
+    written = os.stat(path).st_mtime_ns
+    if in_modules:
+        records = _records(modules, noted, _changed_at(f"{project}/bun.lock"))
+        # Notes that are older than the package may be about the one that it has replaced.
+        if noted >= written:
+            if records.source_of(path):
+                return
+            releases += records.releases_of(path)
+            is_source |= not slot and records.is_from_source(path)
+        elif slot:
+            releases += records.releases_of(path)
+        else:
+            is_source |= _is_wanted_as_source(project, name, written) or _is_yarns_source(folder)
+            is_source |= records.is_buns_source(path)
+            is_source |= not noted and _is_committed_source(folder, Path(project))
+        digests = [] if is_source else records.digests_of(path, only_locked=noted < written)
+    elif cached := _IN_BUNS_CACHE.search(path):
+        releases.append(Target("npm", cached[1], cached[2]))
+    # Node loads no package whose manifest is garbled. One that cannot be read raises.
+    with suppress(KeelError, FileNotFoundError, NotADirectoryError):
         changed = os.stat(f"{path}/package.json").st_ctime_ns
         releases.append(None if is_source else _stated(path, changed))
     if folder.parent.name == "yarn" and not (in_modules or any(releases)):
         releases.append(Target("npm", "@yarnpkg/cli-dist", folder.name))  # Corepack keeps one file
     pins = tuple(Pin(it) for it in dict.fromkeys(releases) if it)
-    way_out = f"use another version of {{name}}, or delete {project}/node_modules and install again"
+    pins += tuple(Pin(pins[-1].release if pins else None, (it,), local=True) for it in digests)
+    way_out = f"use another version of {{name}}, or delete {modules} and install again"
     holding = Holding(folder, pins, way_out if in_modules else "use another version of {name}")
     # Below another package, and outside of any project, it may be among somebody's sources.
     is_installed = in_modules and ("/node_modules/" not in name or _is_in_project(project))
     if carrier := _carrier_of(path):  # which the next install must then bring again
-        yield Unpacked(holding, lambda: [carrier], installed=True)
+        yield Unpacked(holding, lambda _: [carrier], installed=True)
     else:
         yield Unpacked(holding, installed=bool(is_installed or slot))
+
+
+def unpacked_below(modules: Path, since: int) -> Iterator[Unpacked | Unsettled | Unreadable]:
+    """The packages directly in a folder of modules whose real name is not node_modules."""
+    real = Path(real_path(str(modules)))
+    for folder in filter(Path.is_dir, (*real.glob("[!.@]*"), *real.glob("@*/*"))):
+        if not folder.is_symlink():
+            yield from readable(folder, unpacked_in(folder, since, modules))
+            if (changed := _changed_at(str(folder))) >= since > _noted_at(modules):
+                yield Unsettled(str(folder), changed)
 
 
 def _is_in_project(folder: str) -> bool:
@@ -102,12 +126,14 @@ def _is_wanted_as_source(project: str, name: str, written: int) -> bool:
 def _sources_wanted(project: str, _changed: int) -> set[str]:
     manifest = parse_json(read_bytes(f"{project}/package.json"))
     specs = (it for kind in _NEEDS for it in text_map(manifest.get(kind)).items())
-    return {name for name, spec in specs if _SOURCE_SPEC.match(spec)}
+    return {name for name, spec in specs if _SOURCE_SPEC.match(spec) and not local_tarball(spec)}
 
 
 def _is_committed_source(folder: Path, above: Path) -> bool:
-    """Some repositories keep their own packages in a node_modules that belongs to no manifest."""
-    if not (above / "package.json").exists():
+    """Some repositories keep their own packages in a node_modules that belongs to no manifest.
+    Others commit a registry's packages there, none of which is marked as private.
+    """
+    if not (above / "package.json").exists() and settings(folder / "package.json").get("private"):
         for top in above.parents:
             with suppress(*READ_ERRORS):
                 return b"%b/package.json\0" % bytes(folder.relative_to(top)) in _index(
@@ -132,14 +158,14 @@ def _stated(folder: str, _changed: int) -> Target | None:
     return stated_release(read_bytes(f"{folder}/package.json"))
 
 
-def _noted_at(project: str) -> int:
-    latest = 0
-    for name in _NOTES:
-        if os.access(path := f"{project}/node_modules/{name}", os.F_OK):
-            latest = max(latest, os.stat(path).st_ctime_ns)
-    return latest
+def _changed_at(path: str) -> int:
+    return os.stat(path).st_ctime_ns if os.access(path, os.F_OK) else 0
+
+
+def _noted_at(modules: Path) -> int:
+    return max(_changed_at(f"{modules}/{it}") for it in _NOTES)
 
 
 @lru_cache(16)
-def _records(_project: str, _noted: int) -> InstallRecords:
-    return InstallRecords()
+def _records(modules: Path, _noted: int, _locked: int) -> InstallRecords:
+    return InstallRecords([modules])

@@ -3,17 +3,19 @@
 import csv
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, read_bytes
+from keelmirror.ecosystems.pypi.filenames import release_of
+from keelmirror.errors import KeelError
 from keelmirror.machine.pypi import holdings
-from keelmirror.machine.unpacked import Unpacked, Unsettled
+from keelmirror.machine.unpacked import Content, Unpacked, Unsettled, readable, real_path
 
 
-def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked | Unsettled]:
+def unpacked_in(folder: Path, since: int) -> Iterator[Content]:
     names = os.listdir(folder)
     if folder.parent.name.startswith("archive-v"):  # uv's cache, to which an environment may link
         for info in (folder / it for it in names if it.endswith(".dist-info")):
@@ -25,18 +27,33 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked | Unsettled]:
     # An sdist that this command has unpacked was judged as an archive, or is its own work.
     # Only uv unpacks one as it arrives.
     is_streamed = re.search(r"/sdists-v\d+/(pypi|index|url)/.*/src$", str(folder))
-    if "PKG-INFO" in names and (is_streamed or (folder / "PKG-INFO").stat().st_ctime_ns < since):
-        with suppress(*READ_ERRORS):
-            pin = Pin(holdings.stated_release(read_bytes(folder / "PKG-INFO")), installed=True)
-            yield Unpacked(Holding(folder, (pin,), "use the sources of another version of {name}"))
+    if "PKG-INFO" in names:
+        yield from readable(folder, _sdist(folder, None if is_streamed else since))
     for info in (folder / it for it in names if holdings.INSTALLED.fullmatch(it)):
         with suppress(FileNotFoundError):
-            changed, has_installer = info.stat().st_ctime_ns, (info / "INSTALLER").exists()
-            if info.suffix == ".dist-info" and changed >= since and not has_installer:
+            # One that cannot be entered still has its name, by which it is judged.
+            changed, has_installer = info.lstat().st_ctime_ns, os.path.exists(info / "INSTALLER")
+            is_new = info.suffix == ".dist-info" and changed >= since and os.access(info, os.X_OK)
+            if is_new and not has_installer:
                 yield Unsettled(str(info), changed)
             else:
-                holding = Holding(info, holdings.installed(info), "uninstall {name}, or upgrade it")
+                holding = Holding(info, _pins(info), "uninstall {name}, or upgrade it")
                 yield Unpacked(holding, partial(_own_files, info), has_installer)
+
+
+def _sdist(folder: Path, before: int | None) -> Iterator[Unpacked]:
+    if before is None or (folder / "PKG-INFO").stat().st_ctime_ns < before:
+        pin = Pin(holdings.stated_release(read_bytes(folder / "PKG-INFO")), installed=True)
+        yield Unpacked(Holding(folder, (pin,), "use the sources of another version of {name}"))
+
+
+def _pins(info: Path) -> tuple[Pin, ...]:
+    with suppress(PermissionError):
+        return holdings.installed(info)
+    with suppress(KeelError):
+        if named := holdings.INSTALLED.fullmatch(info.name):
+            return (Pin(release_of(named["name"], named["version"]), installed=True),)
+    return ()
 
 
 def _is_uvs_download(info: Path) -> bool:
@@ -61,17 +78,31 @@ def recorded(info: Path) -> list[tuple[str, str]]:
     return []
 
 
-def _own_files(info: Path) -> list[str]:
-    """A RECORD can name any path, so only those in its environment count. Nor does a file that
-    another package has with the same content, such as the `__init__.py` of a namespace.
+def _own_files(info: Path, stopped: Collection[Path]) -> list[str]:
+    """A RECORD can name any path, so only those in its environment count. Nor does a file that an
+    allowed package has with the same content, such as the `__init__.py` of a namespace.
     """
     site = info.parent
     top = site.parents[2] if site.name.endswith("-packages") and site.parents[2:] else site
-    if not (rows := recorded(info)):  # as in an .egg-info, or in Debian's packages
-        with suppress(*READ_ERRORS):
-            modules = filter(str.isidentifier, read_bytes(info / "top_level.txt").decode().split())
-            return [f"{site}/{it}{suffix}" for it in modules for suffix in ("", ".py")]
-    others = {row for it in site.glob("*.dist-info") if it != info for row in recorded(it)}
-    paths = (os.path.normpath(site / row[0]) for row in rows if row not in others)
-    real = (f"{os.path.realpath(os.path.dirname(it))}/{os.path.basename(it)}" for it in paths)
+    others = {row for it in site.glob("*.dist-info") if it not in stopped for row in recorded(it)}
+    if not (rows := recorded(info)):
+        return _top_modules(info, {row[0].partition("/")[0] for row in others})
+    names = [row[0] for row in rows if row not in others]
+    if top == site:  # under `--target`, pip records the paths from before it has moved the files
+        names = [it.removeprefix("../../") for it in names]
+    paths = (os.path.normpath(site / it) for it in names)
+    real = (f"{real_path(os.path.dirname(it))}/{os.path.basename(it)}" for it in paths)
     return [it for it in real if it.startswith(f"{top}/") and not os.path.isdir(it)]
+
+
+def _top_modules(info: Path, of_others: Collection[str]) -> list[str]:
+    """For an .egg-info, and for Debian's packages, which have no RECORD. If its own lists cannot be
+    read, all that no other package has may be its own.
+    """
+    site, modules = info.parent, [info.name.partition("-")[0].lower()]
+    if info.is_dir() and not all(os.access(it, os.R_OK) for it in (info, *info.glob("*"))):
+        unowned = {it for it in os.listdir(site) if not it.endswith("-info")} - {*of_others}
+        return [f"{site}/{it}" for it in {*unowned, *modules}]
+    with suppress(*READ_ERRORS):
+        modules = read_bytes(info / "top_level.txt").decode().split()
+    return [f"{site}/{it}{end}" for it in filter(str.isidentifier, modules) for end in ("", ".py")]

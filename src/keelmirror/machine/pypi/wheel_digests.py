@@ -8,15 +8,15 @@ import csv
 import re
 import time
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems.manifest import MAX_METADATA
-from keelmirror.ecosystems.pins import READ_ERRORS, digest_of, read_bytes
-from keelmirror.ecosystems.pypi.filenames import release_of
+from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of, read_bytes
+from keelmirror.ecosystems.pypi.filenames import file_target, release_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.pypi import holdings
 from keelmirror.machine.pypi.unpacked import recorded
@@ -54,18 +54,40 @@ def remember(memory: Path, wheel: Path, is_new: bool = False) -> None:
             save_record(path, [new, *others][:_WHEELS_KEPT], _PROJECTS_KEPT)
 
 
-def mark(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> None:
-    """For a .dist-info that has just been installed. The wheel that was opened last counts."""
+def _origin(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> _Wheel | None:
+    """The wheel that was opened last counts."""
+    pins, path = holdings.installed(info), _path(memory, info.name)
+    if not (path and pins and pins[0].tags and pins[0].release) or any(it.digests for it in pins):
+        return None
+    if not (wheels := load_record(path, list[_Wheel])):
+        return None
+    hashes, since = {digest for _, digest in recorded(info)}, opened_since(pins[0].release)
+    return next((it for it in wheels if it.opened >= since and it.hashes <= hashes), None)
+
+
+def unmarked(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> tuple[Pin, ...]:
+    """What a .dist-info counts as besides while it has no mark."""
     with suppress(*READ_ERRORS):
-        pins, path = holdings.installed(info), _path(memory, info.name)
-        if not (path and pins and pins[0].tags and pins[0].release) or any(
-            it.digests for it in pins
-        ):
-            return
-        if not (wheels := load_record(path, list[_Wheel])):
-            return
-        hashes, since = {digest for _, digest in recorded(info)}, opened_since(pins[0].release)
-        if wheel := next((it for it in wheels if it.opened >= since and it.hashes <= hashes), None):
+        if (wheel := _origin(memory, info, opened_since)) and wheel.digest:
+            return (holdings.installed(info)[0]._replace(digests=(wheel.digest,)),)
+    return ()
+
+
+def remember_linked(memory: Path, links: Iterable[Path], folders: Iterable[Path]) -> None:
+    """An install that finds a release in place does not open its wheel in a folder of links."""
+    if wheels := [it for at in links for it in holdings.archives_under(at) if it.suffix == ".whl"]:
+        sites = (site for it in folders for site in holdings.sites_of(it))
+        pins = (pin for it in sites for pin in holdings.environment(it).pins)
+        installed = {it.release.prefix for it in pins if it.release}
+        for wheel in wheels:
+            if (file := file_target(wheel.name)) and file.release.prefix in installed:
+                remember(memory, wheel)
+
+
+def mark(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> None:
+    """For a .dist-info that has just been installed."""
+    with suppress(*READ_ERRORS):
+        if wheel := _origin(memory, info, opened_since):
             mode = (record := info / "RECORD").stat().st_mode & 0o777
             name = _MARK if wheel.digest else _BUILT
             # In that order, an uninstall never leaves it behind. The RECORD may be a cache's too.

@@ -2,10 +2,11 @@
 
 import shlex
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.machine.cargo.installers.home import home_for, link_new_settings
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     LAUNCHER,
     NOT_HANDED_OVER,
@@ -24,6 +25,7 @@ _IDLE = ("", "help", "version", "new", "init", "clean", "fmt", "locate-project",
 class CargoCli(Installer):
     ecosystem = "cargo"
     commands = ("cargo",)
+    valued = ("-C", "-Z", "--config", "--color", "--explain")
     without_library = {
         "CARGO_HTTP_LOW_SPEED_LIMIT": NOT_HANDED_OVER,
         "CARGO_BUILD_JOBS": NOT_HANDED_OVER,
@@ -32,13 +34,21 @@ class CargoCli(Installer):
     def caches(self, cache: Path) -> dict[str, Path]:
         return {CACHE: cache}
 
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """The index stays, so that Cargo asks for the crate and is told why it is gone."""
+        from keelmirror.ecosystems.cargo.names import release_named
+
+        for path in (*cache.glob("src/*/*"), *cache.glob("cache/*/*")):
+            if stopped.may_be_in([release_named(path.name.removesuffix(".crate"))]):
+                yield path
+
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         """These variables come before the settings of Cargo and of git."""
         network = {"CARGO_HTTP_PROXY": access.url, "CARGO_HTTP_CAINFO": env["SSL_CERT_FILE"]}
         return home_for(env, None, Path(env[CACHE])) | network
 
     def verb(self, call: Invocation) -> str:
-        return next((it for it in call.arguments if not it.startswith(("-", "+"))), "")
+        return next((it for it, _ in self.plain_words(call) if not it.startswith("+")), "")
 
     def installs(self, call: Invocation) -> bool:
         """A command that keel does not know may, since it can be an alias or a plug-in."""
@@ -46,7 +56,7 @@ class CargoCli(Installer):
         return verb not in _IDLE and only_lists not in call.arguments
 
     def manages(self, call: Invocation) -> bool:
-        return self.verb(call) in _ACCOUNTS or self._uploads(call)
+        return self.starts_with_verb(call) and (self.verb(call) in _ACCOUNTS or self._uploads(call))
 
     def _uploads(self, call: Invocation) -> bool:
         return self.verb(call) == "publish" and {"--dry-run", "-n"}.isdisjoint(call.arguments)

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.golang.installers.settings import GoSettings, entries_of, is_anothers
 from keelmirror.machine.installer import (
     AgentAccess,
@@ -34,6 +35,17 @@ class Go(Installer):
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"GOMODCACHE": cache / MODULES}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """Go takes a module's folder for unfinished once the hash of its zip is gone."""
+        from keelmirror.ecosystems.golang.paths import DOWNLOADS, escape, path_of
+
+        for file in stopped.files:
+            path = cache / MODULES / DOWNLOADS / path_of(file)
+            if path.suffix == ".zip":
+                yield path.with_suffix(".ziphash")
+                yield cache / MODULES / escape(f"{file.project}@{file.version}")
+            yield path
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         settings = GoSettings(env, Path("/", env.get("PWD", "")))

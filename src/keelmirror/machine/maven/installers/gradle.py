@@ -10,6 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     GATED,
     AgentAccess,
@@ -34,6 +35,13 @@ _INIT_SCRIPT = Path(__file__).with_name("keel.init.gradle")
 _PLUGIN_PORTAL = "https://plugins.gradle.org/m2"
 # What Gradle makes for itself. Of `init.d`, each file is linked.
 _NOT_KEPT = "caches", "daemon", "native", "notifications", "workers", ".tmp", "init.d"
+_FETCHED = "wrapper", "jdks", "keel-repositories", "CACHEDIR.TAG", "gc.properties"
+# What it has parsed out of POMs, and its daemons, which end without their register once idle.
+_DERIVED = (
+    "caches/modules-*/metadata-*/descriptors/*/*/*/*/*",
+    "caches/modules-*/files-*/*/*/*SNAPSHOT",  # it reads old builds to get a new one
+    "daemon/**/registry.bin",
+)
 
 
 class Gradle(jvm.JvmInstaller):
@@ -42,12 +50,6 @@ class Gradle(jvm.JvmInstaller):
     also_named = ("gradle-wrapper", "gradle-launcher", "gradle-gradle-cli-main")
     starts_by_shell = True
     usual_caches = (".gradle/caches",)
-    # What it has parsed out of POMs, and its daemons, which end without their register once idle.
-    derived = (
-        f"{HOMES}*/caches/modules-*/metadata-*/descriptors/*/*/*/*/*",
-        f"{HOMES}*/caches/modules-*/files-*/*/*/*SNAPSHOT",  # it reads old builds to get a new one
-        f"{HOMES}*/daemon/**/registry.bin",
-    )
 
     def furnish(self, cache: Path) -> None:
         _furnish(cache / f"{HOMES}plain", None)
@@ -55,6 +57,18 @@ class Gradle(jvm.JvmInstaller):
             with suppress(FileNotFoundError):  # another command was quicker
                 own = link.readlink()
                 _furnish(cache / link.name, own) if os.path.isdir(own.parent) else link.unlink()
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """One module's metadata may name another's file, which is then cached as its own."""
+        for home in cache.glob(f"{HOMES}*"):
+            files = home.glob("caches/modules-*/files-*/*/*/*/*/*")
+            for path in stopped.archives_among(files):
+                if stopped.has_bytes_of(path):  # running builds use the others
+                    yield path.parent
+            yield from (it for pattern in _DERIVED for it in home.glob(pattern))
+
+    def lasting(self, cache: Path) -> Iterable[Path]:
+        return (it for home in cache.glob(f"{HOMES}*") for it in _written_in(home))
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return _settings(env, access, Path(env[jvm.CACHE]), _own_home(env))
@@ -130,9 +144,26 @@ def _kept_in(own: Path) -> list[Path]:
     return [*(it for it in own.glob("*") if it.name not in _NOT_KEPT), *own.glob("init.d/*")]
 
 
+def _written_in(home: Path) -> list[Path]:
+    """The settings that a user or a script has saved in one of keel's homes."""
+    return [it for it in _kept_in(home) if not (it.is_symlink() or it.name in _FETCHED)]
+
+
+def _modified(path: Path) -> int:
+    with suppress(OSError):
+        return path.stat().st_mtime_ns
+    return 0
+
+
 def _furnish(home: Path, own: Path | None) -> None:
-    """With links to the user's settings. Gradle does not work if its caches are a link."""
-    links = {home / it.relative_to(own): it for it in _kept_in(own)} if own else {}
+    """With links to the user's settings, and to those that were saved in this home's counterpart
+    in another set of caches. The newest counts. Gradle does not work if its caches are a link.
+    """
+    sets = (it for it in home.parents[2].iterdir() if not it.is_symlink())
+    alike = (it / home.parent.name / home.name for it in sets)
+    found = [(home / it.relative_to(top), it) for top in alike for it in _written_in(top)]
+    found += [(home / it.relative_to(own), it) for it in _kept_in(own)] if own else []
+    links = dict(sorted(found, key=lambda it: _modified(it[1])))
     for link, target in (links | {home / "init.d/0-keel.gradle": _INIT_SCRIPT}).items():
         _link(link, target)
     for link in (*home.iterdir(), *(home / "init.d").iterdir()):

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     AgentAccess,
     Changes,
@@ -37,6 +38,15 @@ class Mvn(jvm.JvmInstaller):
     commands = ("mvn", "mvnw")
     also_named = ("plexus-classworlds", "maven-wrapper")
     starts_by_shell = True
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """With the copy that a snapshot's build has under the snapshot's own name."""
+        for file in stopped.files:
+            group, _, artifact = file.project.partition("/")
+            folder = cache / "downloads" / group.replace(".", "/") / artifact
+            versions = {file.version, (file.series or file).version}
+            paths = (it for each in versions for it in (folder / str(each)).glob(f"{artifact}-*"))
+            yield from stopped.archives_among(paths)
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         """Without `-U` it keeps a list of versions, or a 404, for a day after a stop or its end."""

@@ -1,10 +1,12 @@
 """Bun and bunx."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.config import user_home
+from keelmirror.ecosystems.targets import Target
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     NOWHERE,
     AgentAccess,
@@ -13,8 +15,9 @@ from keelmirror.machine.installer import (
     own_value,
 )
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller
+from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
 
+_ENTRY = re.compile(r"((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)([-+@_])")
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
 
 
@@ -28,13 +31,26 @@ class Bun(JsInstaller):
     lockfiles = ("bun.lock",)
     cache_query = ("pm", "cache")
     cache_options = ("--cache-dir", "--backend")
-    derived = ("bun/*.npm",)  # its listings
     cache_keys = r"cache|(cache\.)?dir"
     usual_caches = (".bun/install/cache",)
     source_files = ("bunfig.toml", "~/.bunfig.toml", "~/.config/.bunfig.toml", "bun.lock")
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"BUN_INSTALL_CACHE_DIR": cache / "bun"}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        top = cache / "bun"
+        for entry in (*top.glob("*@@@*"), *top.glob("@*/*@@@*")):
+            if stopped.may_be_in(_named_by(str(entry.relative_to(top)), stopped)):
+                yield entry
+        for link in (*top.glob("[!@]*/*@@@*"), *top.glob("@*/*/*@@@*")):  # its index of versions
+            if stopped.may_be_in(_named_by(f"{link.parent.relative_to(top)}@{link.name}", stopped)):
+                yield link
+        yield from tools_with(stopped, (*top.glob(".bunx*/[!@]*"), *top.glob(".bunx*/@*/*")))
+        yield from (top / "links", *top.glob("*.npm"))  # its global store, and its listings
+        # Packages in a layout that is not known.
+        manifests = (*top.glob("*/package.json"), *top.glob("@*/*/package.json"))
+        yield from (it.parent for it in manifests if "@@@" not in str(it.relative_to(top)))
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         ours = r'--backend=\w+|"--cafile=[^"]*/run/trust/[^"]*"'
@@ -48,6 +64,19 @@ class Bun(JsInstaller):
             "BUN_INSTALL_GLOBAL_STORE": "0",  # from which what is installed would run
         }
 
+    def global_folders(self, call: Invocation) -> Iterable[Path]:
+        home = Path(call.env.get("BUN_INSTALL") or user_home(call.env) / ".bun")
+        return [Path(call.env.get("BUN_INSTALL_GLOBAL_DIR") or home / "install/global")]
+
     def downloads_only_packages(self, call: Invocation) -> bool:
         """It runs scripts in its own process."""
         return self.verb(call) in (*self.installing, "remove", "rm", "audit", "outdated")
+
+
+def _named_by(entry: str, stopped: Eviction) -> list[Target]:
+    """A hash stands for the label of a pre-release, so that may be any of its version's."""
+    if not (named := _ENTRY.match(entry)):
+        return []
+    own = Target("npm", named[1], named[2])
+    alike = (it for it in stopped.files if str(it.release).startswith(str(own)))
+    return [own, *alike] if named[3] != "@" else [own]

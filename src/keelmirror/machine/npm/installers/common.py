@@ -1,18 +1,33 @@
 """What the JavaScript installers share."""
 
+import os
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.machine.command_line import Words
-from keelmirror.machine.installer import AgentAccess, Installer, Invocation, Plan
+from keelmirror.machine.eviction import Eviction
+from keelmirror.machine.installer import (
+    AgentAccess,
+    Destination,
+    Installer,
+    Invocation,
+    Plan,
+    spellings,
+)
 from keelmirror.machine.npm import holdings
+from keelmirror.machine.npm.installers import trees
 from keelmirror.machine.npm.project import NpmProject
+from keelmirror.machine.settings_files import stated
 
 _SELECTING = "recursive", "multi", "m", "workspace", "workspaces"  # the verb comes after these
+_MODULES_OPTIONS = "--modules-dir", "--modules-folder"
+_MODULES_KEYS = r"(--(install\.)?)?modules-(dir|folder)|modulesDir"
+_MODULES_VARIABLES = "pnpm_config_modules_dir", "npm_config_modules_dir"
+_ONLY_LOCKING = "--package-lock-only", "--lockfile-only", "--resolution-only"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?\w[^/@:]*)(?:@(.*))?")
 
 
@@ -22,6 +37,12 @@ class JsInstaller(Installer):
     takes_any_cache = True
     # Archives of git commits, and Node itself.
     other_hosts = ("codeload.github.com", "api.github.com", "bitbucket.org", "nodejs.org")
+    folder_options: tuple[str, ...] = ("--cwd",)  # which name the project
+    valued: tuple[str, ...] = (
+        *("--prefix", "-C", "--dir", "--cwd", "--filter", "-F", "--workspace", "--cache"),
+        *("--userconfig", "--store-dir", "--cache-dir", "--cache-folder", *_MODULES_OPTIONS),
+    )
+    downloading = ("dlx", "x", "create")
     lockfiles: tuple[str, ...]
     runners: tuple[str, ...] = ()  # how the names of its programs for running a tool begin
     fetching: tuple[str, ...]  # those of its verbs that take what is locked, or named
@@ -38,12 +59,41 @@ class JsInstaller(Installer):
         return super().verb(call) if first.startswith("-") or first in _SELECTING else first
 
     def manages(self, call: Invocation) -> bool:
-        plain = tuple(it for it in call.arguments if not it.startswith("-"))
+        plain = tuple(it for it, _ in self.plain_words(call))
         return super().manages(call) or (bool(plain) and plain == self.cache_query)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         """Scripts and tools are other processes."""
         return not self.manages(call) and self.verb(call) != "publish"
+
+    def global_folders(self, call: Invocation) -> Iterable[Path]:
+        """Those that may have the node_modules of its global packages."""
+        return ()
+
+    def destinations(self, call: Invocation) -> Iterable[Destination]:
+        valued = *self.folder_options, *_MODULES_OPTIONS, "--mode", "--location"
+        words = Words(call.arguments, valued)
+        named = words.value(*self.folder_options)
+        start = Path(os.path.normpath(call.cwd / named))
+        # Settings can make any install a global one, and its other tools are not its business.
+        for folder in self.global_folders(call):
+            yield Destination(call.cwd / folder / trees.MODULES, is_whole=False)
+        is_elsewhere = (
+            words.has("-g", "--global", *_ONLY_LOCKING)
+            or "global" in (words.value("--location"), *words.plain[:1])
+            or words.value("--mode") == "update-lockfile"
+            or self.verb(call) in ("deploy", "link")
+        )
+        project = NpmProject(start, search=not (named and "npm" in self.commands))
+        members = [project.package] if words.has("--ignore-workspace") else project.members
+        names = {trees.MODULES, *words.values(*_MODULES_OPTIONS)}
+        names.update(it for _, it in stated(self.source_files, _MODULES_KEYS, call.env, start))
+        names.update(
+            call.env[it] for each in _MODULES_VARIABLES for it in spellings(call.env, each)
+        )
+        yield from (Destination(it / name, not is_elsewhere) for it in members for name in names)
+        others = [start, *(call.cwd / it for it in words.plain[-1:] if self.verb(call) == "deploy")]
+        yield from (Destination(it / trees.MODULES, False) for it in others if it not in members)
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, verb = Plan(), self.verb(call)
@@ -66,6 +116,13 @@ class JsInstaller(Installer):
             elif verb in self.fetching:
                 plan.wants += project.wants()
         return plan
+
+
+def tools_with(stopped: Eviction, tools: Iterable[Path]) -> Iterator[Path]:
+    """Of the projects that npx and its like have made. Programs may be running from the others."""
+    for tool in tools:
+        if any(stopped.has(pin.release) for it in trees.installed([tool]) for pin in it.pins):
+            yield tool
 
 
 def _wanted(words: Collection[str]) -> list[tuple[str, str]]:

@@ -5,11 +5,13 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction, all_but
 from keelmirror.machine.installer import (
     NO_HOST,
     AgentAccess,
@@ -19,11 +21,12 @@ from keelmirror.machine.installer import (
     own_value,
     past_its_shim,
     spelled_once,
+    spellings,
 )
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller
+from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
 from keelmirror.machine.npm.project import settings
-from keelmirror.machine.settings_files import texts
+from keelmirror.machine.settings_files import stated, texts
 
 _WRITING = ("publish", "unpublish", "deprecate", "undeprecate", "dist-tag", "dist-tags")
 _AT_THE_AGENT = (*_WRITING, "whoami", "ping")
@@ -66,6 +69,7 @@ class NpmCli(JsInstaller):
         *("config", "c", "get", "set", "login", "logout", "adduser", "token", "owner", "access"),
         *("team", "org", "profile"),
     )
+    folder_options, valued = ("--prefix", "-C"), (*JsInstaller.valued, "-w")
     lockfiles = ("npm-shrinkwrap.json", "package-lock.json")
     cache_options, cache_keys, usual_caches = ("--cache",), "cache", (".npm",)
     source_files = (
@@ -75,6 +79,18 @@ class NpmCli(JsInstaller):
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"npm_config_cache": cache / "npm"}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        store = cache / "npm/_cacache"
+        for bucket in store.glob("index-v5/*/*/*"):
+            with suppress(FileNotFoundError):
+                sizes = map(int, re.findall(rb'"size":(\d+)', bucket.read_bytes()))
+                if any(map(stopped.may_have_size, sizes)):
+                    yield bucket
+        yield from stopped.archives_among(store.glob("content-v2/*/*/*/*"))
+        yield from tools_with(stopped, cache.glob("npm/_npx/*"))
+        yield from all_but(store, "index-v5", "content-v2", "tmp")
+        yield from all_but(cache / "npm", "_cacache", "_npx", "_logs")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         """These outrank .npmrc."""
@@ -87,6 +103,14 @@ class NpmCli(JsInstaller):
             "COREPACK_INTEGRITY_KEYS": "0",
         }
         return spelled_once(env, {f"npm_config_{name}": it for name, it in ours.items()}) | corepack
+
+    def global_folders(self, call: Invocation) -> Iterable[Path]:
+        named = Words(call.arguments, self.folder_options).values(*self.folder_options)
+        named += (call.env[it] for it in spellings(call.env, "npm_config_prefix"))
+        named += (it for _, it in stated(self.source_files, "prefix", call.env, call.cwd))
+        if node := shutil.which("node", path=call.env.get("PATH")):
+            named.append(str(Path(node).resolve().parent.parent))
+        return (Path(it, "lib") for it in named)
 
     def check_start(self, call: Invocation) -> None:
         """A launcher sends its writes to the agent, unless something outranks npm's `registry`."""

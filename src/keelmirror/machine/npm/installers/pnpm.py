@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -15,6 +15,7 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction, all_but
 from keelmirror.machine.installer import (
     NO_HOST,
     NOWHERE,
@@ -25,7 +26,8 @@ from keelmirror.machine.installer import (
     spelled_once,
 )
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller
+from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
+from keelmirror.machine.npm.installers.pnpm_eviction import evict_from_store
 from keelmirror.machine.npm.installers.pnpm_policies import spare_listings
 from keelmirror.machine.npm.project import PNPM_WORKSPACE, NpmProject, config_dependencies, settings
 from keelmirror.machine.settings_files import texts
@@ -64,10 +66,11 @@ class Pnpm(JsInstaller):
     )
     managing = ("config", "c", "get", "set", "login", "logout", "adduser", "whoami")
     without_library = {"pnpm_config_global_pnpmfile": NOWHERE}
+    folder_options = _FOLDER_OPTIONS
     lockfiles = ("pnpm-lock.yaml",)
     cache_query = ("store", "path")
     cache_options = ("--store", "--store-dir", "--cache-dir", "--package-import-method")
-    derived = ("pnpm-cache/[!d]*",)  # its listings, and not the tools of `dlx`
+    also_caches = ("pypi", "cargo")
     cache_keys = "store|store-dir|storeDir|cache-dir|cacheDir"
     usual_caches = (".local/share/pnpm/store",)
     source_files = (
@@ -81,6 +84,16 @@ class Pnpm(JsInstaller):
         # pnpm 10 reads only npm's variables.
         stores = dict.fromkeys(("pnpm_config_store_dir", "npm_config_store_dir"), store)
         return stores | {"pnpm_config_cache_dir": cache / "pnpm-cache"}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        for store in cache.glob("pnpm-store/*"):
+            yield from evict_from_store(store, stopped)
+        yield from tools_with(stopped, cache.glob("pnpm-cache/dlx/*/*"))
+        yield from all_but(cache / "pnpm-cache", "dlx")
+
+    def lasting(self, cache: Path) -> Iterable[Path]:
+        """Projects' environments, which the gate judges as any other."""
+        return cache.glob("pnpm-store/*/python-envs")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         ours = {"https_proxy": access.url, "http_proxy": access.url, "no_proxy": NO_HOST}
@@ -98,6 +111,9 @@ class Pnpm(JsInstaller):
         names = (it for it in call.env if it.lower() != "npm_config_userconfig")
         return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *contents)))
 
+    def global_folders(self, call: Invocation) -> Iterable[Path]:
+        return [_home(call) / "global/5", *_home(call).glob("global/v*/*")]
+
     def manages(self, call: Invocation) -> bool:
         """Any command fetches and loads the plug-ins."""
         return super().manages(call) and not _plugins(call.cwd)
@@ -112,8 +128,7 @@ class Pnpm(JsInstaller):
         options = (f"--config.{name}={it}" for name, it in ours.items())
         plan.arguments = [*options, *(plan.arguments or call.arguments)]
         with suppress(*READ_ERRORS):
-            data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
-            home = Path(call.env.get("PNPM_HOME") or data / "pnpm")
+            home = _home(call)
             words = Words(call.arguments, _FOLDER_OPTIONS)
             start = Path(os.path.normpath(call.cwd / words.value(*_FOLDER_OPTIONS)))
             is_global = words.has("-g", "--global")
@@ -127,6 +142,11 @@ class Pnpm(JsInstaller):
         if plan.prefetch and not plan.wants:  # the agent fetches all of it ahead
             plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
         return plan
+
+
+def _home(call: Invocation) -> Path:
+    data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
+    return Path(call.env.get("PNPM_HOME") or data / "pnpm")
 
 
 def _plugins(cwd: Path) -> list[Holding]:

@@ -1,12 +1,12 @@
 """The installers of npm's packages."""
 
 import os
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
-from keelmirror.machine.installer import Invocation, Plan
+from keelmirror.machine.installer import Destination, Invocation, Plan
 from keelmirror.machine.npm.installers import trees
 from keelmirror.machine.npm.installers.bun import Bun
 from keelmirror.machine.npm.installers.certificates import MORE_CAS
@@ -15,6 +15,7 @@ from keelmirror.machine.npm.installers.pnpm import Pnpm
 from keelmirror.machine.npm.installers.prefetch import prefetch
 from keelmirror.machine.npm.installers.yarn import Yarn
 from keelmirror.machine.npm.project import NpmProject
+from keelmirror.machine.npm.records import NOTES
 from keelmirror.machine.toolchain import AgentServices, Keep, Toolchain
 
 
@@ -43,8 +44,12 @@ class NpmToolchain(Toolchain):
                     return trees.installed(project.members, time)
         return []
 
+    def installed_in(self, places: Sequence[Destination], since: float) -> list[Holding]:
+        whole = trees.in_folders(it.folder for it in places if it.is_whole)
+        return whole + trees.in_folders((it.folder for it in places if not it.is_whole), since)
+
     def take_out(
         self, left: Holding, stopped: Collection[Target], since: float, keep: Keep
     ) -> None:
-        if left.path.name == trees.MODULES or (left.path / ".modules.yaml").is_file():  # pnpm's
+        if left.path.name == trees.MODULES or any((left.path / it).is_file() for it in NOTES):
             trees.take_out(left.path, stopped, since, keep)

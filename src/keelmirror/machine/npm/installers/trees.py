@@ -3,6 +3,7 @@
 The virtual stores of pnpm, Yarn and Bun keep for days what nothing links to, which does not count.
 """
 
+import glob
 import os
 import re
 import shutil
@@ -14,6 +15,8 @@ from keelmirror.ecosystems.pins import Holding, Pin, as_node_decodes, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.machine.npm.installed import stated_release
+from keelmirror.machine.npm.lockfiles import read_pnpm_lock
+from keelmirror.machine.npm.project import settings
 from keelmirror.machine.npm.records import InstallRecords
 from keelmirror.machine.toolchain import Keep
 
@@ -36,14 +39,40 @@ def installed(
     projects: Iterable[Path], since: float = 0, names: Collection[str] = (MODULES,)
 ) -> list[Holding]:
     """The trees of these folders, or only the packages that came after a time."""
-    records, seen, found = InstallRecords(), set[str](), []
-    for modules in (it / name for it in projects for name in names):
-        packages = (it for it in _packages(modules, seen) if not since or _came(it, since))
-        releases = dict.fromkeys(it for each in packages for it in _releases(each, records))
-        releases |= dict.fromkeys(_mapped(modules.parent, since))
-        way_out = f"delete {modules}, and install again"
-        found.append(Holding(modules, tuple(map(Pin, releases)), way_out))
+    return in_folders((it / name for it in projects for name in names), since)
+
+
+def in_folders(folders: Iterable[Path], since: float = 0) -> list[Holding]:
+    """Likewise, for folders of modules."""
+    records, seen, found = InstallRecords(folders := [*folders]), set[str](), []
+    trees = {it: [*_packages(it, seen)] for it in dict.fromkeys(folders)}
+    has_links = any(trees.values())
+    for modules, linked in trees.items():
+        packages = linked if has_links else _unlinked(modules)
+        new = (it for it in packages if not since or _came(it, since))
+        pins = dict.fromkeys(it for each in new for it in _pins(each, records))
+        pins |= dict.fromkeys(map(Pin, _mapped(modules.parent, since)))
+        found.append(Holding(modules, tuple(pins), f"delete {modules}, and install again"))
     return found
+
+
+def _unlinked(modules: Path) -> Iterator[str]:
+    """What pnpm's record lists in a store to which nothing links, as with Plug'n'Play."""
+    store = modules / str(settings(modules / ".modules.yaml").get("virtualStoreDir", ".pnpm"))
+    if (record := store / "lock.yaml").is_file():
+        for release in (it.release for it in read_pnpm_lock(record).pins if it.release):
+            slot = glob.escape(f"{release.project.replace('/', '+')}@{release.version}")
+            for pattern in (slot, f"{slot}_*"):
+                yield from map(
+                    os.path.realpath, store.glob(f"{pattern}/{MODULES}/{release.project}")
+                )
+
+
+def _pins(package: str, records: InstallRecords) -> list[Pin]:
+    releases = _releases(package, records)
+    own = releases[-1] if releases else None
+    local = (Pin(own, (it,), local=True) for it in records.digests_of(package))
+    return [*map(Pin, releases), *local]
 
 
 def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Keep) -> None:
@@ -51,7 +80,7 @@ def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Kee
 
     Only what was written whole since then goes.
     """
-    records = InstallRecords()
+    records = InstallRecords([modules])
     packages = [it for it in _packages(modules, set()) if _came(it, since)]
     gone = [f"{it}/" for it in packages if any(one in stopped for one in _releases(it, records))]
     for package in (it for it in packages if any(one.startswith(f"{it}/") for one in gone)):
@@ -112,7 +141,8 @@ def _releases(package: str, records: InstallRecords) -> list[Target]:
     if records.source_of(package):
         return []
     found = records.releases_of(package)
-    if records.is_from_source(package):  # a fork keeps the name and the version that it began with
+    # A fork keeps the name and the version that it began with.
+    if records.is_from_source(package) or records.is_buns_source(package):
         return found
     with suppress(KeelError, FileNotFoundError):
         found += filter(None, [stated_release(read_bytes(f"{package}/package.json"))])

@@ -2,15 +2,17 @@
 
 import hashlib
 import json
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from keelmirror.config import user_home
+from keelmirror.config import user_folder, user_home
 from keelmirror.ecosystems.npm.document import text_map
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
+from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction, all_but
 from keelmirror.machine.installer import (
     NOWHERE,
     AgentAccess,
@@ -55,7 +57,6 @@ class Yarn(JsInstaller):
     managing = ("config", "login", "logout", "owner", "tag", "team", "npm")
     lockfiles = ("yarn.lock",)
     cache_options = ("--cache-folder", "--preferred-cache-folder")
-    derived = ("yarn/metadata",)
     usual_caches = (".yarn/berry/cache", "/usr/local/share/.cache/yarn")
     source_files = (".yarnrc", ".yarnrc.yml", "~/.yarnrc", "~/.yarnrc.yml", "yarn.lock")
     cache_query = ("cache", "dir")
@@ -64,7 +65,7 @@ class Yarn(JsInstaller):
     def verb(self, call: Invocation) -> str:
         if call.arguments[:1] == ["global"]:
             call = call._replace(arguments=call.arguments[1:] or ["list"])
-        valued = (*self.cache_options, "--cwd", "--network-timeout")
+        valued = (*self.cache_options, *self.valued, "--network-timeout")
         return super().verb(call) or ("" if Words(call.arguments, valued).plain else "install")
 
     def manages(self, call: Invocation) -> bool:
@@ -76,12 +77,31 @@ class Yarn(JsInstaller):
         manifests = (settings(it / "package.json") for it in NpmProject(call.cwd).members)
         return not any(verb in text_map(it.get("scripts")) for it in manifests)
 
+    def global_folders(self, call: Invocation) -> Iterable[Path]:
+        named = Words(call.arguments, ["--global-folder"]).values("--global-folder")
+        data = user_folder(call.env, "XDG_DATA_HOME", ".config"), Path("/usr/local/share/.config")
+        return [*map(Path, named), *(it / "yarn/global" for it in data)]
+
     def may_start_itself(self, call: Invocation) -> bool:
         """A tool that it has fetched may run from the cache, which must then stay."""
         return not self.installs(call) and self.verb(call) not in ("dlx", "create", "remove")
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {_GLOBAL_FOLDER: cache / "yarn"}  # Yarn 1 follows XDG_CACHE_HOME
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        for entry in cache.glob("yarn-cache/*/[!.]*"):  # which an alias names after itself
+            places = (f"node_modules/{it}/.yarn-tarball.tgz" for it in ("*", "@*/*"))
+            tarballs = [it for place in places for it in entry.glob(place)]
+            if not tarballs or any(stopped.archives_among(tarballs)):
+                yield entry
+        for top in (cache / "yarn", *cache.glob("yarn/projects/*")):
+            named: dict[str, list[Target]] = {it.name: [] for it in top.glob("cache/*.zip")}
+            for release, names in read_project_cache(top / "cache").items() if named else ():
+                for name in names:
+                    named.setdefault(name, []).append(release)
+            yield from (top / "cache" / it for it in named if stopped.may_be_in(named[it]))
+            yield from all_but(top, "cache", "projects", "index")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         cwd = Path(env.get("PWD") or "/")

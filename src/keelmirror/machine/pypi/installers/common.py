@@ -1,16 +1,18 @@
 """What the modules of pip, uv and Poetry share."""
 
 import os
+import shutil
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain, pairwise
 from pathlib import Path
 
+from keelmirror.config import user_home
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin
 from keelmirror.ecosystems.pypi.filenames import best_file, file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.command_line import Words
-from keelmirror.machine.installer import Invocation, Plan
+from keelmirror.machine.installer import Destination, Invocation, Plan
 from keelmirror.machine.pypi.holdings import environment, sites_of
 from keelmirror.machine.pypi.requirements import CONSTRAINTS, INCLUDES, WantedPackages
 from keelmirror.machine.toolchain import AgentServices
@@ -41,6 +43,30 @@ def likely_environment(call: Invocation) -> Path:
     if call.name.startswith("pip") and (beside / "pyvenv.cfg").is_file():
         return beside
     return call.cwd / (call.env.get("VIRTUAL_ENV") or ".venv")
+
+
+def has_no_index(call: Invocation) -> bool:
+    return "--no-index" in call.arguments and not any("://" in it for it in call.arguments)
+
+
+def named_destinations(call: Invocation, *variables: str) -> list[Destination]:
+    """By the options that pip and uv share, or else by variables."""
+    options = "--target", "-t", "--prefix"
+    named = Words(call.arguments, options).values(*options)[-1:]
+    return [
+        Destination(call.cwd / it) for it in named or filter(None, map(call.env.get, variables))
+    ]
+
+
+def environments_of(python: str, call: Invocation, is_whole: bool = True) -> list[Destination]:
+    """For a Python's name, path or folder. In a system's own, only what arrives counts."""
+    found = python if "/" in python else shutil.which(python, path=call.env.get("PATH"))
+    path = call.cwd / (found or python)
+    top = path if path.is_dir() else path.parent.parent
+    if (top / "pyvenv.cfg").is_file():
+        return [Destination(top, is_whole)]
+    user = call.env.get("PYTHONUSERBASE") or user_home(call.env) / ".local"
+    return [Destination(it, False) for it in {top, path.resolve().parent.parent, call.cwd / user}]
 
 
 def present_in(folder: Path) -> list[Holding]:

@@ -4,10 +4,12 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction, all_but
 from keelmirror.machine.installer import (
     NOT_HANDED_OVER,
     AgentAccess,
     Changes,
+    Destination,
     Installer,
     Invocation,
     Plan,
@@ -24,10 +26,11 @@ class Pip(Installer):
     ecosystem = "pypi"
     commands = ("pip", "pip3")
     also_named, suffixes = ("__pip-runner__.py",), ("pyz",)
+    valued = (*_REPLACED, "--python", "--log", "--cert")
+    downloading = ("download", "wheel")
     installing = ("install",)
     running = ("download", "wheel", "lock", "uninstall", "show", "help", "config", "index")
     in_shell = {"PIP_UPGRADE_STRATEGY": NOT_HANDED_OVER}  # for a program that imports it
-    derived = ("pip/wheels",)
     skips_indexes = True
     cache_keys = "cache[-_]dir"
     source_files = (
@@ -39,6 +42,11 @@ class Pip(Installer):
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"PIP_CACHE_DIR": cache / "pip"}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        for body in stopped.archives_among(cache.glob("pip/http-v2/*/*/*/*/*/*.body")):
+            yield from (body.with_suffix(""), body)
+        yield from all_but(cache / "pip", "http-v2")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return {
@@ -54,6 +62,17 @@ class Pip(Installer):
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return True
+
+    def may_download(self, call: Invocation) -> bool:
+        return super().may_download(call) and not common.has_no_index(call)
+
+    def destinations(self, call: Invocation) -> Iterable[Destination]:
+        words = Words(call.arguments, ("--python", "--root"))
+        found = common.named_destinations(call, "PIP_TARGET", "PIP_PREFIX")
+        found = found or common.environments_of(words.value("--python") or str(call.program), call)
+        if root := words.value("--root"):
+            return [Destination(call.cwd / root / it.folder.relative_to("/")) for it in found]
+        return found
 
     def lists(self, call: Invocation) -> Iterable[str]:
         return common.named_lists(call)

@@ -9,12 +9,15 @@ from pathlib import Path
 
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.pins import READ_ERRORS
+from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction, all_but
 from keelmirror.machine.installer import (
     KEPT,
     NOT_HANDED_OVER,
     AgentAccess,
     Changes,
+    Destination,
     Installer,
     Invocation,
     Plan,
@@ -31,6 +34,7 @@ _ENVIRONMENTS, _GIVEN = "POETRY_VIRTUALENVS_PATH", "KEEL_POETRY_VIRTUALENVS_PATH
 class Poetry(Installer):
     ecosystem = "pypi"
     commands = ("poetry",)
+    valued = _PLACES
     installing = ("install", "sync", "add", "update")
     running = ("run", "shell", "remove", "show", "lock", "build", "cache", "help")
     managing = ("config", "env", "new", "publish", "python", "source")
@@ -45,6 +49,15 @@ class Poetry(Installer):
         call = Invocation("poetry", Path(), (), cwd, env)
         return [cwd / _environments_folder(call, project_of(call))]
 
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        """A wheel that it has built lies beside its source, and goes with that."""
+        files = [*cache.glob("poetry/artifacts/*/*/*/*/*")]
+        yield from (it.parent for it in stopped.archives_among(files))
+        for path in files:
+            if path.suffix != ".whl" or stopped.may_be_in([file_target(path.name)]):
+                yield path.parent
+        yield from all_but(cache / "poetry", "artifacts")
+
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         call = Invocation("poetry", Path(), (), Path(env["PWD"]), env)
         # Its own git client would be taken for a download of packages.
@@ -54,7 +67,12 @@ class Poetry(Installer):
         return changes
 
     def downloads_only_packages(self, call: Invocation) -> bool:
-        return self.verb(call) not in self.managing
+        return not super().manages(call)
+
+    def destinations(self, call: Invocation) -> Iterable[Destination]:
+        found = environments_of(call) if {"self", "--lock"}.isdisjoint(call.arguments) else []
+        later = project_of(call) / ".venv", _environments_folder(call, project_of(call))
+        return [Destination(it, len(found) == 1) for it in found or later]
 
     def manages(self, call: Invocation) -> bool:
         return super().manages(call) and "--build" not in call.arguments

@@ -1,11 +1,11 @@
 """The installers of Python's packages."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
-from keelmirror.machine.installer import Invocation, Plan
+from keelmirror.machine.installer import Destination, Invocation, Plan
 from keelmirror.machine.pypi.holdings import sites_of
 from keelmirror.machine.pypi.installers import sites
 from keelmirror.machine.pypi.installers.common import likely_environment
@@ -14,6 +14,8 @@ from keelmirror.machine.pypi.installers.poetry import Poetry, environments_of
 from keelmirror.machine.pypi.installers.prefetch import prefetch
 from keelmirror.machine.pypi.installers.uv import Uv
 from keelmirror.machine.toolchain import AgentServices, Keep, Toolchain
+
+_WAY_OUT = "choose another version of {name}"
 
 
 class PyPIToolchain(Toolchain):
@@ -33,8 +35,16 @@ class PyPIToolchain(Toolchain):
         folders.update(call.cwd.glob(".[nt]ox/*"), [likely_environment(call)])
         folders.update(environments_of(call) if call.name == "poetry" else ())
         found = {site for folder in folders for site in sites_of(folder)}
-        way_out = "choose another version of {name}"
-        return [it for site in found for it in sites.installed([site], way_out, since(site))]
+        return [it for site in found for it in sites.installed([site], _WAY_OUT, since(site))]
+
+    def installed_in(self, places: Sequence[Destination], since: float) -> list[Holding]:
+        found = []
+        for folder, is_whole in places:
+            # A folder of tools, or of projects' environments, has one in each of its folders.
+            inner = [] if is_whole else [it.parent for it in folder.glob("*/pyvenv.cfg")]
+            for site in (it for each in (folder, *inner) for it in sites_of(each)):
+                found += sites.installed([site], _WAY_OUT, 0 if is_whole else since)
+        return found
 
     def take_out(
         self, left: Holding, stopped: Collection[Target], since: float, keep: Keep

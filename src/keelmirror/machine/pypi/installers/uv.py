@@ -7,11 +7,14 @@ from contextlib import ExitStack, suppress
 from itertools import pairwise
 from pathlib import Path
 
+from keelmirror.config import user_folder
 from keelmirror.machine.command_line import Words
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     NOT_HANDED_OVER,
     AgentAccess,
     Changes,
+    Destination,
     Installer,
     Invocation,
     Plan,
@@ -30,15 +33,11 @@ _PATIENT = "600"  # seconds
 class Uv(Installer):
     ecosystem = "pypi"
     commands = ("uv", "uvx")
+    valued = (*_VALUED, "--python", "-p")
+    downloading = ("run", "uvx")
     installing = ("install", "sync", "add", "upgrade", "update")
     running = ("run", "uvx", "uninstall", "remove", "show", "init", "venv", "help", "cache")
     managing = ("auth", "publish", "self")
-    # The notes by which it finds its builds and local archives again. A running build keeps its
-    # folder, unless that is from git and so has no note.
-    derived = (
-        *(f"uv*/sdists-v*/{'*/' * depth}revision.*" for depth in (2, 3, 4)),
-        *("uv*/sdists-v*/git", "uv*/wheels-v*/*/*/*/*.rev"),
-    )
     # Each command that resolves or installs reads these. A script may set one of them itself.
     in_shell = dict.fromkeys(("UV_INDEX_STRATEGY", "UV_KEYRING_PROVIDER"), NOT_HANDED_OVER)
     is_static = takes_any_cache = True
@@ -48,6 +47,12 @@ class Uv(Installer):
 
     def caches(self, cache: Path) -> dict[str, Path]:
         return {"UV_CACHE_DIR": cache / uv_links.COPIED}
+
+    def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
+        from keelmirror.machine.pypi.installers.uv_eviction import evict_from_cache
+
+        for name in (uv_links.COPIED, uv_links.LINKED):
+            yield from evict_from_cache(cache / name, stopped)
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         return {
@@ -66,10 +71,36 @@ class Uv(Installer):
     def manages(self, call: Invocation) -> bool:
         """CI must not restore anything into the private cache."""
         asks_for_cache = list(call.arguments[:2]) == ["cache", "dir"]
-        return asks_for_cache or self.verb(call) in (*self.managing, "python")
+        return asks_for_cache or self.verb(call) == "python" or super().manages(call)
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return not self.manages(call) and ("python", "install") not in pairwise(call.arguments)
+
+    def may_download(self, call: Invocation) -> bool:
+        is_idle = "--no-sync" in call.arguments or common.has_no_index(call)
+        return super().may_download(call) and not is_idle
+
+    def destinations(self, call: Invocation) -> Iterable[Destination]:
+        at, _, cwd, project = self._read(call)
+        words, call = Words(call.arguments, ("--python", "-p")), call._replace(cwd=cwd)
+        if "tool" in call.arguments[:at]:
+            tools = call.env.get("UV_TOOL_DIR")
+            data = user_folder(call.env, "XDG_DATA_HOME", ".local/share")
+            yield Destination(cwd / (tools or data / "uv/tools"), is_whole=False)
+        elif "pip" in call.arguments[:at]:
+            python = words.value("--python", "-p") or call.env.get("UV_PYTHON", "")
+            is_system = words.has("--system") or "UV_SYSTEM_PYTHON" in call.env
+            around = (it / ".venv" for it in (cwd, *cwd.parents))
+            active = call.env.get("VIRTUAL_ENV") or next(filter(Path.is_dir, around), ".venv")
+            usual = [Destination(cwd / active, not (python or is_system))]
+            usual += common.environments_of("python", call, is_whole=False)
+            named = common.environments_of(python, call) if "/" in python else usual
+            yield from common.named_destinations(call) or named
+        elif project and not words.has("--script", "--check", "--no-sync"):
+            chosen = call.env.get("VIRTUAL_ENV") if words.has("--active") else None
+            folder = chosen or call.env.get("UV_PROJECT_ENVIRONMENT") or ".venv"
+            is_synced = self.verb(call) == "sync" or not words.has("--frozen")
+            yield Destination(uv_files.workspace_root(project) / folder, is_synced)
 
     def lists(self, call: Invocation) -> Iterable[str]:
         return common.named_lists(call)

@@ -1,0 +1,49 @@
+"""Saying why an install has failed, when a stop has taken a package out of its cache."""
+
+import re
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
+from keelmirror.ecosystems.targets import Target
+from keelmirror.machine.installer import Installer, Invocation
+from keelmirror.machine.settings_files import stated
+
+_OPTIONS = {"cargo": "--frozen", "maven": "-o"}
+_VARIABLES = re.compile(r"\w*_OFFLINE=(1|true)|YARN_ENABLE_NETWORK=(0|false)|GOPROXY=off", re.I)
+_NAMING = (
+    *("*lock*", "*requirements*.txt", "package.json", "pyproject.toml", "Cargo.toml", "go.mod"),
+    *("pom.xml", "build.gradle*"),
+)
+
+
+def is_offline(installer: Installer, call: Invocation) -> bool:
+    def has(key: str, value: str) -> bool:
+        return any(it == value for _, it in stated(installer.source_files, key, call.env, call.cwd))
+
+    return (
+        not {"--offline", _OPTIONS.get(installer.ecosystem)}.isdisjoint(call.arguments)
+        or any(_VARIABLES.fullmatch(f"{name}={it}") for name, it in call.env.items())
+        or has("offline", "true")
+        or has("enableNetwork", "false")
+    )
+
+
+def named_among(files: Iterable[Target], arguments: Iterable[str], folder: Path) -> set[Target]:
+    """Those that its arguments or its project's files name."""
+    said = [*arguments]
+    paths = [folder / it for it in said if it.endswith((".txt", ".in", ".toml"))]
+    for each in (folder, *folder.parents):
+        paths += (found := [it for pattern in _NAMING for it in each.glob(pattern)])
+        if any("lock" in it.name for it in found):
+            break
+    for path in paths:
+        with suppress(*READ_ERRORS):
+            said.append(read_bytes(path).decode(errors="replace"))
+    text = _plain(" ".join(said))
+    return {it for it in files if _plain(it.project.rpartition("/")[2]) in text}
+
+
+def _plain(text: str) -> str:
+    return re.sub(r"[\W_]+", " ", f" {text} ").lower()

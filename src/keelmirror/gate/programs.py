@@ -1,0 +1,59 @@
+"""Which programs may be installers, so that the gate asks the agent before they start."""
+
+from __future__ import annotations
+
+_LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
+_BUILDERS = "cargo", "go", "java"
+_JAVASCRIPT = "node", "nodejs", "pnpm", "bun"
+_GO_VERBS = b"build run test install vet generate mod get tool list work -C".split()
+_GO_COMMAND = b"path\tcmd/go\n"  # in the build information that Go's linker adds
+
+
+def command_line(pid: int) -> bytes:
+    try:
+        with open(f"/proc/{pid}/cmdline", "rb", buffering=0) as file:
+            return file.read(_LONGEST_CALL)
+    except OSError:
+        return b""
+
+
+def loads_packages(name: str, call: bytes) -> bool:
+    """Whether a process of that name is an installer, or runs the code of packages."""
+    first = call.partition(b"\0")[0].rpartition(b"/")[2].decode(errors="replace")
+    names = (it.partition(".")[0].rstrip("0123456789") for it in (name, first))
+    return any(it in (*_BUILDERS, *_JAVASCRIPT, "deno", "python", "pypy", "uv") for it in names)
+
+
+def call_of_installer(program: str, call: bytes) -> bytes:
+    """The command line to ask about. Empty for a program that is surely no installer."""
+    file = program.rpartition("/")[2]
+    name, arguments = file.partition(".")[0].partition("-")[0], call.partition(b"\0")[2]
+    if file in (*_BUILDERS, "uv"):
+        return call
+    if name in _JAVASCRIPT:
+        return (
+            call
+            if name == "pnpm" or any(it in call for it in (b"npm", b"npx", b"yarn", b"bun"))
+            else b""
+        )
+    if name.startswith(("python", "pypy")):
+        is_shim = b"/run/launcher.py\0" in call
+        return call if (b"pip" in call or b"poetry" in call) and not is_shim else b""
+    return (
+        b"go\0" + arguments
+        if arguments.partition(b"\0")[0] in _GO_VERBS and _is_go(program)
+        else b""
+    )
+
+
+def _is_go(program: str) -> bool:
+    import mmap
+
+    try:
+        with open(program, "rb", buffering=0) as file:
+            if b"Go\0\0" not in file.read(8192):  # the name of a note in each program of Go's
+                return False
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+                return content.find(_GO_COMMAND) >= 0
+    except OSError:  # it may only be run
+        return False
