@@ -22,6 +22,10 @@ Intake lists the manifests as `SEEN`, as it does a package's files. They are the
 
 A digest that nobody can read may be a layer. Revoking it could destroy unrelated images, and doing nothing would leave the bad image running. So it is held.
 
+An index that is revoked by its bare digest, before anybody has its bytes, cannot be read at all. Asking each upstream repository for each unknown tombstone would be 150,000 requests a repository after one large revocation,
+and would still miss a platform that was copied without its index. So it is read when it first appears: by a tag, by its digest, or in a refused push. The pusher sends the bytes, since their word for what
+it has would let them hold any digest. Until then its platforms can be pulled, and that stays a known issue.
+
 ## Linear marking
 
 A blob is allowed while one manifest that has it is. Looking for that manifest from the start is quadratic, since a sweep stops them in the same order. We first meant to put every widely used blob off

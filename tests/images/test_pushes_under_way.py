@@ -31,6 +31,15 @@ def test_a_refused_push_takes_no_layer_from_another(agent, repository):
     assert repository.put(fix).status == 201 and repository.has_whole(fix)
 
 
+def test_a_refused_push_of_an_index_that_was_revoked_unread_holds_its_platforms(agent, repository):
+    whole = index(index(platform := image()))
+    agent.revoke(whole.digest, reason="a backdoor")
+    repository.push(*whole.within)
+    assert repository.put(whole).status == 403 and "a backdoor" in repository.refusal(platform.path)
+    agent.cluster.keel("release", whole.within[0].digest)
+    assert repository.put(whole).status == 403 and repository.has_whole(platform)
+
+
 def test_a_damaged_blob_is_not_served_and_is_asked_for_again(agent, repository):
     whole = image(part := layer())
     assert repository.put(part).status == 201

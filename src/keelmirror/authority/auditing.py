@@ -17,6 +17,7 @@ from keelmirror.authority.steps import (
     NoticeStep,
     RemovalStep,
     Restate,
+    RevealStep,
     Rotate,
     Step,
     StopStep,
@@ -153,6 +154,8 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
     if isinstance(step, Set):
         unsaid = step.group == DEFERRALS or step.name.endswith(DATE_SUFFIX)
         return None if unsaid else ("set", _setting(step))
+    if isinstance(step, RevealStep):
+        return "hold", f"part of the revoked {step.entry.version}"
     if isinstance(step, Restate):
         return "revoke", "the rest of a write that was interrupted"
     if isinstance(step, SignIn):

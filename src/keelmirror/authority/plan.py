@@ -12,6 +12,7 @@ from keelmirror.authority.steps import (
     NoticeStep,
     Objection,
     Restate,
+    RevealStep,
     Rotate,
     Step,
     StopStep,
@@ -53,6 +54,8 @@ class DeltaPlan(Overlay):
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
             stopping.stop(self, step)
+        elif isinstance(step, RevealStep):
+            upstream.hold_late_variants(self, *step)
         elif isinstance(step, Sweep):
             marking.resume(self, step.target)
         elif isinstance(step, Restate):

@@ -21,6 +21,7 @@ from keelmirror.config import (
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import MANIFEST, is_tag, version_of
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
+from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import MAX_DOCUMENT
 from keelmirror.errors import KeelError, UsageError
@@ -130,6 +131,11 @@ class InspectedStep(NamedTuple):
     digest: bytes
 
 
+class RevealStep(NamedTuple):
+    entry: Entry  # of the index
+    variants: tuple[bytes, ...]
+
+
 class Sweep(NamedTuple):
     """The rest of a step that changes more files than one version should."""
 
@@ -155,7 +161,18 @@ class Edit(NamedTuple):
 
 IntakeStep = Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | InspectedStep
 SettingStep = Rotate | Set | SignIn | SignOut
-Step = IntakeStep | StopStep | TagStep | NoticeStep | SettingStep | Sweep | Restate | Migrate | Edit
+Step = (
+    IntakeStep
+    | RevealStep
+    | StopStep
+    | TagStep
+    | NoticeStep
+    | SettingStep
+    | Sweep
+    | Restate
+    | Migrate
+    | Edit
+)
 
 
 def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
@@ -172,6 +189,10 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             return _linked(_add(entry, project, op.tag), op)._replace(claim=op.claim)
         if isinstance(op, writes.IntakeOp):
             return _from_upstream(op, grant)
+        if isinstance(op, writes.Reveal):
+            place = Target(op.ecosystem, _owned(op.ecosystem, op.project, grant))
+            index = describe(place, MANIFEST, Blob.of(op.index)).entry
+            return RevealStep(index, read_manifest(op.index).contents.variants)
         if isinstance(op, writes.Stop):
             return _stop(op, grant)
         if isinstance(op, Set):

@@ -116,7 +116,7 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     if images.is_part(entry) and not images.is_used(plan, key, entry):
         return None
     if step.links:
-        _hold_late_variants(plan, entry, step.links.variants)
+        hold_late_variants(plan, entry, step.links.variants)
         images.link(plan, step)
     if old := plan.find(key, entry):
         entry = replace(entry, holds=old.holds)
@@ -161,15 +161,16 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     return add(plan, key, replace(entry, published=published, state=state))
 
 
-def _hold_late_variants(plan: Overlay, index: Entry, variants: tuple[bytes, ...]) -> None:
-    """Of an index that was revoked before it was read. Only intake says what is in it, so they are
+def hold_late_variants(plan: Overlay, index: Entry, variants: tuple[bytes, ...]) -> None:
+    """Of an index that was revoked before it was read. Nobody was shown what is in it, so they are
     held, and not revoked. That is done once, so that a person's release stands.
     """
     revoked = plan.stop_of(index.digest)
     if type(revoked) is Tombstone and not variants_below(plan, Target.of(index)).digests:
         reason = f"part of the revoked {index.version}: {revoked.reason}"[: writes.MAX_REASON]
         for digest in variants:
-            if isinstance(stop := plan.stop_of(digest) or HeldBytes(digest), HeldBytes):
+            stop = plan.stop_of(digest) or HeldBytes(digest)
+            if isinstance(stop, HeldBytes) and all(it.reason != reason for it in stop.holds):
                 _hold_bytes(plan, stop, [Hold(HoldSource.PERSON, "", reason, since=plan.version)])
 
 

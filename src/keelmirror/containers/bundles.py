@@ -28,14 +28,14 @@ def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], 
 
     if running and os.path.exists(f"{bundle}/{_NOTE}"):
         return [Image(**read_json(bundle, _NOTE))], os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
-    image, store = containerd.image_of(bundle, home, running=running)
+    images, store = containerd.images_of(bundle, home, running=running)
     if not running:
         try:
             with open(f"{bundle}/{_NOTE}", "wb") as note:
-                note.write(image.encoded())
+                note.write(images[0].encoded())
         except OSError:
             pass  # only `keel check` needs it, and says so
-    return [image], store
+    return images, store
 
 
 def stored_images(store: str) -> list[Image]:

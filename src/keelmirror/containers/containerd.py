@@ -10,8 +10,8 @@ METADATA = "io.containerd.metadata.v1.bolt/meta.db"
 _BLOBS = "io.containerd.content.v1.content/blobs"
 
 
-def image_of(bundle: str, home: str, *, running: bool) -> tuple[Image, str]:
-    """With its store. A container has only its image's name, which may have moved on since.
+def images_of(bundle: str, home: str, *, running: bool) -> tuple[list[Image], str]:
+    """Those that it may be of, and the store. A container has only a name, which may have moved.
 
     So an image's key has its name, its layers, and when it got that name. The container's image is
     the one of its name and layers that had the name when the container was made.
@@ -26,20 +26,21 @@ def image_of(bundle: str, home: str, *, running: bool) -> tuple[Image, str]:
     name, snapshotter, snapshot = (it.decode() for it in texts)
     if not (name and snapshot):
         raise UnknownImage("containerd has no record of its image, as for all of Docker's")
-    (parent,) = read(("snapshots", snapshotter, snapshot, "parent"))
-    start = _key_start(name, parent.decode().partition("-")[0])  # a remapped copy has a suffix
-    named = next((it for it in _named(root, space, name) if it.key.startswith(start)), None)
-    made = start + created.hex()  # Go's binary times sort as bytes
-    if named and named.key <= made:
-        return named, root
-    folder = f"{home}/{KNOWN}"
-    seen = os.listdir(folder) if os.path.isdir(folder) else []
-    seen = sorted(it for it in seen if it.startswith(start[:-1]) and not it.endswith(".tmp"))
-    if earlier := [it for it in seen if it <= made] or seen[: not running]:
-        return Image(**read_json(folder, earlier[-1])), root
-    if running or not named:
-        raise UnknownImage(f"{name} has changed since the container was made")
-    return named, root
+    now, folder = _named(root, space, name), f"{home}/{KNOWN}"
+    for _ in range(2):  # a copy for a user namespace may lie between it and the image's layers
+        snapshot = read(("snapshots", snapshotter, snapshot, "parent"))[0].decode()
+        start = _key_start(name, snapshot.partition("-")[0])
+        named = [it for it in now if it.key.startswith(start)]
+        made = start + created.hex()  # Go's binary times sort as bytes
+        if named and named[0].key <= made:
+            return named, root
+        seen = os.listdir(folder) if os.path.isdir(folder) else []
+        seen = sorted(it for it in seen if it.startswith(start[:-1]) and not it.endswith(".tmp"))
+        earlier = [it for it in seen if it <= made][-1:] or seen[: not running]
+        # The agent may have missed a first pull of the image that has the name now.
+        if found := [Image(**read_json(folder, it)) for it in earlier] + named[: not running]:
+            return found, root
+    raise UnknownImage(f"{name} has changed since the container was made")
 
 
 def stored_images(root: str) -> list[Image]:

@@ -67,6 +67,14 @@ class PublishManifest(Publish, frozen=True):
     contents: Contents = Contents()
 
 
+class Reveal(Op, frozen=True):
+    """Show the leader an index whose digest was revoked unread, so that it holds the platforms."""
+
+    ecosystem: str
+    project: str  # to which it was pushed
+    index: Annotated[bytes, msgspec.Meta(max_length=4 << 20)]  # which its digest vouches for
+
+
 class Stop(Op, frozen=True):
     """Revoke, hold or release a target: a digest, or a project or one of its versions."""
 
@@ -228,7 +236,7 @@ IntakeOp = (
     | FeedRead
     | Inspected
 )
-AnyOp = Publish | PublishManifest | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
+AnyOp = Publish | PublishManifest | Reveal | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
 
 
 class Ticket(Strict, frozen=True):

@@ -29,7 +29,7 @@ from keelmirror.machine.oci.staging import BytesNeeded, Staged, Staging, append,
 from keelmirror.machine.registry import READ, Exchange, Problem, Publisher
 from keelmirror.machine.uploads import receive
 from keelmirror.verify.leaves import Blob, Entry
-from keelmirror.wire.writes import Tag
+from keelmirror.wire.writes import Reveal, Tag
 
 
 async def _own(exchange: Exchange) -> Target:
@@ -152,6 +152,11 @@ async def _save(
             staging.withhold(digest)
         for stop in stops:
             staging.discard(digests[stop.position])
+        if contents.variants and any(it.position == 0 and it.state == "revoked" for it in stops):
+            with suppress(KeelError):  # the refusal stands
+                await publisher.write(
+                    [Reveal(OCI.name, project.project, publisher.path.read_bytes())]
+                )
         raise Refused(stops)
 
     async def publish(staged: list[Staged]) -> None:
