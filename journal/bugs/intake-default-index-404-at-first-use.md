@@ -1,13 +1,15 @@
 # intake-default-index-404-at-first-use
 
 - **Found by:** work on [intake-default-index-404-gives-public-namesake](intake-default-index-404-gives-public-namesake.md).
-- **How it showed:** A team's default index answered 404 from the first time that any machine of the cluster asked it, and npm installed the public namesake.
-- **Cause:** The catalog stands in for a default index that has never listed a project, as 0.4.0 documents.
-- **State:** Narrowed, and open. An index now also counts as having projects once it lists a name that no upstream has. That is all that most teams' indexes
-  have, so they used to stay unmarked for good.
-- **Test:** tests/intake/test_other_indexes.py::test_a_default_index_with_a_name_that_no_upstream_has_is_no_placeholder, and an expected failure in tests/known_bugs/test_indexes.py
+- **How it showed:** A team's default index that answered 404 from its first use gave a stranger's public package.
+- **Cause:** Any default index at which no project had been seen counted as an empty placeholder.
+- **Fix:** Only `KEEL_PLACEHOLDERS` makes a placeholder. The marks in the catalog are no longer written or read. [Design](../whose-name-it-is.md).
+- **Cost:** Machines with an empty default registry must set the variable.
+- **Test:** `tests/intake/test_confusion.py::test_a_default_index_that_says_404_from_its_first_use_gives_no_namesake`
 
-## Why the rest has no fix that keeps released setups working
+## Why it was left open at first
+
+The earlier argument follows. The fix is the first row of its table.
 
 Take two companies. In the first, machines name an empty registry, so that nothing installs without keel, and `npm install billing` must give the catalog's package.
 In the second, the same address is a team's index that has lost its storage, and the same command must fail. The settings, the catalog, the command and every answer that

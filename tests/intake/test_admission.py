@@ -33,7 +33,8 @@ def test_npm_installs_by_upstreams_tags_and_shows_its_deprecations(site, upstrea
     upstream.add_npm("first", "2.0.0")
     upstream.add_npm("first", "1.5.0", dependencies={"@first/dep": "^1"})
     (folder := site.folder()).joinpath("package.json").write_text("{}")
-    assert "use another" in site.npm(folder, "install", "first").output
+    # Asking for npm itself would have intake list a witness while the next test counts listings.
+    assert "use another" in site.npm(folder, "install", "--no-update-notifier", "first").output
     assert "1.5.0" in (folder / "node_modules/first/index.js").read_text()
     assert (folder / "node_modules/@first/dep/index.js").exists()
 

@@ -83,3 +83,13 @@ def test_revoking_what_a_feed_holds_says_if_upstream_could_not_be_asked(make_sit
     site.upstream.twists.clear()
     eventually(lambda: site.keel(*words, code=None).returncode == 0)
     eventually(lambda: site.keel("check", copy, code=None).returncode == 3)
+
+
+def test_an_advisory_reaches_the_copy_of_a_published_names_public_namesake(make_site, tmp_path):
+    site, data = make_site(feed="/feed.json"), npm_tarball(tmp_path, "copy").read_bytes()
+    for name in ("copy", "bad"):
+        site.upstream.add_npm(name, data=data)
+    site.cluster.publish(npm_tarball(tmp_path, "bad", "5.0.0"))
+    site.upstream.advisories = [advisory("MAL-1", "npm", "bad", events=OPEN)]
+    site.becomes("pkg:npm/copy@1.0.0", "held")
+    site.fetch("pkg:npm/bad@5.0.0")

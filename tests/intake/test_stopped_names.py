@@ -129,13 +129,18 @@ def test_a_digest_that_a_restore_has_lost_is_learnt_again(site, tmp_path):
 
 
 @pytest.mark.parametrize("ours", ["published", "reserved"])
-def test_upstream_hears_no_more_of_a_name_that_has_become_private(site, tmp_path, ours):
+def test_upstream_hears_of_a_private_name_only_while_an_advisory_names_it(site, tmp_path, ours):
     site.upstream.advisories = [WHOLE, advisory("MAL-2", "npm", "gone", ["1.0.0"])]
     eventually(lambda: is_stopped(site))
     if ours == "published":
         site.cluster.publish(npm_tarball(tmp_path / "ours", "bad", "3.0.0"), "--claim")
     else:
         reconfigure(site, reserved=("npm/bad",))
+    data = npm_tarball(tmp_path, "later").read_bytes()
+    site.upstream.add_npm("bad", "4.0.0", data=data), site.upstream.add_npm("later", data=data)
+    site.becomes("pkg:npm/later@1.0.0", "held")
+    site.upstream.advisories[0] = WHOLE | {"withdrawn": WHOLE["modified"]}
+    site.becomes("pkg:npm/later@1.0.0", "allowed")
     site.upstream.after("/npm/gone", 2)
     before = site.upstream.hits[PAGE]
     site.upstream.after("/npm/gone", 3)

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tests.intake.test_other_indexes import install_by_default
 from tests.support.cluster import eventually
 from tests.support.upstream import Said
 
@@ -122,6 +123,14 @@ def test_a_locked_public_release_is_not_called_absent_for_a_vendors_copy(make_si
     site.fetch("pkg:pypi/certs@2", code=3)
     with_vendor(site, team, "--upstream-names=npm:vendor=tensors")
     site.npm(folder, "ci")
+
+
+def test_a_named_upstream_that_is_the_default_index_is_no_placeholder(make_site, team):
+    site = make_site(refresh=3600)
+    team.add_npm("acme-lib"), site.upstream.add_npm("acme-new")
+    with_vendor(site, team)
+    assert install_by_default(site, team, "acme-lib", "desk")[1]
+    assert not install_by_default(site, team, "acme-new", "desk", code=None)[1]
 
 
 def test_a_redirect_to_another_upstream_gives_no_project_away(make_site, team):

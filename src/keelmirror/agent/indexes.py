@@ -37,10 +37,10 @@ from keelmirror.machine.installer import Plan, unsafe
 from keelmirror.machine.problems import HostFailed
 from keelmirror.verify.leaves import Entry, Leaf, Project
 from keelmirror.wire.wants import AT_DEFAULT
+from keelmirror.wire.wants import MAYBE_ELSEWHERE as MAYBE_ELSEWHERE
 
 REMEMBERED = 10_000  # projects of batches
 INSTALLERS = 256  # whose lockfiles are remembered
-MAYBE_ELSEWHERE = "check the name; if only"  # begins the next step for an index that is no upstream
 
 _EVERYWHERE = ("revoked", "held", "unlisted")  # refusals that no index has a part in
 
@@ -366,6 +366,8 @@ class Indexes:
         from keelmirror.agent.index_probe import IndexProbe, Unreachable
 
         address, every = plain_address(url, ""), Target(kind)
+        if is_at_placeholder(url):
+            raise NotAtIndex(f"{address} is at a placeholder, which has no pages")
 
         def unread(why: object) -> Refused:
             return unsafe(address, f"it may link to packages, and {why}", _WHEN_DOWN)

@@ -31,7 +31,16 @@ from keelmirror.verify.verdict import Verdict, allowed_files, may_be_namesake
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.messages import MAX_BATCH, decode, encode
-from keelmirror.wire.wants import ANSWER_FRAMES, AT_DEFAULT, WANT, Brought, Miss, Want, subject_of
+from keelmirror.wire.wants import (
+    ANSWER_FRAMES,
+    AT_DEFAULT,
+    NEXT_STEP,
+    WANT,
+    Brought,
+    Miss,
+    Want,
+    subject_of,
+)
 from keelmirror.wire.writes import OUTCOME
 
 HEDGE_SECONDS = 2.0
@@ -279,7 +288,10 @@ class Upstream:
                 self._failed_until[target.ecosystem] = time.monotonic() + REST_SECONDS
                 lookup.misses[at] = unavailable(target, "it from upstream", why, at)
             elif refusal := refusal_of(target, Verdict(State.UNLISTED), at):
-                lookup.misses[at] = refusal._replace(reason=why)
+                why, _, step = why.partition(NEXT_STEP)
+                lookup.misses[at] = refusal._replace(
+                    reason=why, next_step=step or refusal.next_step
+                )
 
     def _version(self) -> int:
         return head.version if (head := self._link.trusted.head) else 0

@@ -26,7 +26,7 @@ from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
 from keelmirror.verify.verdict import is_revoked, may_be_namesake
-from keelmirror.wire.wants import AT_DEFAULT
+from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
@@ -316,10 +316,13 @@ class Admitter:
             return _Found(upstream.registry, IndexPage(files))
         source, is_known = upstream.registry.source, self._reconciler.has_files(target)
         if source and (is_known or upstream is not last):
-            raise Absent(
-                f"the upstream {source} does not have it. That one has the project, and no project"
-                " is taken from two: add this version there"
-            )
+            why = f"the upstream {source} does not have it"
+            if not self._reconciler.known(target).entries:  # or it only lacks an optional file
+                why += (
+                    f". That one has the project, and no project is taken from two{NEXT_STEP}"
+                    f"{MAYBE_ELSEWHERE} another upstream has this version, add it to {source} too"
+                )
+            raise Absent(why)
         raise Absent("the upstream registry does not have it")
 
     async def _page(self, project: Target) -> _Found:

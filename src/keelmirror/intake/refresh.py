@@ -199,7 +199,9 @@ class Refresher:
         return [it for it in page.files if release_id(it) in releases]
 
     def _is_named(self, file: Entry) -> bool:
-        return Target.of(file).verdict(self._reconciler.leaves_about(file)).stopped
+        """A release that an advisory spares counts as held until its files are listed."""
+        target, leaves = Target.of(file), self._reconciler.leaves_about(file)
+        return target.verdict(leaves).stopped or target.release.ruling(leaves).stopped
 
     async def _page(self, project: Target, etag: str) -> IndexPage | None:
         """For a 404, one with no files, no document and no word of why."""

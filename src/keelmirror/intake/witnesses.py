@@ -29,7 +29,7 @@ class _Round(NamedTuple):
     first_page: bool = False
     lists_names: bool = False
     was_new: bool = False  # no project had come from it when the round began
-    is_empty: bool = False  # its list of names was read, and has none that may be taken from it
+    is_empty: bool = False  # it shows no name that may be taken from it, and hides none
 
 
 class Witnesses:
@@ -131,8 +131,8 @@ class Witnesses:
             self._earlier.note("first page")
         # A project may have come from it meanwhile.
         late = [it for it in islice(reversed(self._answering), 1) if it not in known]
-        # A registry may show a wrong login an empty list.
-        is_empty = listed is not None and not names and bool(listed or not registry.logs_in)
+        # A registry may show a wrong login its first page, and no package.
+        is_empty = not names and bool(listed or not registry.logs_in)
         witness = bool(await self._first_answering(late))
         return _Round(witness, first_page, bool(names), was_new, is_empty)
 
