@@ -1,5 +1,6 @@
 """`keel install` of the lockfiles that only their own installers read."""
 
+import os
 import shutil
 
 import pytest
@@ -9,6 +10,7 @@ from tests.support.installing import installed, lock
 from tests.support.nodes import Js
 from tests.support.packages import wheel
 from tests.support.pythons import Python
+from tests.support.tools import JS_INSTALLERS, js_path
 
 __all__ = ["trial"]
 
@@ -92,3 +94,39 @@ def test_a_lockfile_without_its_installer_is_named_and_the_others_are_installed(
     assert not installed(project)
     assert line in trial.keel("install", **options).stderr and installed(project)
     assert not trial.keel("install", "--only", "npm", **options).stderr
+
+
+@pytest.mark.parametrize(("writer", "other"), [("yarn4", "yarn1"), ("yarn1", "yarn4")])
+def test_a_yarn_that_cannot_read_the_lockfile_is_not_started(trial, writer, other):
+    js = locked(trial, writer)
+    text, path = js.lockfile.read_bytes(), js_path(trial.folder / "other", other)
+    said = trial.keel("install", "--ignore-scripts", env={"PATH": path}, code=1).stderr
+    assert "yarn.lock is for yarn" in said and "so running" not in said
+    assert js.lockfile.read_bytes() == text and not js.versions()
+
+
+def test_yarn_1_may_start_the_projects_own_yarn(trial):
+    js = locked(trial, "yarn4")
+    env = {"PATH": js_path(trial.folder / "other", "yarn1")}
+    with (js.project / ".yarnrc.yml").open("a") as settings:
+        settings.write(f"\nyarnPath: {JS_INSTALLERS['yarn4']['yarn']}\n")
+    trial.keel("install", env=env)
+    assert js.versions()
+
+
+def test_a_yarn_lock_beside_buns_counts_for_nothing_only_if_bun_wrote_it(trial):
+    js = locked(trial, "bun")
+    trial.run("bun", "install", "--yarn")
+    js.delete("node_modules")
+    env = {"PATH": js_path(trial.folder / "other", "yarn1") + f":{trial.env['PATH']}"}
+    assert trial.keel("install", "--json", env=env).json["commands"][0]["argv"][0] == "bun"
+    js.write("yarn.lock", "# yarn lockfile v1\n")
+    assert "both yarn.lock and bun.lock" in trial.keel("install", env=env, code=1).stderr
+
+
+def test_the_agent_finds_an_installer_in_a_relative_folder_of_the_path(trial):
+    js = locked(trial, "bun")
+    js_path(js.project / "tools", "bun")
+    trial.start_agent()
+    trial.keel("install", env={"PATH": f"tools:{os.defpath}"})
+    assert js.versions()

@@ -69,7 +69,30 @@ def test_what_a_failed_script_has_made_is_not_in_the_way_of_the_next(site, app):
     (app.project / "go").touch()
     app.keel("install")
     (work := package.resolve().parent / ".generated/work").touch()
-    assert f"{work.parent} exists" in app.keel("install", code=1).stderr and work.exists()
+    assert f"{work.parent} exists" in app.keel("install").stderr and work.exists()
+    (app.project / "go").unlink()
+    app.keel("install", code=1)
+    assert work.exists()
+
+
+@both_pnpms
+def test_a_hidden_folder_that_a_script_made_under_pnpm_is_not_in_the_way(site, app):
+    package = with_script(site, app, "mkdir ../.generated && echo built > built.js")
+    app.plain("pnpm", "install", "--frozen-lockfile")
+    assert "Verified" in app.keel("install").stdout and (package / "built.js").exists()
+    assert [it.name for it in package.resolve().parent.glob(".g*")] == [".generated"]
+    assert "trying again" not in app.keel("install").stderr
+
+
+@pytest.mark.parametrize(
+    ("change", "code"), [("echo >> package.json", 1), ("sed -i s/^// package.json", 0)]
+)
+def test_a_build_that_touches_its_package_json_is_not_lost(site, app, change, code):
+    package = with_script(site, app, f"echo built > built.js && {change}")
+    app.keel("install", NO_SCRIPTS)
+    app.keel("run", "--", "pnpm", "rebuild", app.name)
+    app.keel("install", NO_SCRIPTS, code=code)
+    assert (package / "built.js").exists()
 
 
 @both_pnpms
@@ -92,7 +115,7 @@ def test_a_build_stays_where_no_script_is_to_run(site, app, how):
     assert "revoked" in app.keel("install", NO_SCRIPTS, code=3).stderr
 
 
-@pytest.mark.parametrize("changed", ["index.js", "tool"])
+@pytest.mark.parametrize("changed", ["index.js", "tool", "package.json"])
 def test_what_may_be_another_archives_file_neither_stays_nor_is_lost(site, app, changed):
     path = with_script(site, app, "echo built > built.js") / changed
     app.keel("install")
@@ -103,16 +126,6 @@ def test_what_may_be_another_archives_file_neither_stays_nor_is_lost(site, app, 
     assert path.read_text() == text
     app.keel("install")
     assert path.read_text() != text
-
-
-def test_a_folder_with_another_package_json_is_laid_again(site, app):
-    package = with_script(site, app, "echo built > built.js")
-    app.keel("install")
-    text = (path := package / "package.json").read_text()
-    path.unlink()
-    path.write_text(f"{text}\n ")
-    assert f"pnpm rebuild {app.name}" in app.keel("install", NO_SCRIPTS).stderr
-    assert path.read_text() == text and not (package / "built.js").exists()
 
 
 @both_pnpms

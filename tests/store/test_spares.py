@@ -93,7 +93,7 @@ def test_a_later_edit_in_a_tree_reaches_no_install_beside_the_spare(store, tmp_p
     for more in (
         lambda: spare.read("lib/empty"),
         lambda: spare.path("index.js"),
-        spare.locations,
+        lambda: spare.read_checked(["index.js"]),
         lambda: place(store, spare, tmp_path / "elsewhere"),
     ):
         with pytest.raises(StoreChanged):

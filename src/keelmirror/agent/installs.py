@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -10,6 +10,7 @@ from typing import Any
 from keelmirror.agent.moves import move_names_of
 from keelmirror.agent.service import Service
 from keelmirror.agent.spare_making import spares_in
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install import messages, pipeline
 from keelmirror.install.locks import TreeLocks
@@ -73,7 +74,11 @@ async def _install(
     spares = spares_in(service.home)
     spares.installs += 1
     gc.disable()  # an install makes little garbage, and many objects to search for it
-    install = partial(pipeline.install, service.client, request, locks, service.require_clear, show)
+
+    async def require_clear(holdings: Sequence[Holding]) -> None:
+        await service.require_clear(await service.as_listed(holdings))
+
+    install = partial(pipeline.install, service.client, request, locks, require_clear, show)
     try:
         with suppress(StoreChanged):  # and then it checks every byte, and downloads what is unsound
             return await install(spares=spares, move_names=move_names_of)

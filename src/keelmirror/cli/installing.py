@@ -79,14 +79,10 @@ def _install(options: Options) -> int:
     env |= held_by_ancestors(env)
     try:
         while True:
-            report = _lay_trees(options, env, held)
-            for line in report["notes"]:
-                print(line, file=sys.stderr)
-            if report["commands"]:
-                env |= held[-1].variables()
-                _run_commands(report, env, [fd for it in held for fd in it.descriptors])
-            if report.get("handed_over") and not options.get("requirements"):
-                _lay_trees(options | {"only": report["handed_over"], "has_ended": True}, env, held)
+            report = _lay_and_complete(options, env, held)
+            if report.get("handed_over"):
+                ended = {"only": report["handed_over"], "environments": report["environments"]}
+                _lay_trees(options | ended | {"has_ended": True}, env, held)
             leaves_agent &= not (report["commands"] or "locks" in report)
             if not report["postponed"]:
                 break
@@ -101,6 +97,25 @@ def _install(options: Options) -> int:
     if leaves_agent:
         leave_agent()
     return 0
+
+
+def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLocks]) -> Report:
+    report = _lay_trees(options, env, held)
+    for line in report["notes"]:
+        print(line, file=sys.stderr)
+    if not report["commands"]:
+        return report
+    env |= held[-1].variables()
+    locks = [fd for it in held for fd in it.descriptors]
+    if not (paths := _run_commands(report, env, locks, not options.get("is_repeated"))):
+        return report
+    from keelmirror.machine.npm.layout.generated import set_aside
+
+    print(
+        f"keel: a script may have failed since {paths[0]} exists, so trying again", file=sys.stderr
+    )
+    with set_aside(paths):
+        return _lay_and_complete(options | {"is_repeated": True}, env, held)
 
 
 def lay_only(options: Options) -> None:
@@ -144,14 +159,15 @@ def _in_agent(
         if show and answer["progress"]:
             show(*answer["progress"])
         answer = agent.hear()
-    if answer.get("commands"):
+    is_report = "environments" in answer  # an older agent has judged too little
+    if is_report and answer["commands"]:
         from keelmirror.install.locks import TreeLocks
 
         held.append(TreeLocks(env))
         held[-1].share(answer["locks"])
     agent.close()
     _check(answer)
-    return answer if "summary" in answer else None
+    return answer if is_report else None
 
 
 def _check(answer: dict[str, Any]) -> None:
@@ -174,7 +190,8 @@ def _here(
 
     is_fresh = not os.path.exists(f"{launcher.home_of(env)}/store")
     reads_twice = all(map(os.path.isfile, options.get("requirements", ())))  # as no pipe does
-    ahead = PlanningAhead(options, env) if is_fresh and reads_twice else None
+    plans_ahead = is_fresh and reads_twice and not options.get("has_ended")
+    ahead = PlanningAhead(options, env) if plans_ahead else None
     from keelmirror.client.early import connect_for_install
     from keelmirror.install.tuning import tune_process
 
@@ -195,7 +212,9 @@ def _here(
             from keelmirror.agent.judging import Judge
             from keelmirror.errors import Refused
 
-            if found := await Judge(client).stopped(holdings, every_digest=False):
+            judge = Judge(client)
+            holdings = await judge.with_listed_versions(holdings, from_upstream=False)
+            if found := await judge.stopped(holdings, every_digest=False):
                 raise Refused([it.located for it in found])
 
         async def move_names(*arguments: Any) -> None:
@@ -238,28 +257,34 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
         try_pruning(home, cache_bytes)
 
 
-def _run_commands(report: Report, env: dict[str, str], locks: list[int]) -> None:
+def _run_commands(
+    report: Report, env: dict[str, str], locks: list[int], may_repeat: bool
+) -> list[str]:
+    """If one fails and it `may_repeat`, gives the paths that may have been in its way."""
     import pickle
     import shlex
 
     from keelmirror.cli.report import Failure, note
     from keelmirror.errors import Refused
 
-    for command, (at_end, advice) in zip(report["commands"], report["endings"], strict=True):
+    for command, (at_end, in_the_way) in zip(report["commands"], report["endings"], strict=True):
         argv, reason, own, folder = command
         try:
             code = _run(argv, reason, env | own, folder, locks)
         finally:
             if step := pickle.loads(at_end):
                 step()
+        if code == 1 and may_repeat and in_the_way:
+            return list(in_the_way)
         if code:
-            message = f"`{shlex.join(argv)}` failed" + (f"\nnext: {advice}" if advice else "")
+            message = f"`{shlex.join(argv)}` failed"
             if stops := "postponed_for" in report and pickle.loads(report["postponed_for"]):
                 note(f"keel: {message}")
                 raise Refused(stops)
             raise Failure(message, code if code > 0 else 128 - code)
     for step in report["after"]:
         pickle.loads(step)()
+    return []
 
 
 def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: list[int]) -> int:

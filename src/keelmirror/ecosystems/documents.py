@@ -5,6 +5,9 @@ Each raises ValueError. The libraries load on first use.
 """
 
 import re
+import threading
+from contextlib import suppress
+from functools import cache
 from typing import TYPE_CHECKING, Any, AnyStr
 
 if TYPE_CHECKING:
@@ -39,8 +42,25 @@ def parse_toml(text: str) -> Table:
         raise ValueError(f"it is not valid TOML: {str(error)[:300]}") from None
 
 
+@cache
+def _load_yaml_library() -> None:
+    """It crashes once the thread that loaded it has ended, so that is one which never does."""
+    loaded = threading.Event()
+
+    def load_and_stay() -> None:
+        with suppress(Exception):  # the caller's own import then meets it
+            import yaml_rs  # noqa: F401
+        loaded.set()
+        threading.Event().wait()
+
+    if threading.current_thread() is not threading.main_thread():
+        threading.Thread(target=load_and_stay, daemon=True).start()
+        loaded.wait()
+
+
 def yaml_documents(text: str) -> list[Table]:
     """The mappings in a stream, without empty documents."""
+    _load_yaml_library()
     import yaml_rs
 
     check_values(text, *"\n,[{", "- ", "? ", ": ")

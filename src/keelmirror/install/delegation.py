@@ -4,12 +4,9 @@ keel imitates none of them. Where the installer is missing, or has no equal of a
 lockfile is left out and a line says why. No option is dropped in silence.
 """
 
-import os
-import shutil
-
 from keelmirror.errors import UsageError
 from keelmirror.machine.base import Support
-from keelmirror.machine.layout import InstallerCommand, InstallRequest
+from keelmirror.machine.layout import InstallerCommand, InstallRequest, find_program
 
 _UNDER_WAY = "KEEL_INSTALL_DELEGATED"  # the lockfiles whose installers are around this process
 _MANIFESTS = {
@@ -30,7 +27,7 @@ def command_for(support: Support, request: InstallRequest, name: str) -> Install
         return f"{name} is not installed, since {error}"
     if f"\n{lockfile}\n" in outer:
         return f"{name} is not installed again, since {argv[0]} is installing it"
-    if not shutil.which(argv[0], path=request.env.get("PATH", os.defpath)):
+    if not find_program(argv[0], request.env, request.folder):
         return f"{name} is not installed, since {argv[0]} is not on the PATH"
     if not (request.folder / _MANIFESTS[name]).exists():  # it would install a project above
         return f"{name} is not installed, since there is no {_MANIFESTS[name]} beside it"

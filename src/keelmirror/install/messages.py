@@ -40,19 +40,24 @@ def report_of(
         for it in _unverified(installed)
     )
     own = {*installed.postponed, *(tree.layout.ecosystem for tree in trees)}
+    completed = [tree.layout.ecosystem for tree in trees if tree.changes.commands]
     report: dict[str, Any] = {
         "notes": [inert(f"keel: {line}") for line in notes],
         "commands": [
             (list(it.argv), it.reason, dict(it.env), str(it.folder or request.folder))
             for it in commands
         ],
-        "endings": [(pickle.dumps(it.at_end), it.advice) for it in commands],
+        "endings": [(pickle.dumps(it.at_end), [*it.in_the_way]) for it in commands],
         "after": [pickle.dumps(it) for it in _last_steps(installed) if commands],
         "postponed": installed.postponed,
         "postponed_for": pickle.dumps([*installed.postponed_for]),
         "handed_over": [
-            it for it in request.only or SUPPORT if installed.instead and it not in own
+            *completed,
+            *(it for it in request.only or SUPPORT if installed.instead and it not in own),
         ],
+        "environments": {
+            root: [*names] for it in commands for root, names in it.environments.items()
+        },
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }
     if not options.get("as_json"):

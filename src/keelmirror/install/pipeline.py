@@ -26,6 +26,7 @@ from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
 from keelmirror.machine import SUPPORT
 from keelmirror.machine.layout import (
+    STAGING,
     CannotStay,
     InstallerCommand,
     InstallRequest,
@@ -81,7 +82,7 @@ async def install(
     if request.has_ended:
         await begun.located
         for name in request.only:
-            if holdings := await in_thread(SUPPORT[name].kept_unlinked, request.folder):
+            if holdings := await in_thread(SUPPORT[name].left_installed, request):
                 await require_clear(holdings)
         return earlier
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
@@ -173,7 +174,7 @@ async def _attempt(
                 )
             allowed = (it.target for tree in trees for it in tree.archives)
             known_stops(request.home).update({}, cleared=allowed)
-            if holdings := [it for tree in trees for it in tree.layout.inside_builds()]:
+            if holdings := [it for tree in trees for it in tree.layout.staying()]:
                 await require_clear(holdings)
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
@@ -189,7 +190,8 @@ async def _attempt(
                 await in_thread(tree.staging.commit, tree.changes)
             return done._replace(trees=trees)
     except OSError as error:
-        where = os.fsdecode(error.filename or request.folder).partition("/.keel-staging")[0]
+        paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
+        where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)
         raise KeelError(f"cannot install into {where}: {error.strerror}") from None
 
 

@@ -33,6 +33,8 @@ def plan(request: InstallRequest) -> tuple[list[Layout], list[InstallerCommand]]
             if layout := SUPPORT[name].plan_install(request):
                 layouts.append(layout)
             elif isinstance(command := _delegated(request, name), InstallerCommand):
+                support = SUPPORT[name]
+                support.check_installer(request, support.passed_over(request.folder) or "")
                 instead.append(command)
         except Unsupported as unsupported:
             instead += unsupported.commands

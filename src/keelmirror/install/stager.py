@@ -24,6 +24,7 @@ from keelmirror.machine.layout import (
     Layout,
     LockedArchive,
     TreeChanges,
+    UnknownCompression,
     Unsupported,
 )
 from keelmirror.verify.digests import is_locked
@@ -159,9 +160,26 @@ class Stager:
 
     def _unpack(self, contents: Mapping[Entry, Bytes | Path]) -> None:
         entries = [*filter(self._positions, contents)]
-        packages = self._store.add_all([(it, contents[it], self._algorithms(it)) for it in entries])
+        try:
+            packages = self._store.add_all(
+                [(it, contents[it], self._algorithms(it)) for it in entries]
+            )
+        except UnknownCompression:
+            if len(entries) == 1:
+                self._hand_over(
+                    entries[0], f"{entries[0].filename} is compressed by an unusual method"
+                )
+            else:
+                for entry in entries:
+                    self._unpack({entry: contents[entry]})
+            return
         self._store.unpacked.extend(packages)
         self._lay(dict(zip(entries, packages, strict=True)))
+
+    def _hand_over(self, entry: Entry, reason: str) -> None:
+        with self._turn:
+            for tree, _ in map(self._archives.__getitem__, self._positions(entry)):
+                tree.instead = tree.instead or tree.layout.hand_over(reason).commands
 
     def _lay(self, packages: Mapping[Entry, Package]) -> None:
         with self._turn:
@@ -198,6 +216,7 @@ class Stager:
                     self._store.link(tree.staging.take_links())
                     self._store.add_entries(tree.staging.take_entries())
                     tree.staging.date_sources()
+                    self._store.check_linked(tree.packages)
                     if path := tree.staging.obstacle(tree.changes):
                         raise tree.layout.hand_over(f"{path} is in a package's way")
                 except Unsupported as unsupported:

@@ -1,9 +1,6 @@
 """Building a tree out of sight, and then putting it in place."""
 
-import errno
 import os
-import shutil
-import stat
 import sys
 from collections.abc import Mapping
 from contextlib import suppress
@@ -14,7 +11,8 @@ from typing import Self
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Package, files
 from keelmirror.install.store.files import NewEntry
-from keelmirror.machine.layout import STAGING, Placement, StoredPackage, TreeChanges
+from keelmirror.machine.layout import COMING, GOING, STAGING, Placement, StoredPackage, TreeChanges
+from keelmirror.machine.renames import Renames, clear_away, is_folder
 
 _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsencode is slow
 
@@ -30,17 +28,19 @@ class Staging:
     def __enter__(self) -> Self:
         root = self._root
         # A root that exists may be a mount, or a link to another disk.
-        inside, beside = root / STAGING, root.parent / f"{STAGING}-{root.name.lstrip('.')}"
+        inside, beside = root / STAGING, root.parent / f"{STAGING}-{root.name}"
         for left_by_a_kill in (inside, beside):
-            _remove(str(left_by_a_kill))
+            clear_away(left_by_a_kill)
         self._folder = str(inside if root.is_dir() else beside)
         self._tree = f"{self._folder}/tree"
         os.makedirs(self._tree)
+        self._opened = os.open(self._tree, os.O_RDONLY | os.O_DIRECTORY)
         return self
 
     def __exit__(self, *_: object) -> None:
+        os.close(self._opened)
         with suppress(OSError):
-            _remove(self._folder)
+            clear_away(Path(self._folder))
 
     @property
     def scratch(self) -> str:
@@ -106,80 +106,54 @@ class Staging:
         going, folders = {*changes.remove, *changes.markers}, [""]
         for folder in folders:
             for entry in os.scandir(f"{self._tree}/{folder}"):
-                path, is_folder = folder + entry.name, entry.is_dir(follow_symlinks=False)
+                path, is_dir = folder + entry.name, entry.is_dir(follow_symlinks=False)
                 if path in going or not os.path.lexists(real := f"{self._base}/{path}"):
                     continue
-                if is_folder != _is_folder(real):
+                if is_dir != is_folder(real):
                     return real
-                if is_folder:
+                if is_dir:
                     folders.append(f"{path}/")
         return None
 
     def commit(self, changes: TreeChanges) -> None:
-        """Whenever this is cut short, the tree has no marker, so no installer takes it as whole."""
+        """After an error, the tree is as it was. After a kill it has no marker, so no installer
+        takes it as whole, and all its code still has a record that names the release.
+        """
+        if not os.path.samestat(os.fstat(self._opened), os.stat(self._tree)):
+            raise KeelError(f"{self._folder} was deleted during the install: try again")
         with changes.committing():
-            self._commit(changes)
-
-    def _commit(self, changes: TreeChanges) -> None:
-        markers = [_inside(path) for path in changes.markers]
-        for number, path in enumerate(markers):
-            with suppress(FileNotFoundError, NotADirectoryError):
-                self._discard(f"{self._base}/{path}", f"{self._folder}/old-marker-{number}")
-            with suppress(FileNotFoundError):
-                os.rename(f"{self._tree}/{path}", f"{self._folder}/marker-{number}")
-        for number, path in enumerate(changes.remove):
-            # A rename first, so that a kill leaves no half of a package.
-            with suppress(FileNotFoundError, NotADirectoryError):
-                self._discard(f"{self._base}/{_inside(path)}", f"{self._folder}/old-{number}")
-        _merge(self._tree, self._base)
-        for number, path in enumerate(markers):
-            if os.path.lexists(marker := f"{self._folder}/marker-{number}"):
-                os.makedirs(os.path.dirname(f"{self._base}/{path}"), exist_ok=True)
-                _merge(marker, f"{self._base}/{path}")
-                os.utime(f"{self._base}/{path}")  # an installer distrusts one older than its tree
-
-    def _discard(self, path: str, to: str) -> None:
-        path = os.path.normpath(path)
-        if self._folder.startswith(f"{path}/"):
-            for name in os.listdir(path):
-                if f"{path}/{name}" != self._folder:
-                    self._discard(f"{path}/{name}", f"{to}-{name}"[:250])
-            return
-        try:
-            os.rename(path, to)
-        except OSError as error:
-            if error.errno not in (errno.EXDEV, errno.ENOTEMPTY):
+            renames = Renames(self._folder)
+            try:
+                self._commit(changes, renames)
+            except BaseException:
+                renames.undo()
                 raise
-            _remove(path)
+
+    def _commit(self, changes: TreeChanges, renames: Renames) -> None:
+        waiting: dict[str, str] = {}  # where each new marker is, by its place
+        for number, path in enumerate(map(_inside, changes.markers)):
+            real, staged = f"{self._base}/{path}", f"{self._tree}/{path}"
+            stem, suffix = os.path.splitext(real)
+            is_record = suffix == ".dist-info"
+            if is_record and os.path.lexists(real):
+                renames.move(real, stem + GOING)
+            else:
+                renames.discard(real)
+            if os.path.lexists(staged):
+                waiting[real] = stem + COMING if is_record else f"{self._folder}/marker-{number}"
+                renames.merge(staged, waiting[real])
+        for path in changes.remove:
+            renames.discard(f"{self._base}/{_inside(path)}")
+        renames.merge(self._tree, self._base)
+        for path in changes.markers:
+            if path.endswith(".dist-info"):
+                renames.discard(f"{self._base}/{path.removesuffix('.dist-info')}{GOING}")
+        for real, marker in waiting.items():
+            renames.merge(marker, real)
+            os.utime(real)  # an installer distrusts one older than its tree
 
 
 def _inside(path: str) -> str:
     if path.startswith("/") or (".." in path and ".." in path.split("/")) or "\0" in path:
         raise KeelError(f"the lockfile leads out of the project: {path[:300]!r}")
     return path
-
-
-def _remove(path: str) -> None:
-    with suppress(FileNotFoundError, NotADirectoryError):
-        (shutil.rmtree if _is_folder(path) else os.unlink)(path)
-
-
-def _is_folder(path: str) -> bool:
-    return stat.S_ISDIR(os.lstat(path).st_mode)
-
-
-def _merge(source: str, to: str) -> None:
-    """A folder that `to` lacks takes one rename, whatever it holds."""
-    try:
-        os.rename(source, to)
-        return
-    except OSError as error:
-        failure = error.errno
-    if _is_folder(source) and (os.path.isdir(to) or failure == errno.EXDEV):
-        os.makedirs(to, exist_ok=True)
-        for name in os.listdir(source):
-            _merge(f"{source}/{name}", f"{to}/{name}")
-    else:
-        with suppress(FileNotFoundError):
-            os.unlink(to)  # which fails for a folder
-        shutil.move(source, to)

@@ -22,6 +22,13 @@ def refuse_options(installer: str, options: Mapping[str, object]) -> None:
         raise UsageError(f"keel cannot pass {option} on to {installer}: run that under `keel run`")
 
 
+def unclear_installer(lockfile: str, other: str) -> KeelError:
+    return KeelError(
+        f"the project has both {lockfile} and {other}, and nothing says which counts"
+        "\nnext: delete the one that is left over, or run its installer under `keel run`"
+    )
+
+
 class Support(ABC):
     """Importing it is cheap: each part loads on first use."""
 
@@ -50,12 +57,18 @@ class Support(ABC):
         """The command that installs one of those, and leaves it unchanged. Raises UsageError."""
         raise NotImplementedError
 
+    def check_installer(self, request: "InstallRequest", lockfile: str) -> None:
+        """Raises KeelError unless that command starts the program that the lockfile is for."""
+        for other in self.other_lockfiles:
+            if other != lockfile and (request.folder / other).exists():
+                raise unclear_installer(lockfile, other)
+
     def plan_install(self, request: "InstallRequest") -> "Layout | None":
         """None if the project has no lockfile of this ecosystem. Raises Unsupported, OutOfDate."""
         return None
 
-    def kept_unlinked(self, folder: Path) -> "Sequence[Holding]":
-        """Where its installers keep packages in a project that `keel run` does not judge."""
+    def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
+        """What the project's trees hold, once `keel install` has run an installer."""
         return ()
 
     def unpack(self, content: memoryview, scratch: str) -> "ArchiveFiles":

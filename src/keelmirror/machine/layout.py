@@ -10,6 +10,8 @@ An install has four steps:
 A layout may run inside the agent, so it takes the folder and the environment from the request.
 """
 
+import os
+import shutil
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
@@ -25,6 +27,15 @@ if TYPE_CHECKING:
     from keelmirror.verify.leaves import Entry
 
 STAGING = ".keel-staging"  # the folder in a tree's root in which its changes are prepared
+# A .dist-info has one of these suffixes while its files go or come. Installers do not see it then,
+# and `keel check` and the gate do.
+GOING, COMING = ".keel-old-info", ".keel-new-info"
+
+
+def find_program(name: str, env: Mapping[str, str], folder: Path) -> str | None:
+    """The one that a command in this folder would start, wherever this process runs."""
+    places = (os.path.join(folder, it) for it in os.get_exec_path(env))
+    return next(filter(None, (shutil.which(os.path.join(it, name)) for it in places)), None)
 
 
 def _no_lock(root: Path) -> None:
@@ -50,8 +61,10 @@ class InstallRequest(NamedTuple):
     )  # optional releases that the catalog lacks, as package URLs
     afresh: bool = False  # no receipt counts, so every package is laid again
     is_home_full: bool = False  # so packages are unpacked beside the tree, and not kept
+    is_repeated: bool = False  # a command has failed, and what was in its way is set aside
     only: tuple[str, ...] = ()  # the ecosystems to install, if not all
-    has_ended: bool = False  # an installer has done it all, and only what that has kept is judged
+    has_ended: bool = False  # the installers have run, and only what they have left is judged
+    environments: Mapping[str, Sequence[str]] = {}  # those of their commands
     # Planning calls it with a tree's root before it looks into that, or hands the install over.
     lock: Callable[[Path], None] = _no_lock
     # Planning may call it with what an empty tree needs, before the rest is worked out or checked.
@@ -68,7 +81,9 @@ class InstallerCommand(NamedTuple):
     # Of a whole install: gives its lockfiles if it runs the project's own scripts or builds.
     scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
     at_end: Callable[[], None] | None = None  # also if it fails. It is pickled
-    advice: str = ""  # the next step if it fails
+    # Those to judge once it has succeeded, each with the projects that are verified already.
+    environments: Mapping[str, Sequence[str]] = {}
+    in_the_way: Sequence[str] = ()  # if it fails, the install is tried again without these paths
 
 
 class Unsupported(Exception):
@@ -76,6 +91,10 @@ class Unsupported(Exception):
 
     def __init__(self, *commands: InstallerCommand) -> None:
         self.commands = commands
+
+
+class UnknownCompression(KeelError):
+    """An archive is sound as far as keel can tell, and an installer may be able to unpack it."""
 
 
 class OutOfDate(KeelError):
@@ -151,8 +170,8 @@ class StoredPackage(Protocol):
     def path(self, path: str) -> str:
         """Where a file is stored, to read."""
 
-    def locations(self) -> Mapping[str, str]:
-        """`path` of every file."""
+    def read_checked(self, paths: Collection[str]) -> dict[str, bytes]:
+        """Some of a wheel's files, exactly as archived, though a tree may be editing them."""
 
     def attachment(self, name: str) -> "StoredPackage | None":
         """What was attached under this name, unless it has been edited since."""
@@ -232,8 +251,8 @@ class Layout(ABC):
         """The files of this machine that the commands install or keep, to be judged first."""
         return ()
 
-    def inside_builds(self) -> Sequence["Holding"]:
-        """Once all is laid: the packages that scripts have added, in folders that stay."""
+    def staying(self) -> Sequence["Holding"]:
+        """Once all is laid: the packages that stay in the tree, and are none of the archives."""
         return ()
 
     def is_too_young(self, entry: "Entry") -> bool:

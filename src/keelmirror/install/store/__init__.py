@@ -37,7 +37,7 @@ from keelmirror.install.store.package import (
 )
 from keelmirror.install.store.spares import SPARES, PackageUse, SparePackage, Spares
 from keelmirror.machine import SUPPORT
-from keelmirror.machine.layout import Placement
+from keelmirror.machine.layout import Placement, UnknownCompression
 from keelmirror.verify.leaves import Entry
 
 __all__ = ["Package", "Store"]
@@ -147,10 +147,18 @@ class Store:
         if others := {it: algorithms.get(it, ()) for it in digests if it not in found}:
             found |= {it.digest: it for it in tarballs.load(self._folder, others)}
         packages = [it for digest in digests if digest not in found and (it := self._load(digest))]
-        checks = [(it.digest, check) for it in packages for check in it.checks()]
+        spoiled = self._spoiled(packages)
+        return found | {it.digest: it for it in packages if it not in spoiled}
+
+    def _spoiled(self, packages: Iterable[Package]) -> set[Package]:
+        checks = [(it, check) for it in packages for check in it.checks()]
         results = self._in_batches(files.check_files, [check for _, check in checks])
-        spoiled = {digest for (digest, _), sound in zip(checks, results, strict=True) if not sound}
-        return found | {it.digest: it for it in packages if it.digest not in spoiled}
+        return {it for (it, _), sound in zip(checks, results, strict=True) if not sound}
+
+    def check_linked(self, packages: Iterable[Package]) -> None:
+        """A staged tree has the very files of the new ones, and so any damage done to them here."""
+        for package in self._spoiled(it for it in packages if it.is_new):
+            raise StoreChanged(package)
 
     def make_spare(self, use: PackageUse) -> None:
         """Unless an install is under way, or the package is gone or has been edited."""
@@ -213,7 +221,8 @@ class Store:
             folder, table = f"{self._folder}/{entry.digest.hex()}", Table(Target.of(entry), hashes)
             return Package.write(folder, entry.digest, table, archive, self._spread)
         except KeelError as error:
-            raise KeelError(f"{entry.filename} cannot be installed: {error}") from None
+            kind = UnknownCompression if isinstance(error, UnknownCompression) else KeelError
+            raise kind(f"{entry.filename} cannot be installed: {error}") from None
         except OSError as error:
             raise store_error(f"store {entry.filename} in {self._folder}", error) from None
 

@@ -7,7 +7,7 @@ import errno
 import fcntl
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from threading import Lock
 from typing import NamedTuple
@@ -81,6 +81,24 @@ def _mac(key: bytes) -> tuple[Callable[[Content], None], Callable[[], bytes]]:
 
     mac = Cipher(algorithms.AES(key), modes.GCM(bytes(12))).encryptor()
     return mac.authenticate_additional_data, lambda: mac.finalize() + mac.tag
+
+
+def read_checked(check: Check, wanted: Collection[int]) -> dict[int, bytes] | None:
+    """Some files, by their numbers, from the very bytes that are checked. None if that fails."""
+    (feed, end), found = _mac(check.key), {}
+    for number, size in enumerate(memoryview(check.sizes).cast("Q")):
+        chunks = []
+        with _opened(b"%s/%d" % (check.folder, number), _READ) as fd:
+            while chunk := os.read(fd, _STEP):
+                feed(chunk)
+                size -= len(chunk)
+                if number in wanted:
+                    chunks.append(chunk)
+        if size:
+            return None
+        if number in wanted:
+            found[number] = b"".join(chunks)
+    return found if end() == check.tag else None
 
 
 @twinned

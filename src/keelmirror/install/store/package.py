@@ -214,13 +214,20 @@ class Package:
         joined = b"\0".join(it.paths for it in self.table.parts)
         return joined.decode().split("\0") if joined else []
 
-    def locations(self) -> Mapping[str, str]:
-        return {
-            path: f"{folder}/{place}"
-            for number, part in enumerate(self.table.parts)
-            for folder in [os.fsdecode(self._folder_of(number))]
-            for place, path in enumerate(part.paths.decode().split("\0"))
-        }
+    def read_checked(self, paths: Collection[str]) -> dict[str, bytes]:
+        found: dict[str, bytes] = {}
+        for part, check in zip(self.table.parts, self.checks(), strict=True):
+            wanted = {
+                at: it for at, it in enumerate(part.paths.decode().split("\0")) if it in paths
+            }
+            try:
+                contents = files.read_checked(check, wanted) if wanted else {}
+            except FileNotFoundError:
+                contents = None
+            if contents is None:
+                raise StoreChanged(self)
+            found |= {wanted[at]: it for at, it in contents.items()}
+        return found
 
     @property
     def empty_folders(self) -> Sequence[str]:

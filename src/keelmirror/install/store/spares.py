@@ -5,7 +5,7 @@ Only the process that made a spare knows those times. So none outlives a power c
 """
 
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from threading import Lock
@@ -141,10 +141,6 @@ class SparePackage(Package):
         location = super().path(path)
         self._check()
         return location
-
-    def locations(self) -> Mapping[str, str]:
-        self._check()
-        return super().locations()
 
     def _check(self) -> None:
         if not (self._is_checked or self.is_sound()):

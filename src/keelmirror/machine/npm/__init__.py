@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from keelmirror.machine.base import Support, refuse_options
+from keelmirror.machine.base import Support, refuse_options, unclear_installer
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.archive_files import ArchiveFiles
@@ -38,11 +38,21 @@ class NpmSupport(Support):
         """Beside the lockfile of the installer in `packageManager`, others are leftovers."""
         if not (found := [it for it in self.other_lockfiles if (folder / it).exists()]):
             return None
-        from keelmirror.machine.npm.project import settings
+        from keelmirror.machine.npm.layout.other_installers import named_lockfile, originals
 
-        manager = str(settings(folder / "package.json").get("packageManager")).partition("@")[0]
-        own = (it for it in found if it.partition(".")[0] == manager)
-        return next(own, super().passed_over(folder))
+        if named := named_lockfile(folder, found):
+            return named
+        return super().passed_over(folder) and originals(folder, found)[0]
+
+    def check_installer(self, request: "InstallRequest", lockfile: str) -> None:
+        from keelmirror.machine.npm.layout import other_installers
+
+        folder = request.folder
+        found = [it for it in self.other_lockfiles if (folder / it).exists()]
+        rivals = other_installers.originals(folder, found)
+        if len(rivals) > 1 and not other_installers.named_lockfile(folder, found):
+            raise unclear_installer(*rivals)
+        other_installers.check_version(request, lockfile)
 
     def own_install(self, request: "InstallRequest", lockfile: str) -> list[str]:
         request.lock(request.folder / "node_modules")
@@ -50,9 +60,9 @@ class NpmSupport(Support):
         frozen = ["install", "--frozen-lockfile", *["--ignore-scripts"] * request.ignore_scripts]
         if lockfile != "yarn.lock":
             return ["bun", *frozen, *omitted]
-        from keelmirror.ecosystems.pins import read_bytes
+        from keelmirror.machine.npm.layout.other_installers import is_after_yarn_1
 
-        if b"\n__metadata:" in b"\n" + read_bytes(request.folder / lockfile):
+        if is_after_yarn_1(request.folder / lockfile):
             refuse_options("yarn", omitted)
             return [
                 "yarn",
@@ -70,15 +80,12 @@ class NpmSupport(Support):
 
         return plan_install(request)
 
-    def kept_unlinked(self, folder: Path) -> "Sequence[Holding]":
-        from keelmirror.machine.npm.installers.trees import MODULES, installed
-        from keelmirror.machine.npm.project import NpmProject
+    def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
+        if request.requirements or not (request.folder / "package.json").exists():
+            return ()
+        from keelmirror.machine.npm.layout.staying import in_workspace
 
-        modules = NpmProject(folder).root / MODULES
-        slots = [slot for it in (".pnpm", ".bun", ".store") for slot in modules.glob(f"{it}/*")]
-        way_out = f"delete {modules}, and install again"
-        found = installed(slots, names=(MODULES, ""))  # Yarn's packages lie right in their slots
-        return [it._replace(way_out=way_out) for it in found if it.pins]
+        return in_workspace(request.folder)
 
     def routes(self) -> "Sequence[Route]":
         from keelmirror.machine.npm.registry import ROUTES

@@ -1,12 +1,14 @@
 """What a machine does with PyPI packages."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from keelmirror.machine.base import Support, refuse_options
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.archive_files import ArchiveFiles
+    from keelmirror.ecosystems.pins import Holding
     from keelmirror.machine.finder import Finder
     from keelmirror.machine.layout import InstallRequest, Layout
     from keelmirror.machine.registry import Route
@@ -64,6 +66,12 @@ class PyPISupport(Support):
         from keelmirror.machine.pypi.layout import plan
 
         return plan(request)
+
+    def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
+        from keelmirror.machine.pypi.layout.environments import held_in
+
+        environments = request.environments.items()
+        return [it for root, verified in environments for it in held_in(Path(root), verified)]
 
     def routes(self) -> "Sequence[Route]":
         from keelmirror.machine.pypi.registry import ROUTES

@@ -23,11 +23,14 @@ from keelmirror.ecosystems.pypi.filenames import expand_tags, file_target, filen
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.machine import SUPPORT
+from keelmirror.machine.layout import COMING, GOING
 from keelmirror.machine.pypi.lockfiles import digests_in
 from keelmirror.machine.pypi.requirements import ARCHIVES, local_path
 
 INSTALLED = re.compile(
-    r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?\.(dist-info|egg-info|egg)", re.IGNORECASE
+    r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?"
+    rf"\.(dist-info|egg-info|egg|{GOING[1:]}|{COMING[1:]})",
+    re.IGNORECASE,
 )
 _BUILD_MARKS = ("uv_build.json", "keel_build")  # on what an installer built from source
 _DIGEST_MARK = "keel_sha256"  # on what an installer took from a folder of links

@@ -26,12 +26,14 @@ from keelmirror.ecosystems.archive_files import (
     unmap_pages,
 )
 from keelmirror.errors import KeelError
+from keelmirror.machine.layout import UnknownCompression
 from keelmirror.native import twinned
 
 _END, _END_64 = struct.Struct("<10xHLLH"), struct.Struct("<4s28xQQQ4s4xQ4x")
 _LISTED, _LOCAL = struct.Struct("<4s4xHH4xLLLHHH4xLL"), struct.Struct("<4s2xHH4xLLLHH")
 _EXTRA = struct.Struct("<HH")
 _STORED, _DEFLATED = 0, 8
+_INSTALLERS_METHODS = 12, 14, 93  # bzip2, LZMA and Zstandard
 _ENCRYPTED, _SIZES_FOLLOW, _UTF_8 = 0x61, 0x8, 0x800
 _ZIP_64, _UNICODE_PATH = 0x1, 0x7075
 _IN_EXTRA = 0xFFFFFFFF
@@ -53,6 +55,7 @@ class _Member(NamedTuple):
     deflated: bool
     name: str
     executable: bool
+    method: int
 
 
 def unpack_wheel(content: memoryview, scratch: str) -> ArchiveFiles:
@@ -97,6 +100,12 @@ def _columns(content: memoryview, start: int, end: int, count: int) -> Columns:
     members = list(_members(content, start, end, count))
     _check_coverage(content, sorted(members), start)
     files = [(path, it) for it in members if (path := tidy_path(it.name)) and it.name[-1] != "/"]
+    for member in members:
+        if member.method in _INSTALLERS_METHODS:
+            check_limits(len(content), count, sum(it.size for it in members))
+            raise UnknownCompression(
+                f"{member.name[:300]!r} is compressed by a method other than deflate"
+            )
     return (
         [path for path, _ in files],
         [it.size for _, it in files],
@@ -142,8 +151,8 @@ def _members(content: memoryview, at: int, end: int, count: int) -> Iterator[_Me
         if extra:
             size, packed, header = _extended(content[at : at + extra], name, size, packed, header)
         at += extra + comment
-        if flags & _ENCRYPTED or method not in (_STORED, _DEFLATED):
-            raise KeelError(f"{name!r} is encrypted, or compressed by a method other than deflate")
+        if flags & _ENCRYPTED or method not in (_STORED, _DEFLATED, *_INSTALLERS_METHODS):
+            raise KeelError(f"{name!r} is encrypted, or compressed by an unknown method")
         mark, own_flags, own_method, own_crc, own_packed, own_size, named, extra = (
             _LOCAL.unpack_from(content, header)
         )
@@ -162,7 +171,9 @@ def _members(content: memoryview, at: int, end: int, count: int) -> Iterator[_Me
             raise KeelError(f"the zip directory and the header of {name[:300]!r} disagree")
         start += extra
         executable = bool(attributes >> 16 & 0o111)
-        yield _Member(header, start, start + packed, size, crc, bool(method), name, executable)
+        yield _Member(
+            header, start, start + packed, size, crc, bool(method), name, executable, method
+        )
     if at != end:
         raise KeelError("installers disagree on how many files it holds")
 

@@ -2,7 +2,9 @@
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+import stat
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
@@ -67,3 +69,24 @@ def make_runnable(paths: Iterable[Path]) -> None:
             path.chmod(mode | 0o111)
         if fixed := with_unix_shebang(path.read_bytes()):
             path.write_bytes(fixed)
+
+
+def restoring(paths: Iterable[Path]) -> Callable[[], None]:
+    """Gives what puts these files and links back, should they be gone by then."""
+    saved = {
+        it: (it.lstat().st_mode, os.readlink(bytes(it)) if it.is_symlink() else it.read_bytes())
+        for it in paths
+        if os.access(it, os.R_OK) and it.is_file()
+    }
+    return partial(_restore, saved)
+
+
+def _restore(saved: Mapping[Path, tuple[int, bytes]]) -> None:
+    for path, (mode, content) in saved.items():
+        if not os.path.lexists(path):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            if stat.S_ISLNK(mode):
+                os.symlink(content, path)
+            else:
+                path.write_bytes(content)
+                path.chmod(mode)

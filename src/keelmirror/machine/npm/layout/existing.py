@@ -14,14 +14,18 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.ecosystems.pins import READ_ERRORS
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.machine.layout import STAGING, InstallRequest, LockedArchive, StagedTree
+from keelmirror.machine.npm.layout import staying
+from keelmirror.machine.npm.layout.commands import PackageFolder
 from keelmirror.machine.npm.layout.generated import hidden_in, is_hidden
 from keelmirror.machine.npm.layout.plans import PlannedArchive
 from keelmirror.machine.npm.layout.project import NotUnderstood, read_text, table
+from keelmirror.machine.npm.layout.shims import read_commands
 from keelmirror.machine.npm.pnpm_lock import NEEDS, PnpmLock, parse_pnpm_lock
+from keelmirror.machine.npm.project import settings
 from keelmirror.machine.receipts import (
     fingerprint,
     load_receipt,
@@ -31,6 +35,7 @@ from keelmirror.machine.receipts import (
 from keelmirror.machine.stamps import path_list, states_below, states_below_all
 
 CURRENT_LOCKFILE = "node_modules/.pnpm/lock.yaml"
+MODULES_STATE = "node_modules/.modules.yaml"
 _INSTALLERS_STATE = {".package-lock.json", ".modules.yaml"}
 
 
@@ -75,6 +80,8 @@ class ExistingTree:
         self._left: set[str] = set()
         self._built: set[str] = set()
         self.strays: list[str] = []  # what `update` has found that only the installer may touch
+        self._others: list[str] = []  # what it has found that stays, and that keel has not laid
+        self._going: list[str] = []
 
     def _generated(self, unit: str) -> list[str]:
         """What tools have put beside its package, as Prisma does with its client."""
@@ -83,13 +90,19 @@ class ExistingTree:
         found = hidden_in(f"{self._base}/{folder}")
         return [it for it in found if it not in self.to_generate_again]
 
-    def hidden_that_stay(self) -> Iterator[str]:
-        """In the project's own node_modules and in those that are open to tools. Absolute paths."""
-        for folder in self._modules:
-            found = hidden_in(f"{self._base}/{folder}")
-            yield from (it for it in found if os.path.basename(it) not in (".pnpm", STAGING))
+    def other_commands(self) -> list[Path]:
+        """After `update`: those in the project's .bin folders that no install accounts for."""
+        return [self._base / it for it in (*self.strays, *self._others) if "/.bin/" in it]
+
+    def other_packages(self) -> list[Holding]:
+        """After `update`: all that stay and that keel has not laid, but for the strays."""
+        paths = [self._base / it for it in self._others]
         for folder in self._open if os.path.isdir(f"{self._base}/node_modules/.pnpm") else ():
-            yield from self._generated(folder.removesuffix("/node_modules"))
+            paths += map(Path, self._generated(folder.removesuffix("/node_modules")))
+        going = tuple(f"{os.path.realpath(self._base)}/{it}/" for it in self._going)
+        paths = [it for it in paths if not f"{os.path.realpath(it)}/".startswith(going)]
+        members = [(self._base / it).parent for it in self._modules]
+        return [*staying.at(paths), *staying.between(self._base, members)]
 
     def _stamps(self, units: list[str]) -> dict[str, bytes]:
         """Empty for one that cannot be read."""
@@ -170,7 +183,7 @@ class ExistingTree:
             is_emptied = f"{folder}/".startswith(emptied)
             for entry in os.scandir(f"{self._base}/{folder}"):
                 path, is_folder = f"{folder}/{entry.name}", entry.is_dir(follow_symlinks=False)
-                if path in stay or path in state or entry.name == STAGING:
+                if path in stay or path in state or entry.name.startswith(STAGING):
                     continue
                 if folder in self._open and is_hidden(entry):
                     continue
@@ -194,6 +207,9 @@ class ExistingTree:
                     or not (is_hidden(entry) or path.startswith(shared))
                 ):
                     self.strays.append(path)
+                else:
+                    self._others.append(path)
+        self._going = remove
         if taken := tuple(f"{it}/" for it in self.strays):
             stay.update(it for it in (*links, *programs) if f"{it}/".startswith(taken))
         tree.add(
@@ -212,8 +228,8 @@ class ExistingTree:
         if os.path.islink(modules := f"{self._base}/{unit}/node_modules"):
             return [unit]
         beside = (it for it in os.listdir(f"{self._base}/{unit}") if it != "node_modules")
-        staying = self._generated(unit)
-        inside = (f"node_modules/{it.name}" for it in os.scandir(modules) if it.path not in staying)
+        hidden = self._generated(unit)
+        inside = (f"node_modules/{it.name}" for it in os.scandir(modules) if it.path not in hidden)
         return [f"{unit}/{it}" for it in (*beside, *inside)]
 
     def _links_in(self, modules: str) -> Iterator[str]:
@@ -225,11 +241,9 @@ class ExistingTree:
 
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
-        if entry.is_symlink():
-            is_known = path in planned or path in self._old.files or ".pnpm/" in os.readlink(entry)
-            return is_known or path in self._pnpms_links
-        if entry.is_file():
-            return "/.bin/" in path and _is_shim(entry)
+        if entry.is_symlink() or entry.is_file():
+            is_known = path in planned or path in self._old.files or path in self._pnpms_files
+            return is_known and (entry.is_symlink() or ("/.bin/" in path and _is_shim(entry)))
         if path in self._old.units:
             return self._old.units[path][1] == self._stamps([path])[path]
         if is_hidden(entry) or not entry.is_dir():
@@ -245,19 +259,23 @@ class ExistingTree:
             return None
 
     @cached_property
-    def _pnpms_links(self) -> set[str]:
-        """Those of the last install. It keeps any other."""
-        if not (last := self.last_install):
-            return set()
-        try:
-            return {
-                os.path.normpath(f"{folder}/node_modules/{name}")
-                for folder, needs in last.importers.items()
-                for kind in NEEDS
-                for name in table(needs.get(kind))
-            }
-        except READ_ERRORS:
-            return set()
+    def _pnpms_files(self) -> set[str]:
+        """The links and commands that the records of its last install account for."""
+        found: set[str] = set()
+        with suppress(*READ_ERRORS):
+            for modules, name in self._pnpms_links():
+                found.add(f"{modules}/{name}")
+                commands = _commands_with(self._base / modules / name)
+                found.update(f"{modules}/.bin/{it}" for it in commands)
+        return found
+
+    def _pnpms_links(self) -> Iterator[tuple[str, str]]:
+        for folder, needs in self.last_install.importers.items() if self.last_install else ():
+            modules = os.path.normpath(f"{folder}/node_modules")
+            yield from ((modules, name) for kind in NEEDS for name in table(needs.get(kind)))
+        hoisted = table(settings(self._base / MODULES_STATE).get("hoistedDependencies"))
+        for names in map(table, hoisted.values()):
+            yield from (("node_modules", name) for name, kind in names.items() if kind == "public")
 
     def _expect(self, path: str, description: object) -> bool:
         """Note what a file is made from. Gives whether the one in place was made from the same."""
@@ -277,8 +295,14 @@ class ExistingTree:
     @contextmanager
     def committing(self) -> Iterator[None]:
         """The receipt is of the tree as keel leaves it, so whatever a script changes then shows."""
-        yield
         new, base = self._new, self._base
+        # A kill can take the installer's records, and the next install must know whose these are.
+        if os.path.isdir(base / "node_modules") and (
+            unnoted := {*self._going, *new.files} - self._old.files.keys()
+        ):
+            self._old.files |= dict.fromkeys(filter(str.isprintable, unnoted), (b"", b""))
+            save_receipt(self._request, base / "node_modules", self._old)
+        yield
         stamps = self._stamps([*self._units.keys() - self.kept - self._left])
         for unit, planned in self._units.items():
             is_kept = unit in self.kept
@@ -314,6 +338,16 @@ def _check_links(base: Path, modules: Iterable[str]) -> None:
             )
     if linked:
         raise NotUnderstood("node_modules is a link")
+
+
+def _commands_with(link: Path) -> Iterator[str]:
+    """The names of a linked package's commands, and of its peers', which pnpm links too."""
+    real = os.path.realpath(link)
+    modules, found, _ = real.rpartition("/node_modules/")
+    peers = table(settings(link / "package.json").get("peerDependencies")) if found else {}
+    for folder in (link, *(Path(modules + found + it) for it in peers)):
+        files, manifest = PackageFolder(folder), settings(folder / "package.json")
+        yield from (it.name for it in read_commands(manifest, files, files.listing))
 
 
 def _is_shim(file: os.DirEntry[str]) -> bool:

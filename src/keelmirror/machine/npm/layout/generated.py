@@ -5,8 +5,9 @@ has been changed since, may be the only copy.
 """
 
 import os
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from hashlib import file_digest
 from pathlib import Path
 
 from keelmirror.machine.layout import InstallRequest
@@ -18,6 +19,9 @@ from keelmirror.machine.receipts import (
     stamp_of,
     stamp_of_folder,
 )
+from keelmirror.machine.renames import clear_away
+
+_SAVED = ".keel-saved"  # after the name of an entry while it is set aside
 
 
 def is_hidden(entry: os.DirEntry[str]) -> bool:
@@ -44,6 +48,9 @@ class ScriptOutput:
         self._folders = [f"{base}/{it}/node_modules" for it in units]
         self._path = lasting_path(request, base / "node_modules")
         self._stamps = load_record(self._path, dict[bytes, tuple[bytes, set[str]]]) or {}
+        for entry in () if request.is_repeated else self._entries():
+            if entry.endswith(_SAVED):  # left by a kill
+                _put_back(entry.removesuffix(_SAVED), is_scripts=False)
         found = self._entries()
         self.own = set(filter(self._can_be_made_again, found))
         self.others = found - self.own
@@ -65,13 +72,44 @@ class ScriptOutput:
         if stamps != self._stamps:
             save_record(self._path, stamps, RECEIPTS_KEPT, sync=True)
 
-    def advice(self) -> str:
-        if not self.others:
-            return ""
-        return (
-            f"if a script has failed because {min(self.others)} exists, move that away:"
-            " it may be your work, so keel has not deleted it"
-        )
+
+@contextmanager
+def set_aside(paths: Sequence[str]) -> Iterator[None]:
+    """For a script that fails if its output exists. They are back afterwards, as pnpm, which would
+    not have run it again, would leave them.
+    """
+    try:
+        for path in filter(os.path.lexists, paths):
+            os.rename(path, path + _SAVED)
+        yield
+    finally:
+        for path in paths:
+            _put_back(path, is_scripts=True)
+
+
+def _put_back(path: str, *, is_scripts: bool) -> None:
+    """Unless the same has been made again. What is in its place goes only if it is a script's."""
+    if not os.path.lexists(saved := path + _SAVED):
+        return
+    if os.path.lexists(path):
+        if _content(path) == _content(saved):
+            clear_away(Path(saved))
+            return
+        if not is_scripts:
+            os.rename(path, f"{path}.{os.urandom(4).hex()}")
+        clear_away(Path(path))
+    os.rename(saved, path)
+
+
+def _content(path: str) -> object:
+    if os.path.islink(path):
+        return os.readlink(path)
+    if os.path.isdir(path):
+        return {name: _content(f"{path}/{name}") for name in os.listdir(path)}
+    if not (os.path.isfile(path) and os.access(path, os.R_OK)):
+        return object()
+    with open(path, "rb") as file:
+        return os.fstat(file.fileno()).st_mode, file_digest(file, "sha256").digest()
 
 
 def _stamp(path: str) -> bytes:

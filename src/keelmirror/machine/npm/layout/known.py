@@ -48,7 +48,7 @@ _OF_NPM = _words(
 # What npm, pnpm 10 and Yarn tell their scripts, and what node-gyp and its like take from npm.
 _OF_SCRIPTS = _words(
     """
-    argv global-prefix global-ignore-file local-prefix npm-globalconfig npm-version
+    argv global-prefix global-ignore-file globalignorefile local-prefix npm-globalconfig npm-version
     ignore-optional
     version-commit-hooks version-git-message version-git-sign version-git-tag version-tag-prefix
     arch build-from-source devdir disturl jobs msvs-version nodedir python target target-arch

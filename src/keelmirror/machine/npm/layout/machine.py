@@ -1,8 +1,6 @@
 """What packages may ask of a machine: its system, processor, C library and programs."""
 
 import os
-import re
-import shutil
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -12,6 +10,8 @@ from pathlib import Path
 
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.semver_ranges import satisfies
+from keelmirror.machine.layout import find_program
+from keelmirror.machine.npm.project import settings
 
 _PROCESSORS = {"x86_64": "x64", "aarch64": "arm64", "i686": "ia32", "armv7l": "arm"}
 _PROCESSORS |= {"ppc64le": "ppc64", "loongarch64": "loong64"}
@@ -20,7 +20,6 @@ _NO_DOWNLOADS = {
     "npm_config_manage_package_manager_versions": "false",
     "pnpm_config_pm_on_fail": "ignore",
 }
-_VERSION = re.compile(rb'\n\s{0,4}"version": *"([^"]+)"')
 _LEAST_NODE_BYTES = 40 << 20
 _NODES: dict[tuple[str, int, int], str] = {}
 
@@ -47,16 +46,29 @@ class NodePlatform:
         self._env, self._folder, self.versions = env, folder, dict[str, str]()
 
     def program(self, name: str) -> str | None:
-        return shutil.which(name, path=self._env.get("PATH", os.defpath))
+        return find_program(name, self._env, self._folder)
 
     def version(self, name: str) -> str:
         """That of a program on the PATH. Empty if there is none."""
         if name not in self.versions:
-            program = self.program(name)
-            self.versions[name] = (
-                (_stated(name, program) or self._answer(program)) if program else ""
-            )
+            # An installer takes a tenth of a second to say it. But Yarn may start the project's.
+            own, program = name != "yarn" and self.package_of(name), self.program(name)
+            stated = own and semver.clean(str(settings(own / "package.json").get("version")))
+            self.versions[name] = stated or (self._answer(program) if program else "")
         return self.versions[name]
+
+    def package_of(self, name: str) -> Path | None:
+        """The folder of the package that a program is, and not of one that it merely lies in."""
+        if not (program := self.program(name)):
+            return None
+        for folder in (real := Path(os.path.realpath(program))).parents[:2]:
+            manifest = settings(folder / "package.json")
+            stated, commands = str(manifest.get("name")), manifest.get("bin")
+            file = commands.get(name) if isinstance(commands, dict) else commands
+            is_named = stated == name or stated.startswith(f"@{name}/")
+            if is_named and folder / str(file or name) == real:
+                return folder
+        return None
 
     def _answer(self, program: str) -> str:
         """Node itself is asked once, for as long as its file is unchanged."""
@@ -92,14 +104,3 @@ class NodePlatform:
             for name in programs
             if engines.get(name) and self.version(name)
         )
-
-
-def _stated(name: str, program: str) -> str:
-    """From its own package.json, since an installer takes a tenth of a second to say it."""
-    for folder in Path(os.path.realpath(program)).parents[:2]:
-        with suppress(OSError):
-            manifest = (folder / "package.json").read_bytes()
-            if re.search(rb'"name": *"@?%b[/"]' % name.encode(), manifest):
-                stated = _VERSION.search(manifest)
-                return semver.clean(stated[1].decode(errors="replace")) or "" if stated else ""
-    return ""

@@ -103,6 +103,7 @@ class NpmLayout(Layout):
         self._check_commands()
         self._places = existing.places_to_fill(plan.archives, self._kept, self._left_to_npm)
         self.archives = list(self._places)
+        self._staying: list[Holding] = []
         self._commands: dict[str, dict[str, str]] = {}  # of the packages that were staged
         self._contestants: dict[str, dict[str, bytes]] = {}  # their commands' files
 
@@ -120,6 +121,9 @@ class NpmLayout(Layout):
         """npm links the commands of what it adds last, so they would win any name."""
         for place in sorted(self._left_to_npm & self._plan.contested):
             raise NotUnderstood(f"another package has a command of {place}")
+
+    def staying(self) -> list[Holding]:
+        return self._staying
 
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         plan, name, ignores = self._plan, archive.target.project, package.named(".gitignore")
@@ -167,6 +171,7 @@ class NpmLayout(Layout):
         remove = self._existing.update(tree, links, {}, [HIDDEN_LOCKFILE], emptied)
         if strays := self._existing.strays:
             raise self.hand_over(f"keel did not lay {min(strays)}")
+        self._staying = self._existing.other_packages()
         if self._plan.units or self._plan.links:
             tree.write(HIDDEN_LOCKFILE, self._hidden_lockfile())
         scripted, commands = [split_place(it)[1] for it in self._unbuilt], []
@@ -211,6 +216,8 @@ class NpmLayout(Layout):
                 commands = {key: it for key, it in stated.items() if it in files}
                 own_commands += [files.folder / it for it in commands.values() if place in links]
             name = split_place(place)[1]
+            if any("node_modules/" in stated[it] for it in stated.keys() - commands.keys()):
+                raise self.hand_over(f"a command of {name} is another package's file")
             for command, path in commands.items():
                 if (link := command_link(place, command)) in links:
                     continue

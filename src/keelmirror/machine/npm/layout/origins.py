@@ -3,7 +3,8 @@
 No reading of a folder tells a build's files from another archive's, so only these keep a build.
 """
 
-from collections.abc import Iterable
+import os
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from keelmirror.machine.layout import InstallRequest
@@ -19,7 +20,7 @@ from keelmirror.machine.receipts import (
 
 
 class Origins:
-    """A folder is known by itself and its package.json, which builds as a rule leave alone.
+    """A folder is known by itself, with its package.json or else all its archive's other files.
 
     One that is copied, restored or filled again is another. `locked` says which archive it had.
     """
@@ -28,20 +29,29 @@ class Origins:
         self._base, self._path = base, lasting_path(request, base / VIRTUAL_STORE)
         self._seen = load_record(self._path, set[bytes]) or set()
 
-    def has(self, folder: Path, locked: object) -> bool:
-        return _identity(folder, locked) in self._seen
+    def has(self, folder: Path, locked: object, archived: Iterable[str]) -> bool:
+        return any(
+            files and all(_identity(folder, it, locked) in self._seen for it in files)
+            for files in ({"package.json"}, {*archived} - {"package.json"})
+        )
 
     def record(self, places: Iterable[tuple[str, object]]) -> None:
         """Of a tree that keel, or pnpm for keel, has just made. The places are patterns."""
         seen = {
-            _identity(folder, locked)
+            _identity(folder, file, locked)
             for place, locked in places
             for folder in self._base.glob(place)
+            for file in _files_in(folder)
         }
         if seen != self._seen:
             save_record(self._path, seen, RECEIPTS_KEPT)
             self._seen = seen
 
 
-def _identity(folder: Path, locked: object) -> bytes:
-    return fingerprint([stamp_of([str(folder), f"{folder}/package.json"]), locked])
+def _files_in(folder: Path) -> Iterator[str]:
+    for parent, _, names in os.walk(folder):
+        yield from (f"{parent}/{it}"[len(str(folder)) + 1 :] for it in names)
+
+
+def _identity(folder: Path, file: str, locked: object) -> bytes:
+    return fingerprint([stamp_of([str(folder), f"{folder}/{file}"]), locked])

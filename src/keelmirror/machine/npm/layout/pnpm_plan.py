@@ -56,6 +56,7 @@ class PlannedSlot(msgspec.Struct, array_like=True, gc=False):
     has_commands: bool
     bundles: bool
     needs: Needs
+    has_optionals: bool  # in the lockfile, whether or not they are installed
 
     @property
     def place(self) -> str:
@@ -105,7 +106,8 @@ class PnpmPlanner:
                 foreign.update([key] * key.startswith(f"{name}@{version}(patch_hash="))
             units[folder] = fingerprint([style, integrity, needs])
             has_commands, bundles = bool(fields.get("hasBin")), "bundledDependencies" in fields
-            slots[key] = PlannedSlot(folder, name, has_commands, bundles, needs)
+            has_optionals = bool(table(self._lock.snapshots[key]).get("optionalDependencies"))
+            slots[key] = PlannedSlot(folder, name, has_commands, bundles, needs, has_optionals)
         for it in graph.lacking() if self._pnpm.major > 10 else ():
             if not self._project.is_absent(it.name, it.version):
                 raise NotUnderstood(f"{it.name} is needed, and is not made for this machine")

@@ -45,6 +45,15 @@ _DEFAULTS: dict[str, Any] = {
     **dict.fromkeys(("node-experimental-package-map", "runtime-on-fail", "os", "cpu", "libc")),
     "prod": None,
 }
+# Those that pnpm 10 takes from the field `pnpm` of package.json.
+_IN_MANIFEST = {
+    *("allow-builds", "ignored-built-dependencies", "never-built-dependencies"),
+    *("only-built-dependencies", "only-built-dependencies-file", "required-scripts"),
+    *("allow-non-applied-patches", "allow-unused-patches", "ignore-patch-failures"),
+    *("patched-dependencies", "overrides", "package-extensions", "peer-dependency-rules"),
+    *("allowed-deprecated-versions", "audit-config", "update-config", "config-dependencies"),
+    *("execution-env", "ignored-optional-dependencies", "supported-architectures"),
+}
 _PATTERNS = ("hoist-pattern", "public-hoist-pattern")
 _HOISTING = (*_PATTERNS, "hoist", "shamefully-hoist", "hoist-workspace-packages")
 # From version 11 on, pnpm holds a lockfile against these, for which it asks the registry.
@@ -66,8 +75,9 @@ class PnpmProject:
         self._project, env = project, project.request.env
         self._workspace = _read_yaml(project.root / "pnpm-workspace.yaml")
         config = Path(env.get("XDG_CONFIG_HOME") or project.user / ".config", "pnpm")
-        older = read_npmrc(config / "rc", env) | project.npm_settings()
-        older |= _named(table(project.manifest().get("pnpm"))) | self._workspace
+        older = read_npmrc(config / "rc", env) | project.npm_settings(with_built_in=False)
+        field = _named(table(project.manifest().get("pnpm")))
+        older |= {name: it for name, it in field.items() if name in _IN_MANIFEST} | self._workspace
         users, variables = _read_yaml(config / "config.yaml"), project.variables("pnpm_config_")
         newer = users | self._workspace | variables
         self.patterns = self._workspace.get("packages")
@@ -79,6 +89,8 @@ class PnpmProject:
         self.major = int(self.version.partition(".")[0])
         if not 10 <= self.major <= 12:
             raise NotUnderstood(f"the project uses pnpm {self.major}")
+        for name in sorted(field.keys() - _IN_MANIFEST) if self.major == 10 else ():
+            raise NotUnderstood(f"pnpm may not read the setting {name[:80]} from package.json")
         self.settings = older if self.major == 10 else newer
         check_defaults(self.settings, _DEFAULTS)
         if self.major > 10:

@@ -28,7 +28,6 @@ from keelmirror.machine.layout import (
 from keelmirror.machine.npm.layout.built import (
     is_built,
     other_packages,
-    packages_below,
     rewritten,
 )
 from keelmirror.machine.npm.layout.commands import (
@@ -37,7 +36,7 @@ from keelmirror.machine.npm.layout.commands import (
     make_runnable,
     with_unix_shebang,
 )
-from keelmirror.machine.npm.layout.existing import CURRENT_LOCKFILE, ExistingTree
+from keelmirror.machine.npm.layout.existing import CURRENT_LOCKFILE, MODULES_STATE, ExistingTree
 from keelmirror.machine.npm.layout.generated import ScriptOutput
 from keelmirror.machine.npm.layout.origins import Origins
 from keelmirror.machine.npm.layout.plans import kept_plan, strongest_hashes
@@ -58,11 +57,11 @@ from keelmirror.machine.npm.layout.project import (
     why_installer_runs,
 )
 from keelmirror.machine.npm.layout.shims import PackageCommand, read_commands, shim
+from keelmirror.machine.npm.layout.staying import holding_of
 from keelmirror.machine.npm.pnpm_lock import NEEDS
 from keelmirror.machine.npm.ways_out import way_out_of
 from keelmirror.verify.leaves import Entry
 
-MODULES_STATE = "node_modules/.modules.yaml"
 _WORKSPACE_STATE = "node_modules/.pnpm-workspace-state-v1.json"
 _HOISTED = f"{VIRTUAL_STORE}/node_modules"
 _DEFAULT_AGE_SECONDS = 24 * 3600
@@ -109,7 +108,7 @@ class PnpmLayout(Layout):
         self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []
         self._built: list[str] = []  # the releases that stay as a script has left them
-        self._inside_builds: list[Holding] = []
+        self._staying: list[Holding] = []
         self._build_for_pnpm = ""  # the name of one that sends the whole install there
         self._origins, self._unbuilt_again = Origins(request, self.base), set[str]()
         self._hashes = {key: it.hashes for it in plan.archives for key in it.places}
@@ -130,8 +129,8 @@ class PnpmLayout(Layout):
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)
 
-    def inside_builds(self) -> list[Holding]:
-        return self._inside_builds
+    def staying(self) -> list[Holding]:
+        return self._staying
 
     def is_too_young(self, entry: Entry) -> bool:
         """pnpm knows the exceptions to its minimum age, so it is asked about a young release."""
@@ -198,11 +197,11 @@ class PnpmLayout(Layout):
             and os.path.realpath(folder) == f"{os.path.realpath(self.base)}/{slot.place}"
             and is_built(folder, package, commands, only_by_adding=by_hand)
             and self._last_hashes(key) == archive.hashes
-            and self._may_keep(key, folder)
+            and self._may_keep(key, folder, {*package.paths} - {*commands})
         )
 
-    def _may_keep(self, key: str, build: Path) -> bool:
-        if not (is_known := self._origins.has(build, self._locked(key))):
+    def _may_keep(self, key: str, build: Path, archived: Iterable[str] = ()) -> bool:
+        if not (is_known := self._origins.has(build, self._locked(key), archived)):
             self._unbuilt_again.add(self._slots[key].name)
         return is_known
 
@@ -228,7 +227,7 @@ class PnpmLayout(Layout):
             )
         way_out = f"delete {self.base / slot.folder}, and install again"
         others = other_packages(self.base / slot.folder, folder, package)
-        self._inside_builds += (_holding(it, way_out) for it in others)
+        self._staying += (holding_of(it, way_out) for it in others)
         if others or self._plan.foreign:  # pnpm would fill its folder again in adding foreign ones
             self._build_for_pnpm = slot.name
 
@@ -338,13 +337,6 @@ class PnpmLayout(Layout):
         building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
         output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
         self._existing.to_generate_again = output.own
-        for hidden in self._existing.hidden_that_stay():
-            self._inside_builds += (
-                _holding(it, f"delete {it}, and install again")
-                for it in packages_below(Path(hidden))
-            )
-        if self._build_for_pnpm:  # only now, so that every build has been examined
-            raise self._hand_over_for_build(self._build_for_pnpm)
         plan, files = self._plan, dict[str, bytes]()
         for key, slot in self._slots.items():
             if slot.folder not in self._existing.kept and key not in self._left_to_pnpm:
@@ -362,6 +354,9 @@ class PnpmLayout(Layout):
         remove = self._existing.update(
             tree, links, files, [CURRENT_LOCKFILE], (f"{VIRTUAL_STORE}/",), members
         )
+        self._staying += self._existing.other_packages()
+        if self._build_for_pnpm:  # only now, so that all that stays is judged
+            raise self._hand_over_for_build(self._build_for_pnpm)
         # pnpm takes the packages that it finds on trust, so it gets only the strays if it can.
         if VIRTUAL_STORE in self._existing.strays:
             raise self.hand_over(f"keel did not lay {VIRTUAL_STORE}")
@@ -394,9 +389,11 @@ class PnpmLayout(Layout):
             # Its cache of builds lacks what a script has written outside of its own package.
             argv = (*_frozen_install(self._project.request), "--config.side-effects-cache=false")
             env = {"pnpm_config_trust_lockfile": "true"}
-            at_end = partial(_in_turn, output.record, note_origins)
+            # pnpm 12 clears .bin whenever it has work to do, which without keel it might not have.
+            restore = restoring(self._existing.other_commands())
+            at_end = partial(_in_turn, restore, output.record, note_origins)
             commands.append(
-                InstallerCommand(argv, reason, env, at_end=at_end, advice=output.advice())
+                InstallerCommand(argv, reason, env, at_end=at_end, in_the_way=sorted(output.others))
             )
             store = os.path.dirname(state["storeDir"])
             settling.insert(0, partial(_name_store, self.base / MODULES_STATE, store))
@@ -448,18 +445,20 @@ class PnpmLayout(Layout):
         missing = self._left_to_pnpm
         if self._pnpm.major < 12:  # it builds and patches only what it reaches through new packages
             missing = with_dependents(missing, self._slots)
-            if self._hoists_another(missing):
+            if self._may_hoist_another(missing):
                 missing = {*self._slots}
         return current_lockfile(document, document["snapshots"].keys() - missing, NEEDS)
 
-    def _hoists_another(self, missing: set[str]) -> bool:
-        """Before version 12, pnpm hoists again, as if the packages that it adds were all."""
-        plan = self._plan
+    def _may_hoist_another(self, missing: set[str]) -> bool:
+        """Before version 12, pnpm hoists again, as if there were only the packages that it adds and
+        those with optional dependencies. That changes nothing if each of them has won its names.
+        """
+        plan, slots = self._plan, self._slots
         hoisted = plan.public | plan.private
-        askers = (*plan.importers.values(), *(self._slots[key].needs for key in missing))
+        seen = missing | {key for key, it in slots.items() if it.has_optionals}
         return any(
-            key in missing and hoisted.get(name, key) != key
-            for needs in askers
+            key in seen and hoisted.get(name, key) != key
+            for needs in (*plan.importers.values(), *(it.needs for it in slots.values()))
             for name, key in needs.items()
         )
 
@@ -489,12 +488,6 @@ class PnpmLayout(Layout):
             "allowBuilds": self._pnpm.settings.get("allow-builds") if major > 10 else None,
         }
         return {key: value for key, value in state.items() if value is not None}
-
-
-def _holding(package: Path, way_out: str) -> Holding:
-    from keelmirror.machine.npm.installed import read_package  # which loads every lockfile's reader
-
-    return Holding(package, read_package(package), way_out)
 
 
 def _in_turn(*steps: Callable[[], None]) -> None:

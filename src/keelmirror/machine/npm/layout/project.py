@@ -121,20 +121,23 @@ class JsProject:
             if value and name.lower().startswith(prefix)
         }
 
-    def npm_settings(self) -> dict[str, Any]:
-        """The environment's outrank the project's, then the user's, then the machine's."""
-        found = read_npmrc(self.root / ".npmrc", self.request.env) | self.variables("npm_config_")
-        user = str(found.get("userconfig", "~/.npmrc")).replace("~/", f"{self.user}/", 1)
-        found = read_npmrc(self.root / user, self.request.env) | found
-        node = self.machine.program("node")
-        prefix = (
-            found.get("prefix")
-            or self.request.env.get("PREFIX")
-            or (node and os.path.normpath(f"{os.path.realpath(node)}/../.."))
-        )
-        path = str(found.get("globalconfig", f"{prefix or ''}/etc/npmrc"))
+    def npm_settings(self, *, with_built_in: bool = True) -> dict[str, Any]:
+        """The environment's outrank the project's, the user's, the machine's and then npm's own."""
+        env, node = self.request.env, self.machine.program("node")
+        nodes_prefix = node and os.path.normpath(f"{os.path.realpath(node)}/../..")
+        own: dict[str, Any] = {}
+        if with_built_in:  # a script called npm most likely starts the one that came with Node
+            npm = self.machine.package_of("npm") or Path(
+                nodes_prefix or "/", "lib/node_modules/npm"
+            )
+            own = read_npmrc(npm / "npmrc", env)
+        found = read_npmrc(self.root / ".npmrc", env) | self.variables("npm_config_")
+        user = str((own | found).get("userconfig", "~/.npmrc")).replace("~/", f"{self.user}/", 1)
+        found = read_npmrc(self.root / user, env) | found
+        prefix = (own | found).get("prefix") or env.get("PREFIX") or nodes_prefix
+        path = str((own | found).get("globalconfig", f"{prefix or ''}/etc/npmrc"))
         path = path.replace("~/", f"{self.user}/", 1)
-        return read_npmrc(self.root / path, self.request.env) | found
+        return own | read_npmrc(self.root / path, env) | found
 
 
 def read_text(path: Path) -> str:

@@ -27,7 +27,7 @@ class Compiler:
         self._interpreter, self._installer, self._env = interpreter, installer, env
         self._by_hash = by_hash = bool(env.get("SOURCE_DATE_EPOCH"))
         self._name = (
-            f"pyc-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"
+            f"pyc-2-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"
         )
         cores = len(os.sched_getaffinity(0))
         self._compiling, self._storing = ThreadPoolExecutor(cores), ThreadPoolExecutor(2 * cores)
@@ -51,15 +51,15 @@ class Compiler:
         def find_or_make() -> StoredPackage:
             if found := package.attachment(self._name):
                 return found
-            locations = package.locations()
-            compiled = self.compile({to: locations[path] for to, path in sources.items()})
+            contents = package.read_checked({*sources.values()})
+            compiled = self.compile({to: contents[path] for to, path in sources.items()})
             return package.attach(self._name, compiled)
 
         return self._storing.submit(find_or_make)
 
-    def compile(self, sources: dict[str, str]) -> dict[str, bytes]:
-        """Files that are no valid Python are left out."""
-        jobs = [(path, name, self._by_hash) for name, path in sources.items()]
+    def compile(self, sources: dict[str, bytes]) -> dict[str, bytes]:
+        """Files that are no valid Python are left out. The others are yet to be `dated`."""
+        jobs = [(source, name, self._by_hash) for name, source in sources.items()]
         batches = [
             self._compiling.submit(self._run, jobs[at : at + BATCH])
             for at in range(0, len(jobs), BATCH)
@@ -67,7 +67,7 @@ class Compiler:
         compiled = zip(sources, (it for each in batches for it in each.result()), strict=True)
         return {self.cache_path(name): content for name, content in compiled if content}
 
-    def _run(self, batch: Sequence[tuple[str, str, bool]]) -> list[bytes]:
+    def _run(self, batch: Sequence[tuple[bytes, str, bool]]) -> list[bytes]:
         if not (process := getattr(self._own, "process", None)):
             argv = [self._interpreter.executable, *IN_TARGET_PYTHON, "compile", self._installer]
             process = subprocess.Popen(

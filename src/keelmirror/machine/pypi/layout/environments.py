@@ -3,14 +3,16 @@
 import os
 import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
+from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.machine.layout import STAGING, InstallRequest, StagedTree
+from keelmirror.machine.pypi.holdings import environment, sites_of
 from keelmirror.machine.pypi.layout.interpreters import (
     Interpreter,
     NeedsInstaller,
@@ -63,8 +65,18 @@ def is_vacant(root: Path) -> bool:
     """Whether an environment can be made there without the loss of anything."""
     if not root.is_dir():
         return not os.path.lexists(root)
-    inner = (it for it in root.iterdir() if it.name != STAGING)
+    inner = (it for it in root.iterdir() if not it.name.startswith(STAGING))
     return all(not it.is_symlink() and is_vacant(it) for it in inner)
+
+
+def held_in(root: Path, without: Collection[str]) -> list[Holding]:
+    """The packages in all of an environment's site folders, but for some projects."""
+    found = []
+    for site in sites_of(root):
+        holding = environment(site, "pin another version of {name}, or uninstall it")
+        if pins := [it for it in holding.pins if it.release and it.release.project not in without]:
+            found.append(holding._replace(pins=tuple(pins)))
+    return found
 
 
 def interpreter_in(request: InstallRequest, root: Path) -> Interpreter | None:
@@ -98,6 +110,10 @@ class VirtualEnvironment:
         folders = "bin", "lib", os.path.dirname(self.site), self.site
         for folder in filter(os.path.islink, (root / it for it in folders)):
             raise NeedsInstaller(f"{folder} is a link")
+        for site in () if maker else sites_of(root):  # such as lib64, which Python searches first
+            is_searched = site.parent.name in (interpreter.name, "python3")
+            if is_searched and not site.samefile(root / self.site):
+                raise NeedsInstaller(f"the environment has a second site folder, {site}")
 
     def distributions(self) -> Iterator[Distribution]:
         for entry in os.listdir(site := f"{self.root}/{self.site}"):

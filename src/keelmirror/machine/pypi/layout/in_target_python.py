@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import _imp
 import marshal
-import os
 import sys
 from _frozen_importlib_external import MAGIC_NUMBER
 
@@ -25,10 +24,8 @@ def describe() -> dict[str, str]:
     }
 
 
-def bytecode(path: str, name: str, by_hash: bool) -> bytes:
+def bytecode(source: bytes, name: str, by_hash: bool) -> bytes:
     """A source file's .pyc, or nothing if it is no valid Python. Importing corrects `name`."""
-    with open(path, "rb") as file:
-        source, modified = file.read(), int(os.fstat(file.fileno()).st_mtime)
     try:
         code = compile(source, name, "exec", dont_inherit=True)
     except Exception:
@@ -38,7 +35,7 @@ def bytecode(path: str, name: str, by_hash: bool) -> bytes:
 
         header = (3).to_bytes(4, "little") + source_hash(source)
     else:
-        fields = (0, modified, len(source))
+        fields = (0, 0, len(source))
         header = b"".join((it & 0xFFFFFFFF).to_bytes(4, "little") for it in fields)
     return bytes(MAGIC_NUMBER + header + marshal.dumps(code))
 

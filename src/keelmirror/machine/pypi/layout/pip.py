@@ -16,6 +16,7 @@ from keelmirror.machine.pypi.layout import interpreters
 from keelmirror.machine.pypi.layout.environments import (
     PROMPT,
     VirtualEnvironment,
+    held_in,
     interpreter_in,
     is_vacant,
     read_settings,
@@ -25,6 +26,7 @@ from keelmirror.machine.pypi.layout.markers import allows, holds
 from keelmirror.machine.pypi.layout.pip_inputs import (
     PinnedRelease,
     PipInputs,
+    installs_dev,
     parse_dependency,
     unavoidable_build,
 )
@@ -52,8 +54,11 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     fallback = Fallback(commands, scripted_lockfiles=lambda: files if builds() else ())
     if request.ignore_scripts:  # --only-binary does not hold for what a wheel needs by its address
         fallback = Fallback(commands, builds, {"KEEL_PIP_NO_BUILDS": "1"})
+    fallback = fallback._replace(root=root)
     request.lock(root)
     finish_removal(root)
+    if "dev" in request.omit and any(map(installs_dev, files)):
+        fallback = fallback._replace(lacking="--no-dev")
     with fallback.on_doubt():
         maker = (interpreter.executable, "-Im", "venv", "--without-pip", "--prompt", PROMPT)
         environment = VirtualEnvironment(request, root, interpreter, maker if is_new else ())
@@ -146,15 +151,7 @@ class PipLayout(PythonLayout):
         )
         if not (self.request.ignore_scripts and (self._inputs.others or any(is_built))):
             return found
-        from keelmirror.machine.pypi.holdings import installed
-
-        others = self.environment.installed.keys() - pins.keys() - self.left_to_installer
-        infos = (Path(self.environment.installed[name].folder) for name in sorted(others))
-        way_out = "pin another version of {name}, or uninstall it"
-        return [
-            *found,
-            Holding(self.root, tuple(it for info in infos for it in installed(info)), way_out),
-        ]
+        return [*found, *held_in(self.root, {*pins, *self.left_to_installer})]
 
     def _archive(self, name: str, pin: PinnedRelease) -> LockedArchive:
         if file := pin.file:

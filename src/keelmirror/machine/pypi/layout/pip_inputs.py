@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterator, Sequence
 from configparser import Error as ConfigError
 from configparser import RawConfigParser
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -148,13 +149,15 @@ class PipInputs:
             if line.option:
                 self._option(line.option, line.value, path.parent)
             elif not (needed := parse_dependency(line.value)):
+                if not holds(_marker_after_place(line.value), self._values):
+                    continue
                 if constrains:
                     raise NeedsInstaller(f"the constraint {line.written[:80]!r} is no version")
                 asked = parse_requirement(line.value)
                 if (place := local_path(asked.place, self._request.folder)) and not place.exists():
                     raise NeedsInstaller(f"{line.written[:80]!r} is no requirement, path or URL")
                 name = asked.project
-                if place and holds(line.value.partition(";")[2], self._values):
+                if place:
                     self.places.append(place)
                     if place.suffix == ".whl":
                         name = normal_name(place.name.partition("-")[0])
@@ -193,6 +196,7 @@ class PipInputs:
         known = [*document.get("default-groups", ()), *document.get("dependency-groups", ())]
         if extras - {*document.get("extras", ())} or groups - {*map(normal_name, known)}:
             raise NeedsInstaller(f"{path.name} does not have all these extras and groups")
+        groups -= request.omit & {"dev"}
         values = {**self._values, "extras": extras, "dependency_groups": groups}
         is_for_here = any(holds(it, values) for it in document.get("environments") or [""])
         if not is_for_here or not allows(document.get("requires-python", ""), python):
@@ -213,6 +217,19 @@ class PipInputs:
                 self._pin(normal_name(name), pin)
             else:
                 raise NeedsInstaller(f"{name} has no strong hash")
+
+
+def _marker_after_place(line: str) -> str:
+    """An address may hold a semicolon, so there only one beside a space starts the marker."""
+    return "".join(re.split(r"\s;|;\s" if "://" in line else ";", line, maxsplit=1)[1:])
+
+
+def installs_dev(path: Path) -> bool:
+    """Whether it is a pylock.toml with `dev` among its default groups, which pip always takes."""
+    with suppress(*READ_ERRORS):
+        if path.suffix == ".toml":
+            return "dev" in map(normal_name, read_lock(path).document.get("default-groups", ()))
+    return False
 
 
 def unavoidable_build(
@@ -237,7 +254,10 @@ def unavoidable_build(
                 place = local_path(value, path.parent)
                 if option in INCLUDES + CONSTRAINTS and place:
                     queue += {place.resolve()} - {*queue}
-                elif not _adds_no_source(option, value):
+                elif not _adds_no_source(option, value) and (
+                    option
+                    or holds(_marker_after_place(value), {**interpreter.markers, "extra": ()})
+                ):
                     return f"{path.name} has the line {written[:80]!r}"
     except READ_ERRORS as error:
         return f"its input cannot be read: {cause_of(error)}"

@@ -4,15 +4,15 @@ import fcntl
 import json
 import os
 import re
-import shutil
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from keelmirror.disk import sync_folder
 from keelmirror.errors import KeelError
-from keelmirror.machine.layout import STAGING
+from keelmirror.machine.layout import COMING, GOING, STAGING
 from keelmirror.machine.pypi.layout.environments import Distribution
+from keelmirror.machine.renames import Renames, clear_away
 
 UNFINISHED = ".keel-unfinished"
 FORMAT = 1
@@ -67,8 +67,17 @@ def changing(
         os.fsync(file.fileno())
         draft.rename(root / UNFINISHED)
         sync_folder(root)
-        yield
+        try:
+            yield
+        except OSError:
+            if not (skeleton or _changing_records(root)):  # all has been undone
+                (root / UNFINISHED).unlink()
+            raise
         (root / UNFINISHED).unlink()
+
+
+def _changing_records(root: Path) -> list[Path]:
+    return [it for end in (GOING, COMING) for it in root.glob(f"lib/*/site-packages/*{end}")]
 
 
 def finish_removal(root: Path) -> None:
@@ -87,8 +96,21 @@ def finish_removal(root: Path) -> None:
             raise KeelError(f"{path} cannot be read\nnext: remove {root}") from None
         if not (root / "pyvenv.cfg").exists():
             files.update(listing["skeleton"])
-        for folder in (root / site).glob("*.dist-info"):
-            files -= Distribution("", "", str(folder)).files(site)
-        for each in (root / it for it in paths_to_remove(root, site, files, "uv")):
-            (os.unlink if each.is_symlink() or not each.is_dir() else shutil.rmtree)(each)
+        _remove_unlisted(root, site, files)
         path.unlink()
+    if records := _changing_records(root):  # last, since they name the releases of those files
+        site = str(records[0].parent.relative_to(root))
+        files = {path for it in records for path in Distribution("", "", str(it)).files(site)}
+        _remove_unlisted(root, site, files, records)
+
+
+def _remove_unlisted(root: Path, site: str, files: set[str], then: Iterable[Path] = ()) -> None:
+    for folder in (root / site).glob("*.dist-info"):
+        files -= Distribution("", "", str(folder)).files(site)
+    paths = [root / it for it in paths_to_remove(root, site, files, "uv")]
+    clear_away(trash := root / STAGING)
+    trash.mkdir()
+    renames = Renames(str(trash))
+    for path in (*paths, *then):
+        renames.discard(str(path))
+    clear_away(trash)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from keelmirror.ecosystems.pins import Holding
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, UsageError
 from keelmirror.machine.layout import (
     CannotStay,
     InstallerCommand,
@@ -23,7 +23,7 @@ from keelmirror.machine.layout import (
     TreeChanges,
     Unsupported,
 )
-from keelmirror.machine.pypi.layout.environments import Distribution, VirtualEnvironment
+from keelmirror.machine.pypi.layout.environments import Distribution, VirtualEnvironment, held_in
 from keelmirror.machine.pypi.layout.interpreters import NeedsInstaller
 from keelmirror.machine.pypi.layout.receipt import Origin, Receipt
 from keelmirror.machine.pypi.layout.removal import changing, paths_to_remove
@@ -44,8 +44,14 @@ class Fallback(NamedTuple):
     unavoidable_build: Callable[[], str | None] | None = None
     env: Mapping[str, str] = {}
     scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
+    root: Path | None = None  # of the environment
+    lacking: str = ""  # an option of the request that the commands cannot follow
 
-    def because(self, reason: str) -> list[InstallerCommand]:
+    def because(self, reason: str, verified: Sequence[str] = ()) -> list[InstallerCommand]:
+        if self.lacking:
+            raise UsageError(
+                f"{reason}, so the installer has to run, and that has no {self.lacking}"
+            )
         if self.unavoidable_build and (cause := self.unavoidable_build()):
             raise KeelError(
                 f"{reason}, so the installer has to do the install, and --ignore-scripts cannot"
@@ -53,6 +59,7 @@ class Fallback(NamedTuple):
                 "\nnext: change either of those, or leave out --ignore-scripts"
             )
         *making, last = (InstallerCommand(argv, reason, self.env) for argv in self.commands)
+        last = last._replace(environments={str(self.root): verified} if self.root else {})
         return [*making, last._replace(scripted_lockfiles=self.scripted_lockfiles)]
 
     @contextmanager
@@ -105,6 +112,7 @@ class PythonLayout(Layout):
         self.receipt, self._kept = Receipt(request, environment), set[str]()
         self._sdists: dict[str, str] = {}  # the versions that are to come from the catalog's
         self._laid: dict[str, Origin] = {}
+        self._staying: list[Holding] = []
         self._built: dict[str, Origin] = {}  # once the installer has run
         self._bytecode: dict[str, Future[StoredPackage]] = {}
         self._compiler: Compiler | None = None
@@ -133,6 +141,9 @@ class PythonLayout(Layout):
         from keelmirror.machine.pypi.holdings import archive
 
         return [*map(archive, paths)]
+
+    def staying(self) -> list[Holding]:
+        return self._staying
 
     def settled(self, archive: LockedArchive, digest: bytes = b"") -> LockedArchive:
         """Whether one file's package stays, is laid, or is built. `digest` is the catalog's."""
@@ -218,13 +229,15 @@ class PythonLayout(Layout):
                     self._write_own_files(wheel, compiled, tree)
         infos = [*(it.info for it in wheels), *(os.path.basename(it.folder) for it in old)]
         is_merged = os.path.isdir(self.root)
-        commands, warnings = [], [*self.warnings]
+        commands, warnings, verified = [], [*self.warnings], [*self._kept, *self.wheels]
         if names := self.left_to_installer - self._local_wheels_in_place:
             reason = f"{some(names)} must be built, or cannot be had as a wheel from the catalog"
             if self.request.ignore_scripts:
                 warnings.append(f"{reason}: left out, because of --ignore-scripts")
             else:
-                commands = self.fallback.because(reason)[-1:]
+                commands = self.fallback.because(reason, verified)[-1:]
+        if not (commands or environment.is_new):  # an installer may yet replace the others
+            self._staying = held_in(self.root, {*verified, *(it.name for it in old)})
         markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
         return TreeChanges(
             remove=remove,
@@ -355,16 +368,15 @@ class PythonLayout(Layout):
             stored = self._bytecode[wheel.name].result()
             skip = {self._compiler.cache_path(it).removeprefix(f"{site}/") for it in lost}
             paths = [f"{site}/{it}" for it in stored.paths]
-            for path, location in stored.locations().items() if paths else ():
-                if path not in skip:
-                    content = dated(Path(location).read_bytes(), tree.mtime_ns)
-                    tree.write(f"{site}/{path}", content)
+            for path, content in stored.read_checked({*stored.paths} - skip).items():
+                tree.write(f"{site}/{path}", dated(content, tree.mtime_ns))
         if wheel.moved and self._style.installer == "pip":
             # Scripts hold the environment's path, so their bytecode cannot be kept.
+            outside = {to: it for to, it in self._sources(wheel, in_site=False) if to not in lost}
+            archived = wheel.package.read_checked({*outside.values()})
             sources = {
-                to: tree.path(to) if to in wheel.written else wheel.package.path(path)
-                for to, path in self._sources(wheel, in_site=False)
-                if to not in lost
+                to: wheel.written[to][0] if to in wheel.written else archived[path]
+                for to, path in outside.items()
             }
             for path, content in self._compiler.compile(sources).items():
                 paths.append(path)

@@ -62,7 +62,10 @@ def plan(request: InstallRequest) -> Layout | None:
     if request.ignore_scripts:
         fallback = Fallback(commands, unavoidable_build)
     with fallback.on_doubt():
-        return UvLayout(request, lockfile, fallback)
+        project = UvProject(request, lockfile.parent)
+        fallback = fallback._replace(root=project.environment_root)
+    with fallback.on_doubt():
+        return UvLayout(request, project, lockfile, fallback)
 
 
 def _select(text: str, asked: ExtrasAndGroups, interpreter: Interpreter) -> _Plan:
@@ -98,8 +101,10 @@ def _file(package: Table, interpreter: Interpreter) -> Table | None:
 class UvLayout(PythonLayout):
     way_out = "run `uv lock --upgrade-package {name}`"
 
-    def __init__(self, request: InstallRequest, lockfile: Path, fallback: Fallback) -> None:
-        project, content = UvProject(request, lockfile.parent), read_bytes(lockfile)
+    def __init__(
+        self, request: InstallRequest, project: UvProject, lockfile: Path, fallback: Fallback
+    ) -> None:
+        content = read_bytes(lockfile)
         request.lock(project.environment_root)
         finish_removal(project.environment_root)
         project.check_settings()

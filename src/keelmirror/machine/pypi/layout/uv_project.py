@@ -4,11 +4,10 @@ import os
 import re
 from contextlib import suppress
 from pathlib import Path
-from shutil import which
 
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.documents import Table
-from keelmirror.machine.layout import InstallRequest
+from keelmirror.machine.layout import InstallRequest, find_program
 from keelmirror.machine.pypi.layout import interpreters
 from keelmirror.machine.pypi.layout.environments import (
     PROMPT,
@@ -55,7 +54,7 @@ class UvProject:
         self._request, self._root = request, root
         self._own = table(request.folder / "pyproject.toml")
         self._settings: Table = {}
-        self._uv = which("uv", path=request.env.get("PATH"))
+        self._uv = find_program("uv", request.env, request.folder)
         env = request.env
         named = env.get("UV_CONFIG_FILE")
         self._reads_files = not is_true(env.get("UV_NO_CONFIG"))
