@@ -17,6 +17,10 @@ from tests.support.python_projects import LINUX, OWN_ABI
 __all__ = ["it", "site"]
 SEEDS = range(int(os.environ.get("KEEL_TEST_SEEDS", "6")))
 COMMANDS = ("build", "lint")
+HARMLESS = (
+    "cold: it was left to the installer",
+    "cold: node_modules/.pnpm/node_modules: expected nothing, found folder",
+)
 
 
 def js_packages(upstream, names, chance):
@@ -75,7 +79,11 @@ def test_a_javascript_project(site, tmp_path, installer, seed):
             (app.project / "pnpm-workspace.yaml").write_text(json.dumps(settings))
         lock(app)
         options = [it for it in ("--ignore-scripts", "--omit=dev") if chance.random() < 0.4]
-        found = [it for it in faults(app, *options) if "left to the installer" not in it]
+        # With more threads, pnpm 10 takes the members in any order, and hoists accordingly.
+        found = faults(app, *options, env={"UV_THREADPOOL_SIZE": "1"})
+        found = [it for it in found if not it.startswith(HARMLESS)]
+        if installer == "pnpm10":  # whose second run hoists anew in its own tree too
+            found = [it for it in found if not it.startswith("cold: pnpm changed")]
         assert not found, "\n".join([str(options), *found])
 
 

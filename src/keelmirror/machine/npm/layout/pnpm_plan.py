@@ -111,6 +111,8 @@ class PnpmPlanner:
         for it in graph.lacking() if self._pnpm.major > 10 else ():
             if not self._project.is_absent(it.name, it.version):
                 raise NotUnderstood(f"{it.name} is needed, and is not made for this machine")
+        if self._pnpm.major > 10 and "devDependencies" not in self._pnpm.kinds:
+            self._check_optional_peers()
         for folder in graph.importers:
             self._check_engines(folder)
         # Older pnpms have other names for the folders of addresses.
@@ -153,6 +155,17 @@ class PnpmPlanner:
         if not is_optional:
             raise NotUnderstood(f"{package.name} is not made for this machine")
         return True
+
+    def _check_optional_peers(self) -> None:
+        """pnpm may leave out one that only a development dependency provides."""
+        importers = map(table, self._lock.importers.values())
+        omitted = {name for it in importers for name in table(it.get("devDependencies"))}
+        for slot in self._graph.slots.values():
+            optional = table(slot.package.fields.get("peerDependenciesMeta"))
+            if names := omitted.intersection(optional, slot.needs):
+                raise NotUnderstood(
+                    f"{min(names)} is a development dependency and an optional peer"
+                )
 
     def _check_engines(self, folder: str) -> None:
         engines = table(self._project.manifest(folder).get("engines"))

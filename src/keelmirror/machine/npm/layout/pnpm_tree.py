@@ -34,6 +34,7 @@ from keelmirror.machine.npm.layout.commands import (
     PackageFiles,
     PackageFolder,
     make_runnable,
+    restoring,
     with_unix_shebang,
 )
 from keelmirror.machine.npm.layout.existing import CURRENT_LOCKFILE, MODULES_STATE, ExistingTree
@@ -373,7 +374,7 @@ class PnpmLayout(Layout):
                 tree.write(_WORKSPACE_STATE, read_bytes(self.base / _WORKSPACE_STATE))
             state["prunedAt"] = time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime())
             tree.write(MODULES_STATE, msgspec.json.format(msgspec.json.encode(state)))
-            tree.write(CURRENT_LOCKFILE, self._current_lockfile())
+            tree.write(CURRENT_LOCKFILE, self._current_lockfile(bool(reason)))
             if self._pnpm.major > 11 and self._pnpm.private and self._slots:
                 tree.mkdir(_HOISTED)
             markers = [_WORKSPACE_STATE, MODULES_STATE, CURRENT_LOCKFILE]
@@ -437,25 +438,34 @@ class PnpmLayout(Layout):
             check = request.omit or (request.ignore_scripts and builds)
         return bool(check and self._project.machine.program("pnpm"))
 
-    def _current_lockfile(self) -> bytes:
+    def _current_lockfile(self, pnpm_runs: bool) -> bytes:
         text = self._plan.current or self._lock.replace(b"\r\n", b"\n").rpartition(b"\n---\n")[2]
-        if not self._left_to_pnpm:
+        if not (self._left_to_pnpm or (pnpm_runs and self._pnpm.major < 12)):
             return text
         document = yaml_documents(as_node_decodes(text))[-1]
         missing = self._left_to_pnpm
         if self._pnpm.major < 12:  # it builds and patches only what it reaches through new packages
             missing = with_dependents(missing, self._slots)
-            if self._may_hoist_another(missing):
+            # It looks only at those, and at the packages that have optional dependencies.
+            seen = missing | {key for key, it in self._slots.items() if it.has_optionals}
+            if self._may_hoist_another(seen) or self._may_link_other_commands(seen):
                 missing = {*self._slots}
+        if not missing:
+            return text
         return current_lockfile(document, document["snapshots"].keys() - missing, NEEDS)
 
-    def _may_hoist_another(self, missing: set[str]) -> bool:
-        """Before version 12, pnpm hoists again, as if there were only the packages that it adds and
-        those with optional dependencies. That changes nothing if each of them has won its names.
-        """
+    def _may_link_other_commands(self, seen: set[str]) -> bool:
+        """For a package with a dependency out of its sight, pnpm finds commands in another way."""
+        return any(
+            not seen.issuperset(needs := self._slots[key].needs.values())
+            and any(it not in self._slots or self._slots[it].has_commands for it in (key, *needs))
+            for key in seen
+        )
+
+    def _may_hoist_another(self, seen: set[str]) -> bool:
+        """pnpm hoists again as if these were all, which is harmless if each has won its names."""
         plan, slots = self._plan, self._slots
         hoisted = plan.public | plan.private
-        seen = missing | {key for key, it in slots.items() if it.has_optionals}
         return any(
             key in seen and hoisted.get(name, key) != key
             for needs in (*plan.importers.values(), *(it.needs for it in slots.values()))
