@@ -17,6 +17,7 @@ from keelmirror.agent.addresses import address_of, is_below
 from keelmirror.agent.callers import CALLER, Process
 from keelmirror.agent.comparison import Known, difference, known_of, listed_by, own_file, passed_on
 from keelmirror.agent.listings import Listings
+from keelmirror.agent.moves import is_at_default
 from keelmirror.agent.namesakes import Comparisons, RequireCopy
 from keelmirror.agent.placeholders import is_at_placeholder
 from keelmirror.agent.withheld import Withheld
@@ -167,6 +168,8 @@ class Indexes:
         """Some pass over an index that refuses or fails. So that holds at every other address for
         the rest of a command, unless its own is asked again with another result.
         """
+        if is_at_default(file, [address], await self._client.upstream.addresses()):
+            self._client.upstream.note_asked_at_default([file])
         await self._comparisons.finish(project := file.whole)
         refused = self._comparisons.refused(project)
         lasting = [it for it in refused.values() if any(no.state not in _EVERYWHERE for no in it)]

@@ -40,9 +40,9 @@ async def move_locked_names(client: Client, holdings: Sequence[Holding], call: I
         urls = [it for it in pin.urls if it != UNKNOWN_REGISTRY]
         if source := _source_at(urls or configured, ours):
             meant[pin.release] = pin, source
-        elif _is_at_default(pin.release, urls or configured, ours):
+        elif is_at_default(pin.release, urls or configured, ours):
             public.append(pin.release)
-    client.upstream.note_locked_at_default(public)
+    client.upstream.note_asked_at_default(public)
     found = await client.lookup(list(meant), from_upstream=False) if meant else []
     moving: dict[str, list[Target]] = {}
     for (release, (pin, source)), leaves in zip(meant.items(), found, strict=True):
@@ -52,10 +52,12 @@ async def move_locked_names(client: Client, holdings: Sequence[Holding], call: I
         await client.upstream.revalidate(projects, source)
 
 
-def _is_at_default(release: Target, urls: Sequence[str], upstreams: list[UpstreamAddress]) -> bool:
+def is_at_default(release: Target, urls: Sequence[str], upstreams: list[UpstreamAddress]) -> bool:
     hosts = {address_of(it)[0] for it in urls}
     is_public = any(name in ecosystem(release.ecosystem).public_hosts for name, _ in hosts)
-    return is_public or any(address_of(it.url)[0] in hosts for it in upstreams if not it.source)
+    ours = [it for it in upstreams if it.ecosystem == release.ecosystem]
+    is_beside = any(address_of(it.url)[0] in hosts for it in ours if not it.source)
+    return is_public or (is_beside and not _source_at(urls, ours))
 
 
 async def move_names_of(client: Client, request: InstallRequest, lockfiles: Sequence[Path]) -> None:

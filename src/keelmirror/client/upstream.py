@@ -34,6 +34,7 @@ from keelmirror.wire.messages import MAX_BATCH, decode, encode
 from keelmirror.wire.wants import (
     ANSWER_FRAMES,
     AT_DEFAULT,
+    MAYBE_ELSEWHERE,
     NEXT_STEP,
     WANT,
     Brought,
@@ -126,7 +127,7 @@ class Upstream:
         settings = (it for it in found.leaves if type(it) is Setting)
         return found.record, [it for it in settings if it.group == group]
 
-    def note_locked_at_default(self, releases: Iterable[Target]) -> None:
+    def note_asked_at_default(self, releases: Iterable[Target]) -> None:
         """So that intake may ask the default upstream for one that a named upstream lacks."""
         if len(self._at_default) > REMEMBERED:
             self._at_default.clear()
@@ -200,7 +201,7 @@ class Upstream:
         patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
         for at in range(0, len(wanted), MAX_BATCH):
             await self._bring(lookup, wanted[at : at + MAX_BATCH], patience, even_held)
-        absent = (at for at, no in lookup.misses.items() if no.cause is Cause.UNLISTED)
+        absent = (at for at, no in lookup.misses.items() if MAYBE_ELSEWHERE in no.next_step)
         if public := [at for at in absent if lookup.targets[at].whole in self._at_default]:
             for at in (public := public[:MAX_BATCH]):
                 del lookup.misses[at]

@@ -14,7 +14,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
-from keelmirror.intake.copies import Copies
+from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
 from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
@@ -26,7 +26,7 @@ from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
 from keelmirror.verify.verdict import is_revoked, may_be_namesake
-from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP
+from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP, UNDECIDED
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
@@ -217,12 +217,11 @@ class Admitter:
         registry, (files, *_) = await self._release(target)
         named = [each for each in files if target.filename in (None, each.filename)]
         if not (wanted := [each for each in named if not reconciler.barred(each)]):
-            whose = (
-                f"the upstream {registry.source}, whose name it is,"
-                if registry.source
-                else "upstream"
-            )
-            raise Absent(reconciler.barred(named[0]) if named else f"{whose} does not have it")
+            if registry.source and not named:
+                step = f"leave it out of `keel up --upstream-names '{registry.name}=NAMES'`"
+                why = f"the upstream {registry.source}, whose name it is, does not have it"
+                raise Absent(why + _if_elsewhere(step))
+            raise Absent(reconciler.barred(named[0]) if named else "upstream does not have it")
         known = reconciler.known(target)
         ops, contents = reconciler.listing(project, known, files, registry.source)
         self._used(project, registry)
@@ -317,13 +316,23 @@ class Admitter:
         source, is_known = upstream.registry.source, self._reconciler.has_files(target)
         if source and (is_known or upstream is not last):
             why = f"the upstream {source} does not have it"
-            if not self._reconciler.known(target).entries:  # or it only lacks an optional file
-                why += (
-                    f". That one has the project, and no project is taken from two{NEXT_STEP}"
-                    f"{MAYBE_ELSEWHERE} another upstream has this version, add it to {source} too"
-                )
-            raise Absent(why)
+            if self._reconciler.known(target).entries:  # so it only lacks an optional file
+                raise Absent(why)
+            why += ". That one has the project, and no project is taken from two"
+            if await self._is_asked_of_default(target):
+                step = f"add this version to {source} too"
+                raise Undecided(
+                    f"{UNDECIDED}{why}: {step}{NEXT_STEP}{step}"
+                )  # builds show only why
+            raise Absent(why + _if_elsewhere(f"add this version to {source} too"))
         raise Absent("the upstream registry does not have it")
+
+    async def _is_asked_of_default(self, target: Target) -> bool:
+        """Whether a build has asked the default upstream for it, and that has it."""
+        default, project = self._registries.default(target.ecosystem), target.whole
+        if project not in self._copies.asked_there or self._registries.owners(project):
+            return False
+        return isinstance(default, AddressedRegistry) and bool(await default.release(target))
 
     async def _page(self, project: Target) -> _Found:
         async def fetch() -> _Found:
@@ -352,6 +361,10 @@ class Admitter:
     def _forget(self, project: Target) -> None:
         if cached := self._pages.pop(project, None):
             self._cached_files -= len(cached[1].page.files) + 1
+
+
+def _if_elsewhere(step: str) -> str:
+    return f"{NEXT_STEP}{MAYBE_ELSEWHERE} another upstream has it, {step}"
 
 
 def _has_work(target: Target, known: KnownProject) -> bool:

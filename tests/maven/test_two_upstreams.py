@@ -1,11 +1,10 @@
-"""Open bugs of Maven and Gradle."""
+"""An artifact whose versions lie in two upstreams comes from the first alone."""
 
 import shutil
 
 import pytest
 
 from tests.support import maven
-from tests.support.known_bugs import expect_fixed
 from tests.support.maven import GROUP, Repository
 from tests.support.paths import Trial
 
@@ -33,9 +32,8 @@ def trial(central, team, make_cluster, tmp_path):
         yield trial
 
 
-@pytest.mark.known_bug("maven-artifact-in-two-repositories")
-def test_an_artifact_whose_versions_lie_in_two_upstreams_installs_from_both(trial, central, team):
-    """Once the team's repository has a patched build, every public version is "not found"."""
+def test_a_version_that_only_the_other_has_is_refused_with_what_to_do(trial, central, team):
+    """Or a stranger's upload would take the place of a version that the team's has lost."""
     jars = [central.add("parser", "1.1"), team.add("parser", "1.0-team1")]
     both = "\n".join(maven.gradle_repository(f"'{it.url}'") for it in (central, team))
 
@@ -49,6 +47,7 @@ def test_an_artifact_whose_versions_lie_in_two_upstreams_installs_from_both(tria
 
     assert list(failures(trial.plain)) == []
     maven.stop_daemons(trial)
-    failed = list(failures(trial.run))
-    assert len(failed) < len(jars), failed
-    expect_fixed(not failed, "".join(failed))
+    (said,) = failures(trial.run)
+    assert "parser@1.1" in said and "add this version to team too" in said
+    shutil.copytree(jars[0].parent, team.at("parser") / "1.1")
+    assert list(failures(trial.run)) == []
