@@ -260,7 +260,7 @@ def test_an_installer_that_began_before_a_revocation_is_refused(trial, installer
     assert process.returncode == 3 and REASON in errors and not py.has()
 
 
-def test_a_revocation_denies_only_that_project_in_the_cache(py):
+def test_a_revocation_takes_only_that_project_out_of_the_cache(py):
     py.bad_wheel()
     py.publish(wheel(py.trial.dist, good := f"good{py.name}"))
     py.trial.run(*py.install, py.name, good)
@@ -277,8 +277,7 @@ def test_a_revocation_denies_only_that_project_in_the_cache(py):
     py.trial.run(*py.install, good)
     assert copies(good) == before
     assert py.trial.run(*py.install, "--offline", py.name, code=None).returncode and not py.has()
-    for copy in (it for it in files_under(cache) if it.match(f"{py.name}/__init__.py")):
-        assert REASON in py.trial.run("cat", copy, code=3).stderr
+    assert not copies(py.name)
 
 
 def test_no_cache_is_pruned_under_a_command(py):

@@ -58,7 +58,8 @@ def test_a_stop_leaves_uv_the_other_versions_and_its_index_of_files(trial):
     with running(trial, "uv", "run", "--isolated", "--with", f"{py.name}==0.9", "sh", "-c", script):
         trial.revoke()
         trial.run("true")
-    assert kept.exists()
+    assert kept.exists() and not list(cache.glob(f"archive-v*/*/{py.name}-1.0.0.dist-info"))
+    assert {it.name[:3] for it in cache.glob(f"wheels-v*/**/{py.name}/*-any")} == {"0.9"}
     py.reset()
     result = trial.run(*py.install, "--offline", f"{py.name}==1.0.0", code=None)
     assert result.returncode and not py.has()

@@ -120,6 +120,15 @@ def test_a_large_sdist_counts_as_its_release(py):
     large.unlink()
 
 
+def test_a_zipapp_with_a_launch_line_runs_no_stopped_package(py):
+    py.bad_wheel()
+    py.trial.run(*py.install, "--target", "app", py.name)
+    py.trial.run("python", "-m", "zipapp", "app", "-p", sys.executable, "-m", f"{py.name}:main")
+    assert py.printed(py.trial.run("./app.pyz"))
+    py.trial.revoke()
+    assert is_denied(py.trial, "./app.pyz")
+
+
 def test_two_stopped_versions_do_not_excuse_the_file_that_both_list(trial):
     py = Python(trial, "pip")
     for version in ("0.9", "1.0.0"):

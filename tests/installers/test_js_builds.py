@@ -110,11 +110,9 @@ def test_a_script_that_is_allowed_after_the_stop_does_not_run_in_a_repair(
         js.refuses("install", "add {good}")
         if installer == "bun":
             js.refuses("remove {good}", "patch {good}")
-        elif installer == "pnpm":
+        else:
             js.refuses("remove {good}")
             js.builds_nothing("patch {good}")
-        else:
-            js.builds_nothing("patch {good}", "remove {good}")
     trial.run(js.program, *js.words(way_out))
     trial.run(*js.frozen)
     assert not js.mark.exists()

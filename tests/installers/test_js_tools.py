@@ -99,6 +99,7 @@ def test_a_stop_ends_only_the_cached_tools_that_have_the_release(js):
     assert "ran in" not in js.trial.run(*js.execute, f"{js.name}-stopped", code=None).stdout
     runs = (kind for kind, it in files.items() if js.trial.run("node", it, code=None).stdout)
     assert [*runs] == ["none", "valid"]
+    assert [kind for kind, it in files.items() if it.exists()] == ["none", "valid"]
 
 
 def install_and_revoke_plugin(js):

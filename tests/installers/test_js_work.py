@@ -152,7 +152,8 @@ def test_a_repair_of_something_else_does_not_install_a_revoked_local_tarball(js)
     for command in ([*js.update, other], [*js.remove, other], [*js.add, f"{other}@1.0.0"]):
         assert REASON in js.trial.run(*command, code=3).stderr
         assert not js.versions()
-    js.delete("vendored.tgz")  # a cache still has it
+    js.delete("vendored.tgz")  # a cache has had it
+    js.manifest({other: "1.0.0", js.name: "file:./vendored.tgz"})  # which Yarn 1 has changed
     result = js.trial.run(*js.remove, other, code=None)
     assert result.returncode and (REASON in result.stderr or "vendored.tgz" in result.output)
     assert not js.versions()

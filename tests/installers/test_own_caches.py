@@ -1,11 +1,12 @@
 """Installers that a script starts by their paths, with a cache of their own or without the gate."""
 
+import re
 from http.server import SimpleHTTPRequestHandler
 
 import pytest
 
 from tests.support.nodes import Js
-from tests.support.packages import npm_tarball, wheel
+from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python, sha256
 from tests.support.tools import POETRY
@@ -90,11 +91,11 @@ class Cacheable(SimpleHTTPRequestHandler):
         super().end_headers()
 
 
-def with_filled_cache(py):
+def with_filled_cache(py, make=wheel):
     """Gives a wheel that the catalog lacks, and the line that has cached it without keel."""
     trial, index = py.trial, py.trial.serve(py.trial.dist, handler=Cacheable)
     (trial.dist / py.name).mkdir()
-    archive = wheel(trial.dist / py.name, py.name)
+    archive = make(trial.dist / py.name, py.name)
     py.project(py.name, more=f'[[tool.poetry.source]]\nname = "other"\nurl = "{index}"\n')
     line = f"POETRY_CACHE_DIR={trial.folder}/own {POETRY} install"
     if py.installer == "pip":
@@ -139,3 +140,31 @@ def test_without_the_gate_a_poetry_in_another_folder_leaves_no_revoked_wheel(tri
     line = f"cd {trial.project} && {POETRY} install"
     result = trial.keel("run", "--no-gate", "--", "sh", "-c", line, cwd=trial.user, code=3)
     assert REASON in result.stderr and not py.has()
+
+
+@pytest.mark.parametrize(
+    ("installer", "make"), [("poetry", wheel), ("poetry", sdist), ("pip", sdist)]
+)
+def test_a_cached_wheel_that_no_lockfile_names_counts_as_its_download(trial, installer, make):
+    archive, line = with_filled_cache(py := Python(trial, installer), make)
+    line = f"rm -f poetry.lock; {line}"
+    trial.publish(make(trial.user, py.name, "0.1"))
+    if installer == "pip":  # which reads an index again, but not a page of links
+        line = line.replace(" install ", f" install -f {trial.dist}/links.html ")
+        url = re.search(r"http://[\d.:]+", line)[0]
+        (trial.dist / "links.html").write_text(f'<a href="{url}/{py.name}/{archive.name}">it</a>')
+    assert "the catalog allows no such file" in trial.run("sh", "-c", line, code=5).stderr
+    assert not py.has()
+    trial.publish(archive)
+    trial.run("sh", "-c", line)
+    assert py.version() == "1.0"
+
+
+def test_npm_takes_no_unlisted_tarball_of_a_plain_address_from_its_own_cache(trial):
+    js = Js(trial, "npm")
+    tarball = npm_tarball(trial.folder / "downloads", js.name)
+    js.manifest({js.name: f"{trial.serve(tarball.parent)}/{tarball.name}"})
+    trial.plain("sh", "-c", line := f"{trial.folder}/bin/npm install --cache ../own")
+    js.clean()
+    assert "the catalog allows no such file" in trial.run("sh", "-c", line, code=5).stderr
+    assert not js.versions()

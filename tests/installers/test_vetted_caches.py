@@ -52,6 +52,17 @@ def test_yarn_without_its_global_cache_has_no_copy_that_a_stop_misses(js):
     js.trial.revoke()
     js.delete("node_modules", ".yarn")
     assert REASON in js.trial.run(*js.remove, other, code=None).output and not js.versions()
+    assert not list(js.trial.home.glob(f"run/caches/vetted/**/{js.name}-npm-*"))
+
+
+@pytest.mark.parametrize("js", ["pnpm"], indirect=True)
+def test_a_stop_erases_an_index_among_the_files_of_pnpms_store(js):
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    index = js.trial.home / "run/caches/vetted/npm/pnpm-store/v3/files/0a/1b-index.json"
+    js.write(index, "as pnpm 9 keeps it")
+    js.trial.revoke()
+    eventually(lambda: not index.exists())
 
 
 @pytest.mark.parametrize("js", ["pnpm", "bun"], indirect=True)

@@ -3,6 +3,7 @@
 Local files, checkouts and builds lie in the same caches, and are no downloads.
 """
 
+import json
 import os
 import re
 import zipfile
@@ -13,20 +14,24 @@ from pathlib import Path
 from keelmirror.agent.callers import Process, installer_of
 from keelmirror.agent.downloads import Download, is_taking
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
+from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes
 from keelmirror.machine.installer import Invocation
 from keelmirror.machine.maven.placed import artifact_at
 from keelmirror.machine.npm.installed import files_under
-from keelmirror.machine.npm.specs import release_in_url
+from keelmirror.machine.npm.specs import GIT, release_in_url
 from keelmirror.machine.opened import stated_by
+from keelmirror.machine.pypi import uv_files
 from keelmirror.machine.pypi.holdings import stated_release
 from keelmirror.machine.pypi.installers.poetry import project_of
+from keelmirror.machine.pypi.lockfiles import digests_in
 
 # Where they lie, by the program that takes them from there. Maven's may lie anywhere.
 _PLACES = re.compile(
     r".*/(?:(?P<npm>_cacache/content-v2/\w+/\w\w/\w\w/\w+)|(?P<pip>http-v2/(?:\w/){5}\w{56}\.body)"
-    r"|(?P<poetry>artifacts/(?:\w\w/){3}\w{58}/[^/]+)|(?P<gradle>files-2\.1(?:/[^/]+){5}))"
+    r"|(?P<poetry>artifacts/(?:\w\w/){3}\w{58}/[^/]+)|(?P<gradle>files-2\.1(?:/[^/]+){5})"
+    r"|(?P<pip_build>wheels/(?:\w\w/){3}\w{50}/[^/]+\.whl))"
 )
 _MAVENS_NOTES = "_remote.repositories"
 _METADATA = re.compile(r"([^/]+\.dist-info)/METADATA")
@@ -44,29 +49,70 @@ def is_bystander(pid: int) -> bool:
     return False
 
 
-def download_at(path: Path, digest: bytes, pid: int, since: int) -> Download | None:
+def download_at(path: Path, digest: bytes, pid: int, since: int, is_new: bool) -> Download | None:
     """If it is one, and that process is its installer. `since` is when the command began."""
     taker = found.lastgroup if (found := _PLACES.fullmatch(str(path))) else None
     with suppress(*READ_ERRORS, zipfile.BadZipFile):  # or the process has ended
-        if taker and is_taking(call := Process(pid).call, taker):
-            return Download(_pin(taker, path, digest, call, since))
+        if taker and is_taking(call := Process(pid).call, taker.removesuffix("_build")):
+            if taker == "poetry":
+                return Download(_of_poetry(path, call, is_new))
+            return Download(_pin(taker, path, digest, since))
         if _is_from_a_repository(path) and is_taking(Process(pid).call, "mvn", "gradle"):
             return Download(Pin(artifact_at(path), (digest,)))
     return None
 
 
-def _pin(taker: str, path: Path, digest: bytes, call: Invocation, since: int) -> Pin:
+def _pin(taker: str, path: Path, digest: bytes, since: int) -> Pin:
     """Without a release if it is no download."""
     if taker == "gradle":
         return Pin(artifact_at(path), (digest,))
     if taker == "npm":
-        return Pin(_fetched_by_npm(path.parents[4], since).get("".join(path.parts[-3:])), (digest,))
+        url = _fetched_by_npm(path.parents[4], since).get("".join(path.parts[-3:]))
+        return Pin(release_in_url(url) or _as_stated(path).release if url else None, (digest,))
     if taker == "pip" and zipfile.is_zipfile(path) and (pin := _as_wheel(path)):
         return pin._replace(digests=(digest,))
-    # Only the lockfile tells Poetry's downloads from the wheels that it has built.
-    if taker == "pip" or digest.hex().encode() in read_bytes(project_of(call) / "poetry.lock"):
-        return next((it for it in stated_by(path, False) if it.local), Pin(None))
-    return Pin(None)
+    return _of_pips_build(path) if taker == "pip_build" else _as_stated(path)
+
+
+def _as_stated(path: Path) -> Pin:
+    return next((it for it in stated_by(path, False) if it.local), Pin(None))
+
+
+def _of_pips_build(wheel: Path) -> Pin:
+    """It counts as the sdist that pip has noted beside it, if that was a download."""
+    origin = json.loads(read_bytes(wheel.with_name("origin.json")))
+    if not (_is_download(origin["url"]) and (file := file_target(wheel.name))):
+        return Pin(None)
+    noted = origin["archive_info"]
+    return Pin(
+        file.release,
+        digests_in(f"sha256:{noted.get('hashes', {}).get('sha256')} {noted.get('hash')}"),
+    )
+
+
+def _of_poetry(path: Path, call: Invocation, is_new: bool) -> Pin:
+    """A wheel that it has built lies beside its sdist, and counts as that, or is from git."""
+    if sources := [it for it in path.parent.iterdir() if it.name.endswith((".tar.gz", ".zip"))]:
+        return _as_stated(sources[0])
+    pin = _as_stated(path)
+    lock = project_of(call) / "poetry.lock"
+    if lock.is_file() and any(it.hex().encode() in read_bytes(lock) for it in pin.digests):
+        return pin
+    is_built = is_new or (pin.release and _is_from_git(pin.release, call))
+    return Pin(None) if is_built else pin
+
+
+def _is_from_git(release: Target, call: Invocation) -> bool:
+    project, name = project_of(call), "[-_.]+".join(map(re.escape, release.project.split("-")))
+    for locked in uv_files.table(project / "poetry.lock").get("package", ()):
+        if re.fullmatch(name, locked["name"], re.I):
+            return bool(locked.get("source", {}).get("type") == "git")
+    manifest = read_bytes(project / "pyproject.toml").decode()
+    return bool(re.search(rf"(?<![\w.-]){name}(?![\w.-])[^\n]*\bgit *[+=]", manifest, re.I))
+
+
+def _is_download(url: str) -> bool:
+    return url.startswith(("http:", "https:")) and not GIT.match(url)
 
 
 def _as_wheel(path: Path) -> Pin | None:
@@ -79,14 +125,14 @@ def _as_wheel(path: Path) -> Pin | None:
 
 
 @lru_cache(maxsize=8)
-def _fetched_by_npm(cache: Path, _since: int) -> dict[str, Target]:
-    """Registries' tarballs by their hashes. The index is read once for each command."""
-    found: dict[str, Target] = {}
+def _fetched_by_npm(cache: Path, _since: int) -> dict[str, str]:
+    """The address of each download by its hashes. The index is read once for each command."""
+    found: dict[str, str] = {}
     for path in files_under(cache / "index-v5"):
         with suppress(*READ_ERRORS):
             for url, integrity in _NPMS_ENTRY.findall(os.fsdecode(read_bytes(path))):
-                if release := release_in_url(url):
-                    found |= dict.fromkeys(integrity_hashes(integrity).values(), release)
+                if _is_download(url):
+                    found |= dict.fromkeys(integrity_hashes(integrity).values(), url)
     return found
 
 

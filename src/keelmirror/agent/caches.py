@@ -142,6 +142,13 @@ class InstallerCache:
         ours = [*self._by_project.get(release.project, ())]
         return [it for it in ours if not release.version or it.release.prefix == release.prefix]
 
+    def digests_by_name(self) -> dict[str, tuple[bytes, ...]]:
+        """The starts of those that were served under each file's name."""
+        found: dict[str, tuple[bytes, ...]] = {}
+        for key, it in self._served.items():
+            found[key.filename or ""] = *found.get(key.filename or "", ()), it.digest_start
+        return found
+
     def projects(self) -> list[Target]:
         return [Target(self._ecosystem, it) for it in self._by_project]
 

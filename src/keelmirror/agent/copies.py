@@ -127,7 +127,7 @@ def is_from(copy: str, archive: Contents) -> bool:
         return {*found.values()} <= {*archive.files.values()}
     if marks.is_in_modules(copy):  # which its install script may have changed
         return any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
-    return {*_files_in(copy).values()} <= {*archive.files.values()}
+    return {*files_in(copy).values()} <= {*archive.files.values()}
 
 
 def _notes(copy: str) -> list[str]:
@@ -143,7 +143,7 @@ def _is_installed(info: str | Path) -> bool:
 def _is_from_wheel(info: Path, files: dict[str, str]) -> bool:
     record = f"{info.name}/RECORD"
     if not _is_installed(info):
-        found = _files_in(str(info.parent)).items()
+        found = files_in(str(info.parent)).items()
         return all(files.get(name) == it for name, it in found if name != record)
     differing = set()
     for name, wanted in files.items():
@@ -200,7 +200,7 @@ def _members(archive: zipfile.ZipFile) -> dict[str, str]:
     return found
 
 
-def _files_in(top: str) -> dict[str, str]:
+def files_in(top: str) -> dict[str, str]:
     found = {}
     for folder, _, names in os.walk(top):
         for path in filter(os.path.isfile, (f"{folder}/{it}" for it in names)):

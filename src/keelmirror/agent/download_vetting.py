@@ -72,10 +72,12 @@ class DownloadVetting:
         """A private one came through the agent, or from a `file:` repository."""
         return not self._is_private(archive) and is_in_a_cache(archive)
 
-    async def of_archive(self, path: Path, digest: bytes, pid: int, since: int) -> Refusal | None:
+    async def of_archive(
+        self, path: Path, digest: bytes, pid: int, since: int, is_new: bool = False
+    ) -> Refusal | None:
         if not self.may_vet(path):
             return None
-        download = await asyncio.to_thread(download_at, path, digest, pid, since)
+        download = await asyncio.to_thread(download_at, path, digest, pid, since, is_new)
         return await self._refusal(path, download)
 
     def _edit_in(self, crate: Holding) -> Refusal | None:

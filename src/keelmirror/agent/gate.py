@@ -415,7 +415,7 @@ class GateServer:
             refusal = await unlisted(verdicts.service.client, named, pins, question["by"])
         if not (refusal or failure):
             reader, since = question["by"], question["since"]
-            refusal = await self._vetting.of_archive(named, digest, reader, since)
+            refusal = await self._vetting.of_archive(named, digest, reader, since, is_new)
         if (restores := verdicts.service.restores) and not refusal:
             await restores.opened(path, named.name, pins)
             if named.suffix == ".zip":  # Yarn's

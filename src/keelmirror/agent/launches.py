@@ -23,7 +23,7 @@ from keelmirror.agent.commands import Command
 from keelmirror.agent.gate_verdicts import OFFLINE
 from keelmirror.agent.guard import CacheWatcher
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
-from keelmirror.agent.leftovers import left_by, require_clear
+from keelmirror.agent.leftovers import left_anywhere, require_clear
 from keelmirror.agent.mount_views import sees_as
 from keelmirror.agent.preparing import Preparer
 from keelmirror.agent.service import Service
@@ -185,7 +185,9 @@ class LaunchServer:
         self, service: Service, command: Command, env: dict[str, str], cwd: str
     ) -> None:
         """Raises the refusal of what a command without a gate has left."""
-        if not command.gated and (holdings := await asyncio.to_thread(left_by, service, command)):
+        if not command.gated and (
+            holdings := await asyncio.to_thread(left_anywhere, service, command)
+        ):
             with (service := await self._service_for(env, cwd, "")).in_use():
                 await require_clear(service, holdings, command.since)
 

@@ -29,21 +29,30 @@ def destinations_of(service: Source, installer: Installer, call: Invocation) -> 
     return places
 
 
-def left_by(service: Source, command: Command) -> list[Holding]:
+def left_by(command: Command) -> list[Holding]:
     """What has come into its project. After an install, also what was there before."""
     if not (call := command.call):
         return []
-    # No later than the date of any file made since, also if the wall clock has been put back.
-    began = min(command.since, time.time() - (time.monotonic() - command.began))
-    installer, found = command.installer, []
+    installer, began, found = command.installer, _began(command), []
     for name, toolchain in TOOLCHAINS.items():
         is_whole = installer and installer.ecosystem == name and installer.installs(call)
         found += toolchain.arrivals(call, (lambda _: 0) if is_whole else (lambda _: began))
-    if installer:
-        places = destinations_of(service, installer, call)
+    return [it for it in found if it.pins]
+
+
+def left_anywhere(service: Source, command: Command) -> list[Holding]:
+    """Likewise, and in the destinations that its options and settings name."""
+    found, began = left_by(command), _began(command)
+    if (installer := command.installer) and command.call:
+        places = destinations_of(service, installer, command.call)
         found += TOOLCHAINS[installer.ecosystem].installed_in(places, began)
-    found = [it for it in dict.fromkeys(found) if it.pins]
-    return [local_wheels.with_digests(service, it, int(began * 1e9)) for it in found]
+    held = (it for it in dict.fromkeys(found) if it.pins)
+    return [local_wheels.with_digests(service, it, int(began * 1e9)) for it in held]
+
+
+def _began(command: Command) -> float:
+    """No later than the date of any file made since, also if the wall clock has been put back."""
+    return min(command.since, time.time() - (time.monotonic() - command.began))
 
 
 async def require_clear(service: Service, holdings: list[Holding], since: float) -> None:

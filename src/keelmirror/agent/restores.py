@@ -9,6 +9,7 @@ import asyncio
 import logging
 import os
 import tempfile
+import time
 from collections.abc import Collection, Iterable
 from contextlib import aclosing, suppress
 from functools import partial
@@ -17,6 +18,7 @@ from pathlib import Path
 from typing import IO
 
 from keelmirror.agent import copies
+from keelmirror.agent.cache_damage import WRITE_BACK_SECONDS, damaged_in
 from keelmirror.agent.caches import Caches
 from keelmirror.agent.copies import Contents
 from keelmirror.agent.judging import Judge
@@ -43,6 +45,8 @@ class Restores:
         self._caches, self._client, self._judge = caches, client, judge
         self._compared: dict[Path, set[bytes]] = {}  # the stamps of each cache's sound copies
         self._looking = asyncio.Lock()
+        self._undamaged, self._inspecting = set[tuple[str, bool]](), asyncio.Lock()
+        self._recent = set[bytes]()
         self._denied: dict[str, str] = {}  # by ecosystem. The gate may have taken that copy out
 
     async def opened(self, path: Path, name: str, pins: Iterable[Pin]) -> None:
@@ -109,7 +113,23 @@ class Restores:
     def _local(self, release: Target) -> list[Contents]:
         return load_record(self._memory(release), list[Contents]) or []
 
+    async def _discard_damaged(self, ecosystem: str, gated: bool) -> None:
+        """Once, since the last agent may have ended in a power cut."""
+        async with self._inspecting:
+            if (ecosystem, gated) in self._undamaged:
+                return
+            folder = self._caches.folder_for(gated) / ecosystem
+            served = self._caches[ecosystem].digests_by_name()
+            if damaged := await asyncio.to_thread(
+                damaged_in, folder, lambda name, digest: digest.startswith(served.get(name, b""))
+            ):
+                logging.warning("starting a cache anew, since %s is damaged", folder / damaged)
+                await self._caches.start_anew(ecosystem, gated)
+            self._undamaged.add((ecosystem, gated))
+
     async def check(self, ecosystem: str, gated: bool) -> None:
+        if (ecosystem, gated) not in self._undamaged:
+            await self._discard_damaged(ecosystem, gated)
         denied = self._denied.pop(ecosystem, None) if gated else None
         while foreign := denied or await self._foreign_in(ecosystem, gated):
             if f"/{LINKED}/" not in foreign:
@@ -159,8 +179,10 @@ class Restores:
             if sound := {found[it] for it in claims if it not in held}:
                 compared.intersection_update(compared if only else found.values())
                 compared |= sound
+                # The next agent compares again what may not be on disk yet.
+                self._recent |= {found[it] for it in claims if _is_recent(it)}
                 with suppress(OSError):
-                    replace_file(path, b"".join(compared), sync=False)
+                    replace_file(path, b"".join(compared - self._recent), sync=False)
         return None
 
     async def _note_listed(self, pins: Iterable[Pin]) -> None:
@@ -255,6 +277,12 @@ async def read_file(client: Client, entry: Entry, only_end: bool = False) -> IO[
             file.write(chunk)
     file.seek(0)
     return file
+
+
+def _is_recent(copy: str) -> bool:
+    with suppress(OSError):
+        return os.stat(copy).st_ctime > time.time() - WRITE_BACK_SECONDS
+    return True
 
 
 def _claims(found: Iterable[str]) -> dict[str, tuple[Pin, ...]]:

@@ -69,7 +69,8 @@ def items(path: Path) -> Iterator[Item]:
     with open_regular(path) as file:
         start = file.read(8)
         # A zip archive is read from its end, and so may start with anything.
-        is_zip = path.suffix.lower() in (".zip", *PACKAGE_ZIPS) and zipfile.is_zipfile(file)
+        may_be_zip = path.suffix.lower() in (".zip", *PACKAGE_ZIPS) or start.startswith(b"#!")
+        is_zip = may_be_zip and zipfile.is_zipfile(file)
     if is_zip or start.startswith((b"PK\3\4", b"PK\5\6")):
         return _zip_items(path, check_all=False)
     if start.startswith(_ZSTANDARD):

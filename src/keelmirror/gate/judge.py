@@ -29,6 +29,8 @@ if TYPE_CHECKING:
 
 _FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
 _SHOWN = 20
+_SCRIPT = b"#!"  # a zip may follow, as in a zipapp or in a jar with a launch script
+_ZIP_END, _ZIP_TAIL = b"PK\5\6", 22 + 0xFFFF  # its last record, and the bytes that have that
 _KILLED = -9  # as a program is that may not start
 _MOST_PROGRAMS = 100_000
 _ANYONE, _BYSTANDERS = "anyone", "bystanders"
@@ -59,6 +61,7 @@ class GateJudge:
         *((0, it) for it in (b"PK\3\4", b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd")),
         *((0, it) for it in (b"!<arch>\ndebian", b"\xed\xab\xee\xdb", b"7z\xbc\xaf")),
         (257, b"ustar"),
+        (0, _SCRIPT),
     )
 
     def __init__(self, home: str, env: dict[str, str], forget: Callable[[], None]) -> None:
@@ -161,6 +164,11 @@ class GateJudge:
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
+        is_script = os.pread(fd, len(_SCRIPT), 0) == _SCRIPT
+        if is_script and _ZIP_END not in os.pread(
+            fd, _ZIP_TAIL, max(0, status.st_size - _ZIP_TAIL)
+        ):
+            return True
         written = min(status.st_mtime_ns, status.st_ctime_ns)
         is_new = command.since <= written and self._is_own_work(written, pid)
         key = path, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns, is_new

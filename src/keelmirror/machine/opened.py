@@ -84,7 +84,7 @@ def _may_be_package(path: Path) -> bool:
 def _stated(path: Path) -> tuple[Pin, ...]:
     """What lies inside counts only in a jar or a zip, which can be run without being unpacked."""
     with path.open("rb") as file:
-        is_zip = file.read(2) == b"PK"
+        is_zip = file.read(2) in (b"PK", b"#!")
     if not is_zip and path.stat().st_size > _MAX_TARBALL and not _may_be_package(path):
         return ()
     with suppress(*READ_ERRORS):  # its digest still counts
