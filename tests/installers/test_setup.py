@@ -2,12 +2,16 @@
 
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 
 import pytest
 
 from keelmirror.agent import ca, control
+from tests.support.installations import installation
+from tests.support.nodes import Js
+from tests.support.packages import npm_tarball
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
 from tests.support.tools import CURL
@@ -158,6 +162,42 @@ def test_a_shell_without_its_agent_starts_and_installs_nothing(trial, fault):
     assert "started" in result.stdout and "Installs and downloads fail" in result.stderr
     assert result.returncode and not py.has()
     assert "started" not in trial.plain("sh", "-ec", f"{start}; echo started", code=1).stdout
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_shell_installs_nothing_once_keel_itself_has_gone(trial, shell):
+    py, js = Python(trial, "pip"), Js(trial, "npm")
+    archive, tarball = py.bad_wheel(), npm_tarball(trial.dist, js.name)
+    trial.plain(*installation(folder := trial.folder / "gone"), "setup", "--yes")
+    trial.revoke()
+    shutil.rmtree(folder)
+    for install in (
+        f"uv pip install --no-cache {archive}",
+        f".venv/bin/python -m pip install --no-index {archive}",
+        shlex.join(map(str, [*js.add, tarball])),
+    ):
+        result = trial.plain(shell, "-c", f". ~/.profile; echo started; {install}", code=None)
+        assert "started" in result.stdout and "keel cannot start" in result.stderr
+        assert result.returncode and not py.has() and not js.versions()
+    assert not trial.plain(shell, "-ec", ". ~/.profile; echo started", code=1).stdout
+
+
+def test_the_lines_of_an_earlier_release_are_replaced(trial):
+    (file := trial.user / "rc").write_text(
+        "a=1\n\n# >>> keel setup >>>\nexport KEEL_CONFIG=/old KEEL_HOME=/old\n"
+        'eval "$(/old -Im keelmirror setup --env || echo false)"\n# <<< keel setup <<<\n'
+    )
+    trial.keel("setup", "--yes", "--file", file)
+    trial.keel("setup", "--undo", "--yes", "--file", file)
+    assert file.read_text() == "a=1\n"
+
+
+def test_a_keel_with_a_space_in_its_path_preloads_nothing_that_others_could_replace(trial):
+    trial.plain(*installation(trial.folder / "my tools"), "setup", "--yes")
+    for _ in range(2):
+        link = trial.plain("sh", "-c", '. ~/.profile; printf %s "$LD_PRELOAD"').stdout
+        assert os.path.exists(link) and link.startswith((f"{trial.home}/", "/run/"))
+        shutil.rmtree(os.path.dirname(link))
 
 
 def test_installers_of_a_shell_that_had_no_agent_work_once_it_can_start(trial):

@@ -107,10 +107,12 @@ def _distinct(paths: Sequence[Path]) -> list[Path]:
 
 
 def _command() -> str:
+    from keelmirror.run.without_agent import closing_script
+
     load_client_config()  # so that a missing one is reported now, and not by every shell
     variables = {"KEEL_CONFIG": str(config_path()), "KEEL_HOME": str(home_path())}
     variables |= {name: it for name in profiles.PASSED_ON if (it := os.environ.get(name))}
-    return profiles.command(variables)
+    return profiles.command(variables, closing_script())
 
 
 class _OutOfTime(BaseException):

@@ -6,11 +6,10 @@ None of it judges a package: the proxy and the gate do that. It runs in a thread
 import os
 import re
 import shlex
-import tempfile
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
-from functools import cache
+from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -40,6 +39,8 @@ NOT_HANDED_OVER = (
     " next: start it by its name, or put keel run -- in front of it"
 )
 # Nothing can be made there, and the installer that tries shows the path.
+_SEPARATOR = re.compile(r"[:\s]")
+_links_in_tmp: dict[str, str] = {}
 NOWHERE = "/dev/null/run/caches/start-it-by-its-name-or-with-keel-run"
 NO_OPTION = f"-X{os.path.basename(NOWHERE)}"  # Java does not start with it, and shows it
 NO_HOST = "keel.invalid"  # for lists of exemptions from the proxy, where an empty one is ignored
@@ -314,7 +315,10 @@ def script(path: Path, env: Mapping[str, str], body: str) -> Path:
     keel's variables.
     """
     names = [name for name in ("KEEL_HOME", "KEEL_CONFIG", "KEEL_PYTHON") if name in env]
-    lines = (f'[ -n "${name}" ] || export {name}={shlex.quote(env[name])}\n' for name in names)
+    values = {name: shlex.quote(env[name]) for name in names}
+    if "KEEL_CONFIG" in values:  # all commands share the script, so it may be another's
+        values["KEEL_CONFIG"] += " KEEL_CONFIG_GUESSED=1"
+    lines = (f'[ -n "${name}" ] || export {name}={value}\n' for name, value in values.items())
     # dash drops variables such as npm_config_@scope:registry. With -p, bash reads no BASH_ENV.
     shell = "/bin/sh\n"
     if os.access("/bin/bash", os.X_OK):
@@ -322,14 +326,34 @@ def script(path: Path, env: Mapping[str, str], body: str) -> Path:
     return generate(path, f"#!{shell}{''.join(lines)}{body}\n")
 
 
-@cache
-def without_spaces(path: str) -> str:
-    """A way to one of keel's files that can stand in a list, which is split at spaces or colons."""
-    if not re.search(r"[:\s]", path):
+def without_spaces(path: str, folder: Path) -> str:
+    """A way to one of keel's files that can stand in a list, which is split at spaces or colons.
+
+    Once a cleaner has taken a link out of /tmp, any user could put code there. So it goes where
+    only its owner can write, if such a place has no space either. `folder` is the agent's.
+    """
+    if not _SEPARATOR.search(path):
         return path
-    link = Path(tempfile.mkdtemp(prefix="keel-", dir="/tmp"), os.path.basename(path))
-    link.parent.chmod(0o755)
-    link.symlink_to(path)
+    name = Path(sha256(os.fsencode(path)).hexdigest()[:16], os.path.basename(path))
+    user = os.geteuid()
+    # Root's commands may change their user, who must then be able to read it.
+    for place in (folder, Path(f"/run/user/{user}")) if user else (Path("/run"), folder):
+        with suppress(OSError):
+            if not _SEPARATOR.search(str(place)):
+                return _linked(place / "keel-links" / name, path)
+    with suppress(KeyError, OSError):
+        if os.lstat(_links_in_tmp[path]).st_uid == user:
+            return _links_in_tmp[path]
+    _links_in_tmp[path] = _linked(Path("/tmp", f"keel-{os.urandom(8).hex()}", name), path)
+    return _links_in_tmp[path]
+
+
+def _linked(link: Path, target: str) -> str:
+    for each in (link.parent.parent, link.parent):
+        each.mkdir(mode=0o755, exist_ok=True)
+        each.chmod(0o755)
+    with suppress(FileExistsError):
+        link.symlink_to(target)
     return str(link)
 
 

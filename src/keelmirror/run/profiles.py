@@ -28,7 +28,10 @@ CALL = "-Im keelmirror setup --env"
 _BEGIN, _END, _CREATED = "# >>> keel setup >>>", "# <<< keel setup <<<", " (which made this file)"
 _WORD = r"""(?:[\w@%+=:,./-]+|'[^'\n]*'(?:"'"'[^'\n]*')*)"""  # as shlex quotes it
 _EXPORT = rf"export KEEL_CONFIG={_WORD} KEEL_HOME={_WORD}(?: (?:{'|'.join(PASSED_ON)})={_WORD})*"
-_EVAL = rf'eval "\$\({_WORD} {CALL}(?: \|\| echo false)?\)"'
+_EVAL = (
+    rf'eval "\$\((?:{_WORD} {CALL}(?: \|\| echo false)?'
+    rf'|k=\$\({_WORD} {CALL}\) \|\| \[ "\$k" \] \|\| k={_WORD}; printf %s "\$k")\)"'
+)
 _EOL = r"(?:\r?\n|\Z)"
 # Users delete some of these lines, and put their own between them. An `export` is ours only
 # beside another line of ours.
@@ -111,11 +114,14 @@ def usual_files() -> list[Path]:
     return [home / ".profile", *logins, home / ".bashrc", *([zsh] if uses_zsh else [])]
 
 
-def command(variables: Mapping[str, str]) -> str:
+def command(variables: Mapping[str, str], fallback: str) -> str:
+    """The shell runs `fallback` if keel fails without having printed anything."""
     exports = " ".join(f"{name}={shlex.quote(value)}" for name, value in variables.items())
     if "\n" in exports:
         raise KeelError("one of keel's variables has a line break, so it cannot be written down")
-    return f'export {exports}\neval "$({shlex.quote(sys.executable)} {CALL} || echo false)"'
+    call = f"k=$({shlex.quote(sys.executable)} {CALL})"
+    printed = f'{call} || [ "$k" ] || k={shlex.quote(fallback)}; printf %s "$k"'
+    return f'export {exports}\neval "$({printed})"'
 
 
 def edit(path: Path, command: str | None) -> Edit:

@@ -37,7 +37,7 @@ _NODES_GUARD = str(LAUNCHER.with_name("not_handed_over.cjs"))
 _NODE, _JAVA = "NODE_OPTIONS", ("MAVEN_DEBUG_OPTS", "GRADLE_OPTS")
 _OUR_OPTION = re.compile(rf" ?(--require=\S*/not_handed_over\.cjs|{NO_OPTION})")
 _LAUNCHER_ID = "KEEL_LAUNCHER"
-_IDENTITY = ("KEEL_IDENTITY_FILE", "KEEL_IDENTITY_TOKEN")
+_IDENTITY = ("KEEL_IDENTITY_FILE", "KEEL_IDENTITY_TOKEN", "KEEL_MACHINE")
 # Across a cleared environment.
 _CARRIED = ("KEEL_HOME", "KEEL_CONFIG", "KEEL_NO_GATE", COMMAND, *_IDENTITY, *PASSED_ON)
 _IN_SHELL = {name: value for it in INSTALLERS for name, value in it.in_shell.items()}
@@ -71,10 +71,11 @@ def _armed(env: Mapping[str, str], folder: Path, guards: Changes) -> dict[str, s
     if not library:
         for installer in INSTALLERS:
             changes |= cache_settings(Path(NOWHERE), installer)
-        options = {_NODE: f"--require={without_spaces(_NODES_GUARD)}"}
+        options = {_NODE: f"--require={without_spaces(_NODES_GUARD, folder)}"}
         for name, option in (options | dict.fromkeys(_JAVA, NO_OPTION)).items():
             changes[name] = f"{env.get(name, '')} {option}".lstrip()
         return changed(env, changes)
+    library = without_spaces(library, folder)
     names = {
         name + suffix
         for it in INSTALLERS
@@ -88,6 +89,14 @@ def _armed(env: Mapping[str, str], folder: Path, guards: Changes) -> dict[str, s
     changes[_PRELOAD] = ":".join(filter(None, [env.get(_PRELOAD), library]))
     changes["PATH"] = f"{env['PATH']}{os.pathsep}{_stand_ins(folder)}"
     return changed(env, changes)
+
+
+def against_every_installer() -> dict[str, str]:
+    """Variables on which each installer fails, and which need no file of keel's."""
+    changes: Changes = _IN_SHELL | _WITHOUT_LIBRARY | dict.fromkeys(_JAVA, NO_OPTION)
+    for installer in INSTALLERS:
+        changes |= dict.fromkeys(cache_settings(Path(), installer), NOWHERE)
+    return changed({}, changes)
 
 
 def lifted(env: Mapping[str, str]) -> dict[str, str]:
@@ -109,7 +118,7 @@ def _library() -> str:
     spec = find_spec("keelmirror.run._trigger")
     if not (spec and spec.origin) or re.search("[|']", spec.origin + sys.executable):
         return ""
-    return without_spaces(spec.origin)
+    return spec.origin
 
 
 def _stand_ins(folder: Path) -> Path:

@@ -12,6 +12,10 @@ from keelmirror.run.launcher import PROXY
 
 _NO_PROXY = "http://127.0.0.1:1"  # nothing listens there
 _NO_CACHES = Path("/dev/null", launcher.FOLDER, "caches", "none")  # nothing can be made there
+_CANNOT_START = (
+    "keel cannot start, so installs and downloads fail in this shell. Run keel setup from where"
+    " keel is now, or delete its lines from your start-up files."
+)
 
 
 def closed(env: Mapping[str, str]) -> dict[str, str]:
@@ -26,6 +30,22 @@ def closed(env: Mapping[str, str]) -> dict[str, str]:
     changes |= dict.fromkeys(environment.PROXIES, _NO_PROXY)
     kept = {} if PROXY in env else {kept_name(name): env.get(name) for name in changes}
     return environment.changed(env, changes | kept | {PROXY: _NO_PROXY})
+
+
+def closing_script() -> str:
+    """What a start-up file runs if keel itself cannot start, as after it was moved or deleted."""
+    variables = trigger.against_every_installer() | {"no_proxy": "", "NO_PROXY": ""}
+    variables |= dict.fromkeys((*environment.PROXIES, PROXY), _NO_PROXY)
+    names: dict[str, list[str]] = {}
+    for name, value in variables.items():
+        names.setdefault(value, []).append(name)
+    loops = (
+        f'for _keel in {" ".join(it)}; do export "$_keel={to}"; done'
+        if it[1:]
+        else f'export {it[0]}="{to}"'
+        for to, it in names.items()
+    )
+    return "; ".join([*loops, f'echo "{_CANNOT_START}" >&2', "false"])
 
 
 def _baseline(env: Mapping[str, str], temporary: Path) -> dict[str, str]:

@@ -94,7 +94,10 @@ def _properties(
     """Its local repository stays the user's own, and keel's extension puts downloads elsewhere."""
     names = "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "MAVEN_OPTS"
     options = " ".join(jvm.with_options(env.get(it, ""), []) for it in names).split()
-    extensions = [*_extensions_in([*options, *words]), without_spaces(str(EXTENSION))]
+    extensions = [
+        *_extensions_in([*options, *words]),
+        without_spaces(str(EXTENSION), access.folder),
+    ]
     downloads = Path(env[jvm.CACHE], "downloads").as_uri()
     ours = {_EXTENSIONS: ":".join(dict.fromkeys(extensions)), "keel.downloads": downloads}
     return jvm.properties(env, access) | _RESOLVER | ours
