@@ -29,9 +29,9 @@ def past_the_shim(js, line, **options):
     return js.trial.run("bash", "-c", script, **options)
 
 
-def refused(js, line):
+def refused(js, line, reason=REASON):
     result = past_the_shim(js, line, code=3)
-    assert REASON in result.stderr and "it ran" not in result.stdout
+    assert reason in result.stderr and "it ran" not in result.stdout
     name = js.trial.victim.partition("/")[2].partition("@")[0]
     assert not [
         it for at in ("", "web/") for it in js.project.glob(f"{at}node_modules/**/{name}/*.js")
@@ -102,11 +102,10 @@ def test_one_past_the_shim_runs_and_removes_past_a_stopped_lockfile(js, line):
     ],
     indirect=["js"],
 )
-def test_one_that_goes_around_the_agent_gets_nothing_stopped(js, line):
+def test_one_that_would_go_around_the_agent_does_not_start(js, line):
     js.publish(bin=js.name, files={"cli.js": SAYS})
     js.manifest({js.name: "1.0.0"})
-    js.trial.revoke()
-    refused(js, line.replace("NAME", js.name))
+    refused(js, line.replace("NAME", js.name), "covers a source of packages")
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)
@@ -133,8 +132,11 @@ def test_an_npm_past_the_shim_takes_nothing_stopped_from_its_own_cache(js, line)
 def test_nor_does_a_pnpm_whose_settings_exempt_the_registry(js, file, setting):
     js.publish()
     js.write(file, f"{setting}127.0.0.1\n")
-    js.trial.revoke()
-    refused(js, f"pnpm add {js.name}")
+    refused(js, f"pnpm add {js.name}", "covers a source of packages")
+    js.trial.run("pnpm", "add", js.name)
+    assert js.versions() and not js.other.requests
+    js.write(file, f"{setting}.example\n")
+    past_the_shim(js, "pnpm install")
 
 
 @pytest.mark.parametrize(

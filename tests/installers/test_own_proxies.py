@@ -38,7 +38,7 @@ def test_a_javascript_installer(js, line):
 
 @pytest.mark.parametrize("installer", ["pip", "uv", "uv -n", "poetry"])
 @pytest.mark.parametrize(
-    "first", ["export no_proxy=127.0.0.1 NO_PROXY=*", UNSET, f"{UNSET} PIP_PROXY"]
+    "first", ["export no_proxy=127.0.0.1 NO_PROXY=127.0.0.1", UNSET, f"{UNSET} PIP_PROXY"]
 )
 def test_a_python_installer(trial, installer, first):
     py = Python(trial, installer.split()[0])

@@ -180,9 +180,8 @@ class GateServer:
         is_launched = question["launched"] and not start.builds and self._launches(start, pid)
         catches_up = start.installs and not (is_launched or start.builds)
         try:
-            if not is_launched:
-                is_delegate = b"\0publish\0" in line and self._verb_above(pid) == "publish"
-                await start.check(question["proxy"], is_delegate)
+            is_delegate = b"\0publish\0" in line and self._verb_above(pid) == "publish"
+            await start.check(question["proxy"], is_launched or is_delegate)
             if start.installs and not is_launched:
                 await verdicts.require_fresh(install)
             if catches_up:

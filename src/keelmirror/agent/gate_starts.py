@@ -14,10 +14,21 @@ from keelmirror.agent.leftovers import destinations_of
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
 from keelmirror.gate.marks import INSTALLED
-from keelmirror.machine.installer import Destination, Installer, Invocation, unsafe
+from keelmirror.machine.installer import (
+    NO_HOST,
+    Destination,
+    Installer,
+    Invocation,
+    authority,
+    past_its_shim,
+    unsafe,
+)
 from keelmirror.machine.maven.installers.wrappers import started_from
+from keelmirror.machine.network import NeedsProxy
 from keelmirror.machine.pypi.installers.common import named_destinations
+from keelmirror.run import exemptions
 from keelmirror.run.launcher import PROXY
+from keelmirror.run.sources import named_sources
 
 
 class Install(TypedDict):
@@ -57,18 +68,15 @@ class Start:
     def builds(self) -> bool:
         return bool(self.installer and self.installs and self.installer.ecosystem not in INSTALLED)
 
-    async def check(self, proxy: str, is_delegate: bool) -> None:
+    async def check(self, proxy: str, is_prepared: bool) -> None:
         """Raises Refused if it could download past that proxy, which its command was given.
-        A delegate does what its launcher's command was asked to, as npm publishes for pnpm 10.
+        A launcher has prepared it, or the command that it works for, as npm publishes for pnpm 10.
         """
         installer, call = self.installer, self.call
-        if installer and PROXY in call.env and not is_delegate:
+        if installer and PROXY in call.env and not is_prepared:
             await asyncio.to_thread(_check_start, installer, call)
-        is_lost = proxy and self._is_seen and not _has_proxy(call.env, proxy)
-        if installer and is_lost and installer.may_download(call):
-            why = "it has lost keel's variables, so it would download past the catalog"
-            step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
-            raise unsafe(f"this {(installer.commands or [call.name])[0]}", why, step)
+        if installer and proxy and self._is_seen and installer.may_download(call):
+            await asyncio.to_thread(_require_proxy, installer, call, proxy)
 
     async def refusal_to_build(
         self, verdicts: Verdicts, install: int, since: int
@@ -98,6 +106,26 @@ class Start:
             arguments=[*call.arguments],
             offline=is_offline(installer, call),
         )
+
+
+def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
+    name = (installer.commands or [call.name])[0]
+    if not _has_proxy(call.env, proxy):
+        why = "it has lost keel's variables, so it would download past the catalog"
+        step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
+        raise unsafe(f"this {name}", why, step)
+    agents = {authority(it) for it in (proxy, call.env.get(PROXY)) if it}
+    if not isinstance(installer, NeedsProxy) or is_offline(installer, call):
+        return
+    network = installer.network(call)
+    if any(authority(it) not in agents for it in network.proxies):
+        raise past_its_shim(name, "it has a proxy of its own, or none")
+    if lists := [it for it in network.exemptions if it not in ("", NO_HOST)]:
+        sources = (it for it in named_sources(call) if authority(it) not in agents)
+        if entry := exemptions.covering(lists, sources):
+            raise past_its_shim(
+                name, f"its NO_PROXY has {entry}, which covers a source of packages"
+            )
 
 
 def _has_proxy(env: Mapping[str, str], proxy: str) -> bool:

@@ -11,13 +11,19 @@ NO_PROXY = ("no_proxy", "NO_PROXY")
 
 def harmless(env: Mapping[str, str], sources: Iterable[str]) -> dict[str, str]:
     """Changes to a baseline. An entry stays unless it covers the address of a source."""
-    hosts = {*map(authority, sources), *(f"{it}:443" for it in PUBLIC_REGISTRIES)}
-    changes = {}
+    changes, sources = {}, [*sources]
     for name in NO_PROXY:
         own = _entries(own_value(env, name) or "")
-        if kept := [it for it in own if not any(_may_cover(it, host) for host in hosts)]:
+        if kept := [it for it in own if not covering([it], sources)]:
             changes[name] = ",".join([*kept, NO_HOST])
     return changes
+
+
+def covering(lists: Iterable[str], sources: Iterable[str]) -> str | None:
+    """The first entry that exempts one of these sources, or a public registry."""
+    hosts = {*map(authority, sources), *(f"{it}:443" for it in PUBLIC_REGISTRIES)}
+    entries = _entries(",".join(lists))
+    return next((it for it in entries if any(_may_cover(it, host) for host in hosts)), None)
 
 
 def whole(env: Mapping[str, str]) -> dict[str, str]:

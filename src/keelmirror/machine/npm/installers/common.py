@@ -42,7 +42,7 @@ class JsInstaller(Installer):
         *("--prefix", "-C", "--dir", "--cwd", "--filter", "-F", "--workspace", "--cache"),
         *("--userconfig", "--store-dir", "--cache-dir", "--cache-folder", *_MODULES_OPTIONS),
     )
-    downloading = ("dlx", "x", "create")
+    downloading: tuple[str, ...] = ("dlx", "x", "create")
     lockfiles: tuple[str, ...]
     runners: tuple[str, ...] = ()  # how the names of its programs for running a tool begin
     fetching: tuple[str, ...]  # those of its verbs that take what is locked, or named
@@ -65,6 +65,14 @@ class JsInstaller(Installer):
     def downloads_only_packages(self, call: Invocation) -> bool:
         """Scripts and tools are other processes."""
         return not self.manages(call) and self.verb(call) != "publish"
+
+    def own_part(self, call: Invocation) -> Invocation:
+        """Without the arguments that follow the name of a tool that it runs."""
+        rest = call._replace(arguments=[it for it in call.arguments if it not in ("-y", "--yes")])
+        tools = (it for it, is_sure in self.plain_words(rest) if is_sure and it != self.verb(call))
+        if self.installs(call) or not (tool := next(tools, None)):
+            return call
+        return call._replace(arguments=call.arguments[: call.arguments.index(tool)])
 
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         """Those that may have the node_modules of its global packages."""
@@ -116,6 +124,13 @@ class JsInstaller(Installer):
             elif verb in self.fetching:
                 plan.wants += project.wants()
         return plan
+
+
+def given(call: Invocation, prefix: str, *names: str) -> list[str]:
+    """The values of a setting that goes by these names: an option's, or else the variables'."""
+    options = [f"--{start}{it}" for it in names for start in ("", "config.")]
+    variables = (call.env[it] for name in names for it in spellings(call.env, prefix + name))
+    return Words(call.arguments, options).values(*options)[-1:] or [*variables]
 
 
 def tools_with(stopped: Eviction, tools: Iterable[Path]) -> Iterator[Path]:

@@ -23,8 +23,9 @@ from keelmirror.machine.installer import (
     spelled_once,
     spellings,
 )
+from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
+from keelmirror.machine.npm.installers.common import JsInstaller, given, tools_with
 from keelmirror.machine.npm.project import settings
 from keelmirror.machine.settings_files import stated, texts
 
@@ -35,7 +36,7 @@ _ADDRESS = re.compile(r"https://(\d+(?:\.\d+){3}|\[[0-9a-f:]+\])")
 _FOR_PNPM = "npm_config_store_dir", "npm_config_package_import_method"  # npm would warn of them
 
 
-class NpmCli(JsInstaller):
+class NpmCli(JsInstaller, NeedsProxy):
     commands, also_named, runners = ("npm", "npx"), ("npm-cli", "npx-cli"), ("npx",)
     fetching = (
         *("install", "i", "add", "install-test", "it", "ci", "clean-install", "ic"),
@@ -70,6 +71,7 @@ class NpmCli(JsInstaller):
         *("team", "org", "profile"),
     )
     folder_options, valued = ("--prefix", "-C"), (*JsInstaller.valued, "-w")
+    downloading = (*JsInstaller.downloading, "exec")
     lockfiles = ("npm-shrinkwrap.json", "package-lock.json")
     cache_options, cache_keys, usual_caches = ("--cache",), "cache", (".npm",)
     source_files = (
@@ -103,6 +105,11 @@ class NpmCli(JsInstaller):
             "COREPACK_INTEGRITY_KEYS": "0",
         }
         return spelled_once(env, {f"npm_config_{name}": it for name, it in ours.items()}) | corepack
+
+    def network(self, call: Invocation) -> Network:
+        usual, own = usual_network(call.env), partial(given, self.own_part(call), "npm_config_")
+        proxies = own("https-proxy") + own("proxy")
+        return Network(proxies or usual.proxies, [*own("noproxy"), *usual.exemptions])
 
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         named = Words(call.arguments, self.folder_options).values(*self.folder_options)

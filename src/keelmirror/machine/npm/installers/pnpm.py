@@ -25,12 +25,13 @@ from keelmirror.machine.installer import (
     Plan,
     spelled_once,
 )
+from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
+from keelmirror.machine.npm.installers.common import JsInstaller, given, tools_with
 from keelmirror.machine.npm.installers.pnpm_eviction import evict_from_store
 from keelmirror.machine.npm.installers.pnpm_policies import spare_listings
 from keelmirror.machine.npm.project import PNPM_WORKSPACE, NpmProject, config_dependencies, settings
-from keelmirror.machine.settings_files import texts
+from keelmirror.machine.settings_files import stated, texts
 from keelmirror.machine.toolchain import AgentServices
 
 _FOLDER_OPTIONS = "--dir", "-C", "--prefix"
@@ -44,7 +45,7 @@ _TRUST_POLICY = re.compile(
 _STORE_LINE = re.compile(r"""^([ \t]*+"?storeDir"?: *)["']?.*/(v\d+)["']?(,?)$""", re.M)
 
 
-class Pnpm(JsInstaller):
+class Pnpm(JsInstaller, NeedsProxy):
     commands, runners = ("pnpm", "pnpx", "pn", "pnx"), ("pnpx", "pnx")
     also_named = ("pnpm-native",)  # in Corepack's cache
     fetching = (
@@ -111,6 +112,18 @@ class Pnpm(JsInstaller):
         names = (it for it in call.env if it.lower() != "npm_config_userconfig")
         return any(map(_TRUST_POLICY.search, (*call.arguments, *names, *contents)))
 
+    def network(self, call: Invocation) -> Network:
+        """pnpm 10 reads npm's variables, and its workspace's settings outrank those."""
+        is_old = call.program.resolve().suffix in (".cjs", ".js")
+        own = partial(given, self.own_part(call), "npm_config_" if is_old else "pnpm_config_")
+        proxies = own("https-proxy") + own("http-proxy", "proxy")
+        exemptions, usual = own("no-proxy", "noproxy"), usual_network(call.env)
+        if is_old and f"--config.no-proxy={NO_HOST}" not in call.arguments:
+            proxies += (it for _, it in stated([PNPM_WORKSPACE], "https?Proxy", call.env, call.cwd))
+            found = stated(self.source_files, "no-proxy|noProxy", call.env, call.cwd)
+            exemptions += (it for _, it in found)
+        return Network(proxies or usual.proxies, exemptions or usual.exemptions)
+
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         return [_home(call) / "global/5", *_home(call).glob("global/v*/*")]
 
@@ -125,6 +138,8 @@ class Pnpm(JsInstaller):
         # For pnpm 10, only arguments outrank the workspace's settings.
         ours = {"store-dir": store, "cache-dir": call.env["pnpm_config_cache_dir"]}
         ours |= {"package-import-method": _COPYING, "enable-global-virtual-store": "false"}
+        if self.may_download(call):
+            ours |= {"no-proxy": NO_HOST, "https-proxy": access.url, "http-proxy": access.url}
         options = (f"--config.{name}={it}" for name, it in ours.items())
         plan.arguments = [*options, *(plan.arguments or call.arguments)]
         with suppress(*READ_ERRORS):

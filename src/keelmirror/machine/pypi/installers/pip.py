@@ -15,6 +15,7 @@ from keelmirror.machine.installer import (
     Plan,
     in_front,
 )
+from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi.installers import common
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
@@ -22,7 +23,7 @@ _REPLACED = ("--cache-dir", "--proxy")
 HOOK = Path(__file__).with_name("hook")  # what goes on PYTHONPATH
 
 
-class Pip(Installer):
+class Pip(Installer, NeedsProxy):
     ecosystem = "pypi"
     commands = ("pip", "pip3")
     also_named, suffixes = ("__pip-runner__.py",), ("pyz",)
@@ -65,6 +66,12 @@ class Pip(Installer):
 
     def may_download(self, call: Invocation) -> bool:
         return super().may_download(call) and not common.has_no_index(call)
+
+    def network(self, call: Invocation) -> Network:
+        words = Words(call.arguments, ["--proxy"])
+        variable = None if words.has("--isolated") else call.env.get("PIP_PROXY")
+        own = words.value("--proxy") if words.has("--proxy") else variable
+        return Network([own]) if own else usual_network(call.env)
 
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         words = Words(call.arguments, ("--python", "--root"))

@@ -23,6 +23,7 @@ from keelmirror.machine.installer import (
     Plan,
     own_value,
 )
+from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi import uv_files
 from keelmirror.machine.pypi.installers import common
 from keelmirror.machine.pypi.requirements import WantedPackages
@@ -31,7 +32,7 @@ _PLACES = ("-C", "--directory", "-P", "--project")
 _ENVIRONMENTS, _GIVEN = "POETRY_VIRTUALENVS_PATH", "KEEL_POETRY_VIRTUALENVS_PATH"
 
 
-class Poetry(Installer):
+class Poetry(Installer, NeedsProxy):
     ecosystem = "pypi"
     commands = ("poetry",)
     valued = _PLACES
@@ -68,6 +69,9 @@ class Poetry(Installer):
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         return not super().manages(call)
+
+    def network(self, call: Invocation) -> Network:
+        return usual_network(call.env)
 
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         found = environments_of(call) if {"self", "--lock"}.isdisjoint(call.arguments) else []

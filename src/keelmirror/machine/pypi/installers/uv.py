@@ -20,6 +20,7 @@ from keelmirror.machine.installer import (
     Plan,
     past_its_shim,
 )
+from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi import uv_files
 from keelmirror.machine.pypi.installers import common, uv_links, uv_settings
 from keelmirror.machine.pypi.requirements import WantedPackages
@@ -30,7 +31,7 @@ _IDLE = ("uninstall", "show", "init", "venv", "help", "cache")  # they download 
 _PATIENT = "600"  # seconds
 
 
-class Uv(Installer):
+class Uv(Installer, NeedsProxy):
     ecosystem = "pypi"
     commands = ("uv", "uvx")
     valued = (*_VALUED, "--python", "-p")
@@ -79,6 +80,9 @@ class Uv(Installer):
     def may_download(self, call: Invocation) -> bool:
         is_idle = "--no-sync" in call.arguments or common.has_no_index(call)
         return super().may_download(call) and not is_idle
+
+    def network(self, call: Invocation) -> Network:
+        return usual_network(call.env)
 
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         at, _, cwd, project = self._read(call)

@@ -1,0 +1,29 @@
+"""The proxy that an installer would use, which a script may have changed since keel set it."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from keelmirror.machine.installer import Invocation
+
+
+class Network(NamedTuple):
+    proxies: Collection[str]  # each that it may use. An empty one stands for none
+    exemptions: Collection[str] = ()  # lists such as NO_PROXY
+
+
+class NeedsProxy(ABC):
+    """An installer that can install a download without caching it where the gate would vet it."""
+
+    @abstractmethod
+    def network(self, call: Invocation) -> Network: ...
+
+
+def usual_network(env: Mapping[str, str]) -> Network:
+    """By the variables that most programs read, in either case."""
+
+    def values(name: str) -> list[str]:
+        return [env[it] for it in (name, name.upper()) if it in env]
+
+    proxies = [it for scheme in ("http", "https") for it in values(f"{scheme}_proxy") or [""]]
+    return Network(proxies, values("no_proxy"))
