@@ -137,6 +137,10 @@ class StoreConfig(Section, frozen=True):
     signing_region: str = "us-east-1"  # in the store's own terms
     addressing: Literal["path", "virtual"] = "path"
     ca_file: str = ""  # PEM certificates on the replicas, instead of the public ones
+    # Lets buckets at one address count as two regions. Off since they are usually on one server.
+    # Set it where one address serves several, as Google's does.
+    # See journal/bugs/store-two-buckets-one-server.md.
+    many_regions: bool = False
 
     @property
     def place(self) -> str:

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 from contextlib import closing
+from hashlib import sha256
 
 import pytest
 
@@ -103,3 +104,31 @@ def test_a_cache_syncs_an_erasure_before_it_forgets_the_row(tmp_path, monkeypatc
     monkeypatch.setattr(os, "fsync", record)
     store.erase([item[0]])
     assert synced == [(False, [item[0]], (tmp_path / "1.pack").stat().st_ino)]
+
+
+def test_a_write_spares_the_rowless_blobs_behind_a_zeroed_header(tmp_path):
+    with closing(BlobStore(tmp_path / "live", durable=True)) as store:
+        store.put_many(blobs(1, 10))
+        at = log_size(store) + 100
+        store.put_many([blob("damaged", 1000), sound := blob("sound", 1000)])
+        with (tmp_path / "live/1.pack").open("r+b") as pack:
+            pack.seek(15)
+            pack.write(bytes(16))
+        crashed = after_a_crash(store, tmp_path / "copy", at)
+    with crashed as store:
+        store.put_many([blob("new", 20_000)])
+        assert store.read(sound[0]) == sound[1]
+
+
+@pytest.mark.parametrize("tag", b"BX")
+@pytest.mark.parametrize("later", [0, 2])
+def test_a_rebuild_keeps_a_blob_that_ends_like_a_record(tmp_path, tag, later):
+    content = random.Random(1).randbytes(1024) + bytes([tag, 0, 0, 0, 3]) + b"end"
+    items = [(sha256(content).digest(), content), *blobs(later, 1000)]
+    with closing(BlobStore(tmp_path, durable=True)) as store:
+        store.put_many(items)
+    for _ in range(2):
+        (tmp_path / "state").unlink()
+        with closing(BlobStore(tmp_path, durable=True)) as store:
+            store.erase([*{*store.digests()} - dict(items).keys()])  # as a replica's collector does
+            assert [(digest, store.read(digest)) for digest, _ in items] == items

@@ -1,15 +1,16 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
+import shutil
 from contextlib import closing
 
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.verify.leaves import Entry
-from tests.cluster.test_restores import A, M, on_replica
+from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
-from tests.support.authority import healthy, status, stored, warnings
-from tests.support.cluster import eventually
+from tests.support.authority import has_bytes, healthy, publish, status, stored, upload, warnings
+from tests.support.cluster import KEEL, eventually
 from tests.support.packages import npm_tarball, wheel
 
 __all__ = ["make_site"]
@@ -78,3 +79,43 @@ def test_the_refusal_of_a_file_that_a_restore_lost_says_so(make_cluster, tmp_pat
     said = cluster.keel("fetch", "pkg:pypi/lib@2.0", "--to", "out", "--timeout=5", code=6).stderr
     assert "lost" in said and "try again" not in said
     eventually(lambda: "a restore has lost" in str(warnings(cluster, A)))
+
+
+def test_a_repair_on_an_empty_disk_marks_what_is_lost(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    cluster.publish(lost := wheel(tmp_path, "lib", "1.0"))
+    healthy(cluster, M, status(cluster, A)["version"])
+    cluster.wipe(A)
+    cluster.kill(M)
+    shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
+    cluster.start(M, wait=False)
+    eventually(lambda: status(cluster, M))
+    on_replica(cluster, "repair")
+    cluster.start(A)
+    eventually(lambda: "a restore has lost" in warnings(cluster, A))
+    cluster.publish(lost)
+    eventually(lambda: not warnings(cluster, A))
+
+
+def test_lost_files_take_no_room_from_a_new_one_that_a_follower_has_missed(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    on_replica(cluster, "backup", tmp_path / "backup")
+    healthy(cluster, M, publish(cluster, [upload(f"p{it}") for it in range(1500)]).version)
+    restore_without_mirrors(cluster, tmp_path / "backup")
+    shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
+    program = """if True:
+        import runpy
+        from keelmirror.authority import inventory
+        inventory.MOST_REMEMBERED = 100
+        runpy.run_module("keelmirror", run_name="__main__")
+    """
+    cluster.stop(*(names := cluster.names("authority")))
+    cluster.program = KEEL[0], "-c", program
+    cluster.start(*names)
+    cluster.program = KEEL
+    cluster.start(M, wait=False)
+    eventually(lambda: all("a restore has lost" in warnings(cluster, it) for it in names), 120)
+    cluster.pause(follower := next(it for it in names if it != cluster.leader()))
+    publish(cluster, [new := upload("new")])
+    cluster.resume(follower)
+    eventually(lambda: has_bytes(cluster, follower, new))

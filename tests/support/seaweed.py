@@ -139,6 +139,7 @@ class SeaweedBucket:
             "region": self.region,
             "url": self.server.url,
             "bucket": self.name,
+            "many-regions": True,  # one server may play several
             "access-key": self.server.access_key,
             "secret-key": self.server.secret_key,
         }

@@ -24,6 +24,7 @@ from keelmirror.authority.steps import (
     Sweep,
     TagStep,
 )
+from keelmirror.authority.unshared import ALL_VERSIONS
 from keelmirror.config import DATE_SUFFIX, MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
 from keelmirror.node.audit_log import subject
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
@@ -75,6 +76,13 @@ class AuditLog:
             amended = [
                 it for it in amended if type(it[1]) is not Entry or is_stopped(it[1]) == stops
             ]
+        if (
+            type(step) is StopStep
+            and step.op.all_versions
+            and step.op.action == "revoke"
+            and amended
+        ):
+            self._plan.put_setting(ALL_VERSIONS, str(step.target.whole), b"%d" % self._plan.now)
         if type(step) is Add:
             for key, leaf in amended if step.claim else ():
                 if type(leaf) is Project:

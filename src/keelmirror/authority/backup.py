@@ -21,6 +21,7 @@ from keelmirror.authority.repair import Repaired, rebuild, repair, starting_copy
 from keelmirror.authority.stores.bucket import Bucket
 from keelmirror.catalog import store
 from keelmirror.catalog.comparing import count_lacking
+from keelmirror.catalog.tables import version_key
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig, StoreConfig
 from keelmirror.disk import locked, make_folders, replace_file
@@ -106,7 +107,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
 
     view = writer.view()
     version, tombstones = view.version, list(view.tombstones())
-    last_write = next((key for _, key in view.acts()), b"")
+    last_write = next((key for _, key in view.acts(before=version_key(version + 1))), b"")
     writer.membership.follow(view)
     replicas = [*writer.membership.moved.values()]
     source = (writer.catalog.folder / "current").resolve()
@@ -211,7 +212,17 @@ async def restore(
                 say(_stand_in(folder, copies))
 
         copy_files = partial(_copy_files, config, folder, say)
-        return await rebuild(config, caller, own, without, say, RESTORING, copy_files, check)
+        return await rebuild(
+            config,
+            caller,
+            own,
+            without,
+            say,
+            RESTORING,
+            copy_files,
+            check,
+            take_over_stores=take_over_stores,
+        )
 
 
 async def repair_with(
@@ -220,7 +231,8 @@ async def repair_with(
     """A repair that also merges a backup, and so keeps all that the replica has."""
     _require_finished(config, folder)
 
-    async def open_backup() -> CatalogWriter:
+    async def open_backup(caller: Caller) -> CatalogWriter:
+        await _require_own_stores(config, caller, folder, take_over=True)
         if catalog := await _catalog_of(folder, starting_copy(config, "backup")):
             return catalog
         raise Damaged(f"the catalog of the backup in {folder} is damaged")

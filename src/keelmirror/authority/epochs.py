@@ -10,6 +10,7 @@ from keelmirror.authority.alarm import Alarm
 from keelmirror.authority.former import FormerCatalogs
 from keelmirror.authority.log_tail import delete_log
 from keelmirror.catalog.view import View
+from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.consensus.epochs import EpochRule, Standing
 from keelmirror.consensus.marker import Disk
@@ -17,6 +18,7 @@ from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.disk import replace_file, seal, unseal
 from keelmirror.errors import Damaged
 from keelmirror.node.signed_catalog import CatalogWriter
+from keelmirror.wire.offers import STORES_SETTING
 
 log = logging.getLogger(__name__)
 
@@ -25,10 +27,17 @@ FORMAT = 1
 EPOCH = "authority", "epoch"
 REACHED = "authority", "reached"  # replicas whose logs all end before this index have lost data
 MERGING = "authority", "merging"  # empty once the other replicas' catalogs have been merged
+UNOWNED_STORES = "authority", "unowned-stores"  # set if its restore was not told to take them over
 
 
 def epoch_of(view: View) -> int:
     return int(view.setting(*EPOCH) or 0)
+
+
+def owns_stores(view: View) -> bool:
+    """A restored cluster may be a trial, beside an original that needs what it would erase."""
+    handed_over = view.setting(CLUSTER_SETTINGS, STORES_SETTING)
+    return not view.setting(*UNOWNED_STORES) or int(handed_over or 0) >= epoch_of(view)
 
 
 def is_merging(view: View) -> bool:

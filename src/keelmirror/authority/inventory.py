@@ -3,10 +3,10 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
+from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Iterator
 from contextlib import aclosing, suppress
 from functools import cached_property
-from itertools import islice
+from itertools import chain, islice
 
 from aiohttp import web
 
@@ -50,6 +50,10 @@ def _is_named(view: View, digest: bytes) -> bool:
     return found is not None and found[0] in (State.ALLOWED, State.HELD)
 
 
+def _in_turn(urls: list[str], turn: int) -> list[str]:
+    return [urls[turn % len(urls)]] if urls else []
+
+
 class BlobInventory:
     """Fetches every blob that the catalog names, but for files that have moved to the stores."""
 
@@ -64,7 +68,9 @@ class BlobInventory:
         self._peers, self._holders = peers, Holders(caller, peers)
         self._mirrors, self._turn = mirrors, 0  # they may still have what every replica has lost
         self._missing: set[Blob] = set()
-        self._checked = 0  # the version up to which what is not in `_missing` is here
+        self._lost = lost_files.LostBlobs()  # missing too, and marked so in the catalog
+        self._checked = 0  # the version up to which what is in neither is here
+        self._refetched = 0.0  # when some that are lost were last looked for in vain
         self._counted = False  # by going through the whole catalog, and not on the mark's word
         self._restarts = 0
         self._mark: Mark | None = None  # a backup keeps none
@@ -74,54 +80,58 @@ class BlobInventory:
 
     def warning(self) -> str | None:
         if self._missing:
-            count, view = len(self._missing), self._signed_catalog.view()
-            if all(lost_files.is_lost(view, blob.digest) for blob in self._missing):
-                return (
-                    f"a restore has lost {count:,} blobs{self._owners()}."
-                    " Publish or import their files again, or revoke them"
-                )
-            return f"bad disk: {count:,} blobs are missing, and are being fetched{self._owners()}"
+            count, owners = len(self._missing), self._owners(self._missing)
+            return f"bad disk: {count:,} blobs are missing, and are being fetched{owners}"
+        if self._lost:
+            return (
+                f"a restore has lost {len(self._lost):,} blobs{self._owners(self._lost)}."
+                " Publish or import their files again, or revoke them"
+            )
         if not self._checked or (
             not self._counted and self._checked < self._signed_catalog.view().version
         ):
             return "its blobs are still being counted"
         return None if self._counted else "its older blobs are being counted again after a start"
 
-    def _owners(self) -> str:
+    def _owners(self, blobs: Collection[Blob]) -> str:
         """The first files and projects that lack something."""
         view, names = self._signed_catalog.view(), set[str]()
-        for blob in islice(self._missing, NAMED):
+        for blob in islice(blobs, NAMED):
             leaves = (it for _, it in view.indexed(blob.digest) if isinstance(it, Entry | Project))
             names.update(str(Target.of(leaf)) for leaf in islice(leaves, 1))
-        more = " and more" * (len(self._missing) > NAMED)
+        more = " and more" * (len(blobs) > NAMED)
         return f": of {', '.join(sorted(names))}{more}" if names else ""
 
     async def serve_missing(self, request: web.Request) -> web.Response:
-        return reply(Missing(list(self._missing)))
+        return reply(Missing([*self._missing, *self._lost]))
 
     def stocked(self) -> int:
         """The version up to which every blob is here, if only on the mark's word, or 0."""
-        return 0 if self._missing else self._checked
+        return 0 if self._missing or self._lost else self._checked
 
     def whole(self) -> int:
         """The same, once they have all been counted."""
         return self.stocked() if self._counted else 0
 
     def shortfall(self) -> Shortfall | None:
-        if not (self._counted and self._missing):
+        if not (self._counted and (self._missing or self._lost)):
             return None
         digests = {blob.digest for blob in self._missing}
-        checksum = sum(int.from_bytes(it[:8]) for it in digests) % (1 << 63)
-        view, unnoted = self._signed_catalog.view(), digests - self._unrestored
-        return Shortfall(
-            self._checked, checksum, all(lost_files.is_lost(view, it) for it in unnoted)
-        )
+        checksum = (self._lost.checksum + sum(map(lost_files.summand, digests))) % (1 << 63)
+        return Shortfall(self._checked, checksum, digests <= self._unrestored)
 
-    def missing_at(self, version: int) -> set[bytes] | None:
-        """The digests of all that is not here, or None until that version has been counted."""
-        if self._counted and self._checked >= version:
-            return {blob.digest for blob in self._missing}
-        return None
+    def has_counted(self, version: int) -> bool:
+        return self._counted and self._checked >= version
+
+    def unmarked(self) -> list[bytes]:
+        """The digests of the missing blobs that the catalog did not call lost when last read."""
+        return [blob.digest for blob in self._missing]
+
+    def found_among(self, marked: set[bytes]) -> set[bytes]:
+        """Ask only once the version with those marks has been counted."""
+        if len(marked) == len(self._lost) and not self._missing:
+            return set()
+        return marked.difference(it.digest for it in chain(self._lost, self._missing))
 
     @cached_property
     def _unrestored(self) -> set[bytes]:
@@ -135,7 +145,27 @@ class BlobInventory:
         view = self._signed_catalog.view()
         for digest in digests:
             if (size := self._origin.guarded.size(view, digest)) is not None:
-                self._missing.add(Blob(digest, size))
+                self._remember(Blob(digest, size))
+
+    def _remember(self, blob: Blob) -> bool:
+        """False if there is no room."""
+        if lost_files.is_lost(self._signed_catalog.view(), blob.digest):
+            self._missing.discard(blob)
+            self._lost.add(blob)
+        elif blob in self._lost or len(self._missing) <= MOST_REMEMBERED:
+            self._lost.discard(blob)
+            self._missing.add(blob)
+        return blob in self._missing or blob in self._lost
+
+    async def _remember_all(self, blobs: list[Blob]) -> list[Blob]:
+        """Returns those for which there is no room."""
+        pace, left = TimeSlicer(), []
+        for blob in blobs:
+            if not self._remember(blob):
+                left.append(blob)
+            if pace.due():
+                await pace.rest()
+        return left
 
     async def run(self, serving: Callable[[], bool]) -> None:
         while True:
@@ -146,7 +176,8 @@ class BlobInventory:
             try:
                 if self._mark is None:
                     await self._resume()
-                if await self.fill():
+                await self.fill()
+                if self._missing:
                     await asyncio.sleep(RETRY_SECONDS)
             except DiskTrouble as error:
                 self._origin.failed(error)
@@ -156,31 +187,36 @@ class BlobInventory:
         """Counting millions of blobs takes long, so first fetch what is new since the mark."""
         mark = Mark(self._origin)
         if found := await mark.read():
-            self._missing.update(found.missing)
+            await self._remember_all(found.missing)
             self._checked = await self._check_changes(found.version)
             self._counts_files = not (self._checked and self._origin.stores)
         self._mark = mark
 
-    async def fill(self) -> int:
-        """Try once for everything. Returns how many blobs are known to be missing still."""
+    async def fill(self) -> None:
+        """Try once for all that is missing, and for the next part of what a restore has lost."""
         if not self._counted:
             await self._check_all()
-        mirrors = self._mirrors() if self._missing else []
-        turn = self._turn = (self._turn + 1) % max(len(mirrors), 1)
-        await self._keep_up(len(self._missing), mirrors[turn : turn + 1])
-        return len(self._missing)
+        mirrors = self._mirrors() if self._missing or self._lost else []
+        self._turn, retries = self._turn + 1, list(self._missing)
+        for at in range(0, len(retries) or 1, STEP):
+            await self._keep_up(retries[at : at + STEP], _in_turn(mirrors, self._turn))
+        while self._lost and time.monotonic() >= self._refetched + RETRY_SECONDS:
+            part = self._lost.next_part()
+            await self._keep_up(part, _in_turn(mirrors, self._lost.passes))
+            if all(it in self._lost for it in part):
+                self._refetched = time.monotonic()
 
-    async def _keep_up(self, most: int, others: list[str]) -> None:
+    async def _keep_up(self, retries: list[Blob], others: list[str]) -> None:
         """Follow the catalog, try again for some of what is missing, and move the mark."""
-        retries = list(islice(self._missing, most))
         if checked := self._checked:
             checked = await self._check_changes(checked)
             if checked and self._checked:
                 self._checked = checked
             else:
                 self.start_over()
-        await self._fetch(retries, await self._lacking(retries), others)
-        if self._mark and not await self._mark.write(self._checked, self._missing):
+        await self._remember_all(await self._fetch(retries, await self._lacking(retries), others))
+        noted = [*islice(chain(self._missing, self._lost), LOOKUP + 1)]  # a mark takes no more
+        if self._mark and not await self._mark.write(self._checked, noted):
             self.start_over()
 
     async def _check_all(self) -> None:
@@ -190,10 +226,10 @@ class BlobInventory:
         async with aclosing(self._origin.listing_first(self._suspects())) as steps:
             async for blobs in steps:
                 if time.monotonic() > turn + RETRY_SECONDS:
-                    await self._keep_up(LOOKUP, [])
+                    await self._keep_up([*islice(self._missing, STEP)], [])
                     turn = time.monotonic()
                 elif 0 < self._checked < self._signed_catalog.view().version:
-                    await self._keep_up(0, [])
+                    await self._keep_up([], [])
                 overflowed |= not await self._check(blobs)
                 await asyncio.sleep(0)  # a run of tombstones has nothing else to wait for
         if overflowed:
@@ -237,12 +273,13 @@ class BlobInventory:
 
     async def _check(self, blobs: list[Blob]) -> bool:
         """Fetch those that are not here. False if too much is missing to remember."""
-        lacking = await self._lacking(blobs)
-        if len(self._missing) > MOST_REMEMBERED:
-            return not lacking
-        self._missing.update(lacking)
-        await self._fetch(lacking, lacking, [])
-        return True
+        is_remembered = True
+        for at in range(0, len(blobs), STEP):
+            lacking = await self._lacking(blobs[at : at + STEP])
+            surplus = {*await self._remember_all(lacking)}
+            lacking = [it for it in lacking if it not in self._lost]  # those wait for their turn
+            is_remembered &= surplus.isdisjoint(await self._fetch(lacking, lacking, []))
+        return is_remembered
 
     async def _lacking(self, blobs: list[Blob]) -> list[Blob]:
         """A file that only one region's store shows is wanted if a peer still keeps it.
@@ -254,11 +291,15 @@ class BlobInventory:
         kept = await self._holders.kept([blob for blob, stores in found.items() if stores])
         return [blob for blob, stores in found.items() if not stores] + kept
 
-    async def _fetch(self, asked: list[Blob], lacking: list[Blob], others: list[str]) -> None:
+    async def _fetch(self, asked: list[Blob], lacking: list[Blob], others: list[str]) -> list[Blob]:
+        """Returns those that are still wanted."""
         left = await self._copy(lacking, others)
-        found = self._missing.intersection(asked).difference(left)
-        self._missing -= found
+        found = [it for it in {*asked}.difference(left) if it in self._missing or it in self._lost]
+        for blob in found:
+            self._missing.discard(blob)
+            self._lost.discard(blob)
         self.on_stocked(blob.digest for blob in found)
+        return left
 
     async def recall(self, blob: Blob) -> None:
         """Get a blob onto this disk, even if a store seems to have it."""

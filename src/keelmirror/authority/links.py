@@ -148,7 +148,9 @@ class Links:
     def describe(self, peer: int) -> str:
         """A peer's name, and why it is not heard."""
         name, trouble = self._config.authorities[peer].name, self._troubles.get(peer)
-        trouble = f"it {TOO_OLD}" if self._outboxes[peer].too_old else trouble
+        trouble = (
+            f"it {TOO_OLD}" if peer in self._outboxes and self._outboxes[peer].too_old else trouble
+        )
         return f"{name} ({trouble})" if trouble else name
 
     def warning(self) -> str | None:

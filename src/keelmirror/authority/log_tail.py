@@ -89,11 +89,11 @@ def unconfirmed(view: View, delta: bytes) -> Unconfirmed:
             more = f" and {len(names) - NAMED} more" * (len(names) > NAMED)
             others.append(f"{event.action} {' '.join(names[:NAMED])}{more} by {event.who}")
     new = [(leaf, view.at(key)) for key, leaf in leaves if leaf not in view.at(key)]
-    stops = {str(target): reason for target, reason in _stops(new)}
+    stops = {str(target): reason for target, reason in _stops(view, new)}
     return Unconfirmed(list(events), list(stops.items()), others)
 
 
-def _stops(changes: list[tuple[Leaf, list[Leaf]]]) -> Iterator[tuple[Target, str]]:
+def _stops(view: View, changes: list[tuple[Leaf, list[Leaf]]]) -> Iterator[tuple[Target, str]]:
     """Each by its widest name. Intake places its own holds again after a restore."""
     revoked = [
         leaf
@@ -107,7 +107,9 @@ def _stops(changes: list[tuple[Leaf, list[Leaf]]]) -> Iterator[tuple[Target, str
     yield from versions.items()
     for file in (it for it in revoked if type(it) is Entry):
         if Target.of(file).release in versions:
-            digests.pop(file.digest, None)
+            # A person's hold stops only its own name, where the revocation reached every copy.
+            if all(Target.of(it).release in versions for _, it in view.entries_of(file.digest)):
+                digests.pop(file.digest, None)
         elif not file.digest:
             yield Target.of(file), file.reason
     yield from ((Target(digest=digest), reason) for digest, reason in digests.items())

@@ -4,32 +4,35 @@ A merge is a run of steps, which a stopped replica and a leader take alike. It c
 is repeated, and the audit log comes last, so one that was broken off can start again.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 
-import msgspec
 from msgspec.structs import replace
 
-from keelmirror.authority import images
+from keelmirror.authority import images, logins, merged_holds, merged_values, sparing
 from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.editor import Editor
-from keelmirror.authority.marking import active, add, drop_part, dropped, sweep
+from keelmirror.authority.marking import active, add, drop_part, dropped, free_former, mark, sweep
+from keelmirror.authority.merged_values import Histories
 from keelmirror.authority.overlay import Overlay, same_name
 from keelmirror.authority.steps import Edit
-from keelmirror.authority.unshared import Unshared
+from keelmirror.authority.stopping import with_hold
+from keelmirror.authority.unshared import ALL_VERSIONS, LATEST, Decision, HoldHistory, Unshared
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
 from keelmirror.ecosystems import ECOSYSTEMS
-from keelmirror.ecosystems.linked import is_tag
-from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.tokens import LOGIN_SETTINGS, TOKEN_SETTINGS, Grant
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.verify.leaves import (
     PROJECT_BYTES,
+    RELEASE_BYTES,
     AuditEvent,
     Blob,
     Entry,
+    FileRole,
     HeldBytes,
     Hold,
     HoldSource,
@@ -42,15 +45,13 @@ from keelmirror.verify.leaves import (
     State,
     Tombstone,
     own_key,
+    setting_key,
+    tombstone_key,
 )
-from keelmirror.verify.lost import LOST_SETTINGS
 from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.writes import MAX_REASON, SignOut
 
 _Holder = Entry | Release | Project | HeldBytes
-# Settings that say nothing in another history. Only their keys are kept, as every key is.
-_BLANKS = {"authority": b"", "merged": b"", LOST_SETTINGS: b"", LOGIN_SETTINGS: b"{}"}
-ALERTED = "authority", "unconfirmed"  # the setting with the latest targets held for a log's tail
-MOST_ALERTED = 100
 
 Look = Callable[[], AbstractContextManager[View]]  # at the newest version of a catalog
 
@@ -61,6 +62,7 @@ class Merged:
     held_again: list[str] = field(default_factory=list)  # held in another catalog only
     clashes: list[str] = field(default_factory=list)  # file names with other bytes in another
     dropped: list[str] = field(default_factory=list)  # an upstream's files, under another's name
+    overruled: list[str] = field(default_factory=list)  # changes that gave way to later ones
     unconfirmed: list[str] = field(default_factory=list)  # held for what a log's tail had
     tails: list[str] = field(default_factory=list)  # the names of those entries
     lost: list[str] = field(default_factory=list)  # the other writes there
@@ -70,6 +72,7 @@ class Merged:
         return [
             *(f"the nodes had different bytes for {it}" for it in self.clashes),
             *(f"dropped, as its name belongs to another source: {it}" for it in self.dropped),
+            *(f"undone by a later change in another history: {it}" for it in self.overruled),
             *(f"left out, as it may not have been confirmed: {it}" for it in self.lost),
         ]
 
@@ -81,10 +84,11 @@ class _Change:
     key: bytes
     their: Leaf
     seen: Leaf | None  # ours, when this was planned
-    theirs_did: Unshared | None  # if their history has changed the project
-    both: bool = False  # ours has too
-    order: int = 0  # above 0 if their last decision there is the later, and below if ours is
-    exempts: bool = False  # it is also later than all our holds that cover it
+    histories: Histories
+    # If their history has changed the project: the holds of both, and whether ours has too.
+    holds: tuple[HoldHistory, HoldHistory] | None = None
+    both: bool = False
+    date: int = 0  # saved beside a setting
 
 
 def merge(ours: Editor, theirs: Editor, merged: Merged) -> None:
@@ -95,8 +99,8 @@ def merge(ours: Editor, theirs: Editor, merged: Merged) -> None:
 class Merge:
     """Adds to ours what only theirs knows. Both must be in this release's format.
 
-    Revocations always win. A project that only one has changed ends as that one has it. Where both
-    have, the latest change of each person's hold wins, and otherwise the stricter state.
+    spec/consensus.md has the rule. No stop is lost but by its own release, nothing is revoked that
+    neither has revoked, and any other value goes to the history that changed it last.
     """
 
     def __init__(self, ours: Look, theirs: Editor, merged: Merged) -> None:
@@ -107,8 +111,20 @@ class Merge:
 
     def stages(self) -> list[Iterator[Edit]]:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
-        stages = self._sources, self._leaves, self._parts, self._decided_files, self._audit_log
-        return [stage() for stage in stages]
+        stages = self._leaves, self._parts, self._decided_files, self._audit_log
+        return [chain(self._sources(), self._unseen_versions()), *(stage() for stage in stages)]
+
+    def _unseen_versions(self) -> Iterator[Edit]:
+        """Hold what one history had published when the other revoked all the project's versions."""
+        other = self._theirs.plan.view
+        with self._ours() as view:
+            for revoker, publisher in (view, other), (other, view):
+                dates = revoker.settings(ALL_VERSIONS)
+                published = Unshared.of(publisher, revoker).published if dates else {}
+                for name, date in dates.items():
+                    for key, file in Overlay(publisher).files_of(parse_target(name)):
+                        if published.get(key, LATEST) <= int(date) and not revoker.at(key):
+                            yield Edit(partial(_hold_unseen, key, file, self._merged))
 
     def _sources(self) -> Iterator[Edit]:
         """Give each project one source. A name that is published here is never an upstream's."""
@@ -134,37 +150,58 @@ class Merge:
                 ours.forget()
 
     def _leaves(self) -> Iterator[Edit]:
-        other = self._theirs.plan.view
+        """The holds on bytes come last, since some follow from those on names."""
+        other, of_bytes = self._theirs.plan.view, list[Edit]()
         with self._ours() as view:
-            ours_did = Unshared.of(view, other)
+            histories = Histories(Unshared.of(view, other), self._theirs_did, [])
             for key, their in other.leaves():
-                if isinstance(their, AuditEvent) or their in (here := view.at(key)):
+                if isinstance(their, AuditEvent) or their in view.at(key):
                     continue
-                seen = next((it for it in here if same_name(it, their)), None)
-                change = self._compare(view, ours_did, _Change(key, their, seen, None))
-                if change.theirs_did or _result(change, seen, Merged()) != seen:
-                    yield Edit(partial(_take, change, self._merged))
+                if type(their) is Setting:
+                    key, their = _dated_by(other, key, their)
+                change = self._compare(view, histories, key, their)
+                yield from self._sparing(view, change)
+                if change.holds or change.date or _result(change, change.seen) != change.seen:
+                    step = Edit(partial(_take, change, self._merged))
+                    if type(their) is HeldBytes:
+                        of_bytes.append(step)
+                    else:
+                        yield step
+        yield from of_bytes
 
-    def _compare(self, view: View, ours_did: Unshared, change: _Change) -> _Change:
-        key, their, seen = change.key, change.their, change.seen
-        other, did = self._theirs.plan.view, self._theirs_did
+    def _compare(self, view: View, histories: Histories, key: bytes, their: Leaf) -> _Change:
+        other, ours_did, did = self._theirs.plan.view, histories.ours, histories.theirs
+        seen = next((it for it in view.at(key) if same_name(it, their)), None)
         if type(their) is Setting:
-            order = did.keys.get(key, -1) - ours_did.keys.get(key, -1)
-            return _Change(key, their, seen, did if key in did.keys else None, order=order)
+            return _Change(key, their, seen, histories, date=_date_of(other, their))
         if not (isinstance(their, _Holder) and did.concerns(other, key, their)):
-            return change
+            return _Change(key, their, seen, histories)
         if type(their) is Entry and _has_decided(other, did, key, their):
             self._files.append((key, their))
             if their.standing is State.HELD and type(seen) is Entry and not is_stopped(seen):
                 _note_held(self._merged, their)
-        decided, both = did.decided_at(other, key, their), ours_did.concerns(view, key, their)
-        order = decided - ours_did.decided_at(view, key, their)
-        if type(their) is Release and is_tag(Target.of(their)):
-            order = did.keys.get(key, -1) - ours_did.keys.get(key, -1)
-        # An exemption is from wider holds, and so ends none here that its history has not seen.
-        unseen = any(map(ours_did.may_have_placed, active(_own_holds(seen))))
-        exempts = not unseen and decided > ours_did.held_at(key, their)
-        return _Change(key, their, seen, did, both, order, exempts)
+        own = seen.holds if isinstance(seen, _Holder) else ()
+        holds = (
+            ours_did.holds_at(view, key, their, own),
+            did.holds_at(other, key, their, their.holds),
+        )
+        return _Change(key, their, seen, histories, holds, ours_did.concerns(view, key, their))
+
+    def _sparing(self, view: View, change: _Change) -> Iterator[Edit]:
+        """Ahead of a change that revokes files whose bytes neither history has revoked."""
+        other, key, their = self._theirs.plan.view, change.key, change.their
+        if not isinstance(their, Entry | Release):
+            return
+        if their.state is State.REVOKED:
+            rows, reason = Overlay(view).files_of(Target.of(their)), their.reason
+        elif type(their) is Entry and (closed := _revoked_release(view, key, their)):
+            rows, reason = [(key, their)], closed.reason
+        else:
+            return
+        for at, entry in rows:
+            if entry.digest and not other.tombstone(entry.digest):
+                twins = [it for _, it in other.entries_of(entry.digest)]
+                yield Edit(partial(_spare, at, entry, twins, reason, self._merged))
 
     def _parts(self) -> Iterator[Edit]:
         """Which blobs are needed is known only once both histories' manifests are together."""
@@ -181,7 +218,8 @@ class Merge:
     def _audit_log(self) -> Iterator[Edit]:
         for key in reversed(self._theirs_did.lines):
             for event in self._theirs.plan.view.at(key):
-                yield Edit(partial(_take, _Change(key, event, None, None), self._merged))
+                assert isinstance(event, AuditEvent)
+                yield Edit(partial(_take_line, key, event, self._merged))
 
 
 def _image_blobs(view: View) -> Iterator[tuple[bytes, Entry]]:
@@ -201,14 +239,35 @@ def _keep_if_used(key: bytes, part: Entry, merged: Merged, plan: Overlay) -> Non
         add(plan, key, part)
 
 
+def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None:
+    at, release = plan.release(file, key)
+    if release.state is not State.REVOKED and not _is_held_by_a_person(release):
+        reason = "all versions were revoked while a restore lacked this one"
+        plan.put(at, with_hold(release, Hold(HoldSource.PERSON, "", reason, since=plan.version)))
+        sweep(plan, Target.of(release))
+        _note_held(merged, release)
+
+
+def _is_held_by_a_person(leaf: Leaf) -> bool:
+    return any(it.source is HoldSource.PERSON for it in active(_own_holds(leaf)))
+
+
+def _take_line(key: bytes, event: AuditEvent, merged: Merged, plan: Overlay) -> None:
+    """One with a version above ours, as a withdrawn restore's, would stay the newest for good."""
+    merged.added += plan.put(key, replace(event, version=min(event.version, plan.version)))
+
+
 def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
-    old = plan.find(key := change.key, change.their)
+    old = plan.find(key := change.key, their := change.their)
     merged.added += old is None
-    if (leaf := _result(change, old, merged)) == old:
+    date = _date_of(plan, their) if type(their) is Setting else 0
+    if type(their) is Setting and change.date > date:
+        plan.put_setting(their.group, their.name + DATE_SUFFIX, b"%d" % change.date)
+    if (leaf := _result(change, old, merged, date)) == old:
         return
-    if isinstance(leaf, _Holder):  # so that no release which was decided earlier ends them
-        placed = {*active(_own_holds(leaf))}.difference(_own_holds(old))
-        holds = (replace(it, since=plan.version) if it in placed else it for it in leaf.holds)
+    if isinstance(leaf, _Holder):
+        own = old.holds if isinstance(old, _Holder) else ()
+        holds = (it if it in own else _in_our_versions(it, plan.version) for it in leaf.holds)
         leaf = replace(leaf, holds=tuple(holds))
     merged.blobs += {*blobs_named([leaf])}.difference(blobs_named([old] if old else []))
     if type(leaf) is Entry:
@@ -216,55 +275,134 @@ def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
         return
     plan.put(key, leaf)
     if isinstance(leaf, Tombstone | HeldBytes):
+        _derive_again(leaf.digest, plan)
         sweep(plan, Target(digest=leaf.digest))
     elif isinstance(leaf, Project | Release) and _stops(leaf) != _stops(old):
         sweep(plan, Target.of(leaf))
+    elif key == setting_key(CLUSTER_SETTINGS, SIGN_IN_SETTING):
+        logins.sign_out(plan, SignOut())  # so that no token outlives the rule that gave it
 
 
-def _result(change: _Change, old: Leaf | None, merged: Merged) -> Leaf:
-    their = change.their
+def _in_our_versions(hold: Hold, version: int) -> Hold:
+    """So that no release which was decided earlier ends it, and no later hold gives way to it."""
+    if hold.status is HoldStatus.ACTIVE and not hold.via:
+        return replace(hold, since=version)
+    return hold if hold.since < version else replace(hold, since=0)
+
+
+def _result(change: _Change, old: Leaf | None, merged: Merged | None = None, date: int = 0) -> Leaf:
+    """`date` is that of our setting."""
+    key, their, merged = change.key, change.their, merged or Merged()
+    histories = change.histories._replace(overruled=merged.overruled)
     if type(their) is Setting:
         assert isinstance(old, Setting | None)
-        return _setting(change, old, their)
+        if old and old != change.seen and their.group == CLUSTER_SETTINGS and change.date <= date:
+            return old  # it has been set since this was planned
+        return merged_values.setting(histories, key, old, their, (date, change.date))
     leaf = _stricter(old, their, merged) if old else their
     if not (isinstance(leaf, _Holder) and isinstance(their, _Holder)):
         return leaf
     assert isinstance(old, _Holder | None)
-    if not change.theirs_did:
-        return replace(leaf, holds=(old or their).holds)
-    if _own_holds(old) != _own_holds(change.seen):  # by a write since this was planned
-        change = _Change(change.key, their, old, change.theirs_did, both=True)
-    return _joined(leaf, old, their, change, merged)
+    holds = _holds(change, old, their)
+    if not change.holds:
+        return replace(leaf, holds=holds)
+    if isinstance(old, Project | Release) and merged_holds.scopes(holds) - merged_holds.scopes(
+        old.holds
+    ):
+        _note_held(merged, old)
+    if type(leaf) is Project and type(their) is Project:
+        leaf = replace(leaf, former=tuple(dict.fromkeys(leaf.former + their.former)))
+        leaf = leaf if leaf.upstream else merged_values.with_tags(histories, key, leaf, their)
+    elif type(leaf) is Release and type(their) is Release:
+        leaf = merged_values.with_notice(histories, key, leaf, their)
+    return replace(leaf, holds=holds)
+
+
+def _holds(change: _Change, old: _Holder | None, their: _Holder) -> tuple[Hold, ...]:
+    own = old.holds if old else ()
+    if not change.holds:
+        holds = (old or their).holds
+    elif change.both or _own_holds(old) != _own_holds(change.seen):
+        ours, theirs = change.holds
+        # What has been decided since this was planned is the latest.
+        recent = [it for it in _own_holds(old) if it not in ours.holds]
+        lines = [Decision(it.since, LATEST, it.status is HoldStatus.ACTIVE) for it in recent]
+        ours = ours._replace(holds=own, decisions=ours.decisions + lines)
+        holds = merged_holds.contested(
+            ours, theirs, change.histories.ours.held_at(change.key, their)
+        )
+    else:
+        holds = their.holds
+    # A hold is passed on with no line of its own, so those of both stay until `_derive_again`.
+    has = {(it.owner, it.via) for it in holds}
+    passed = {(it.owner, it.via): it for it in their.holds + own if it.via}
+    return (*holds, *(it for name, it in passed.items() if name not in has))
 
 
 def _own_holds(leaf: Leaf | None) -> list[Hold]:
     return [it for it in leaf.holds if not it.via] if isinstance(leaf, _Holder) else []
 
 
-def alerted(setting: bytes | None) -> list[str]:
-    return msgspec.json.decode(setting or b"[]", type=list[str])
+def _dated_by(view: View, key: bytes, setting: Setting) -> tuple[bytes, Setting]:
+    """A date is merged with its setting, in one step."""
+    group, name = setting.group, setting.name.removesuffix(DATE_SUFFIX)
+    value = view.setting(group, name) if group == CLUSTER_SETTINGS else None
+    return (
+        (key, setting) if value is None else (setting_key(group, name), Setting(group, name, value))
+    )
 
 
-def alerting(names: list[str]) -> bytes:
-    return msgspec.json.encode([*dict.fromkeys(names)][:MOST_ALERTED])
+def _date_of(catalog: View | Overlay, setting: Setting) -> int:
+    is_dated = setting.group == CLUSTER_SETTINGS
+    return int((is_dated and catalog.setting(setting.group, setting.name + DATE_SUFFIX)) or 0)
 
 
-def _setting(change: _Change, ours: Setting | None, theirs: Setting) -> Setting:
-    if (theirs.group, theirs.name) == ALERTED:
-        own = alerted(ours.value) if ours else []
-        new = [it for it in alerted(theirs.value) if it not in own]
-        return replace(theirs, value=alerting(new + own))
-    if (blank := _BLANKS.get(theirs.group)) is not None:
-        may_miss_logout = theirs.group == LOGIN_SETTINGS and change.theirs_did
-        return ours if ours and not may_miss_logout else replace(theirs, value=blank)
-    if not ours:
-        return theirs
-    if theirs.group == TOKEN_SETTINGS:
-        return ours if msgspec.json.decode(theirs.value, type=Grant).scopes else theirs
-    if theirs.group == CLUSTER_SETTINGS and theirs.name.endswith(DATE_SUFFIX):
-        return max(ours, theirs, key=lambda it: int(it.value))
-    later = theirs.group == CLUSTER_SETTINGS and change.order > 0 and ours == change.seen
-    return theirs if later else ours
+def _revoked_release(view: View, key: bytes, entry: Entry) -> Release | None:
+    like = Release(entry.ecosystem, entry.project, entry.version)
+    leaves = (it for it in view.at(own_key(key[:RELEASE_BYTES])) if type(it) is Release)
+    return next((it for it in leaves if it.state is State.REVOKED and same_name(it, like)), None)
+
+
+def _spare(
+    key: bytes, entry: Entry, theirs: list[Entry], reason: str, merged: Merged, plan: Overlay
+) -> None:
+    """Revoke a file without its bytes, if another name has those. `theirs` are their files that do.
+
+    The bytes are held, unless whoever revoked it has spared them.
+    """
+    old, stop = plan.find(key, entry), plan.stop_of(entry.digest) or HeldBytes(entry.digest)
+    if old and (old.digest or old.state is not State.SEEN):
+        entry = old if old.digest == entry.digest else replace(old, role=FileRole.SHARED)
+    if (
+        entry.state is State.REVOKED
+        or entry.role is not FileRole.CODE
+        or type(stop) is not HeldBytes
+    ):
+        return
+    files = [*theirs, *(it for _, it in plan.files_of(Target(digest=entry.digest)))]
+    was_spared = any(same_name(it, entry) and it.state is State.REVOKED for it in theirs)
+    others = any(it.state is not State.REVOKED and not same_name(it, entry) for it in files)
+    if not (was_spared or others):
+        return
+    mark(plan, key, replace(sparing.spared(plan, entry), state=State.REVOKED, reason=reason))
+    if not (was_spared or _is_held_by_a_person(stop)):
+        why = f"the same bytes as the revoked {Target.of(entry).release}: {reason}"[:MAX_REASON]
+        hold = Hold(HoldSource.PERSON, "", why, since=plan.version)
+        plan.put(tombstone_key(entry.digest), with_hold(stop, hold))
+        sweep(plan, Target(digest=entry.digest))
+        merged.held_again.append(str(Target(digest=entry.digest)))
+
+
+def _derive_again(digest: bytes, plan: Overlay) -> None:
+    """Keep of the holds that files have passed on to some bytes only those that they still have."""
+    stop = plan.stop_of(digest)
+    for via in (
+        dict.fromkeys(it.via for it in stop.holds if it.via) if type(stop) is HeldBytes else ()
+    ):
+        for key, entry in plan.files_of(file := parse_target(via)):
+            mark(plan, key, entry)
+        if file.project:
+            free_former(plan, file.whole)
 
 
 def _keep_held(
@@ -277,8 +415,13 @@ def _keep_held(
         _note_held(merged, their)
     elif their.standing is State.HELD and not (is_stopped(entry) or entry.dropped):
         for at, leaf in ((key, entry), plan.release(file.release, key)):
-            holds = tuple(filter(_is_no_exemption, leaf.holds))
-            if holds != leaf.holds and held >= ours_did.decided.get(at, -1):
+            history = HoldHistory(leaf.holds, ours_did.decisions.get(at, []), ours_did.first)
+            holds = tuple(
+                it
+                for it in leaf.holds
+                if it.status is not HoldStatus.EXEMPT or history.changed_at(it) > held
+            )
+            if holds != leaf.holds:
                 plan.put(at, replace(leaf, holds=holds))
                 sweep(plan, Target.of(leaf))
         if not is_stopped(plan.find(key, entry) or entry):
@@ -297,7 +440,7 @@ def _has_decided(view: View, did: Unshared, key: bytes, entry: Entry) -> bool:
         return False
     target = Target.of(entry).with_digest(entry.digest)
     leaves = [entry, *(leaf for wider in target.wider_keys for leaf in view.at(wider))]
-    return any(map(did.may_have_placed, target.holds(leaves)))
+    return any(not it.since or it.since >= did.first for it in target.holds(leaves))
 
 
 def _give_up(key: bytes, winner: Project, merged: Merged, plan: Overlay) -> None:
@@ -342,68 +485,6 @@ def _stricter(ours: Leaf, theirs: Leaf, merged: Merged) -> Leaf:
 def _joined_links(ours: Links, theirs: Links) -> Links:
     referrers = tuple(dict.fromkeys(ours.referrers + theirs.referrers))
     return replace(theirs if theirs.contents and not ours.contents else ours, referrers=referrers)
-
-
-def _joined(
-    leaf: _Holder, ours: _Holder | None, theirs: _Holder, change: _Change, merged: Merged
-) -> _Holder:
-    """With the holds, tags and notice of a project that their history has changed."""
-    rival = change.both
-    holds = _contested(ours, theirs, change) if rival else theirs.holds
-    own = ours.holds if ours else ()
-    holds = tuple(it if it in own else replace(it, since=0) for it in holds)  # not our versions
-    if isinstance(ours, Project | Release) and _scopes(holds) - _scopes(own):
-        _note_held(merged, ours)
-    if type(leaf) is Release and type(theirs) is Release and is_tag(Target.of(leaf)):
-        leaf = replace(leaf, links=theirs.links) if change.order > 0 or not rival else leaf
-    elif type(leaf) is Project and type(theirs) is Project and not leaf.upstream:
-        leaf = replace(leaf, tags=theirs.tags | leaf.tags if rival else theirs.tags)
-    elif type(leaf) is Release and type(theirs) is Release and (not rival or leaf.notice is None):
-        leaf = replace(leaf, notice=theirs.notice)
-        if leaf.state is theirs.state is State.ALLOWED:
-            leaf = replace(leaf, reason=theirs.reason or leaf.reason)
-    return replace(leaf, holds=holds)
-
-
-def _contested(ours: _Holder | None, theirs: _Holder, change: _Change) -> tuple[Hold, ...]:
-    assert change.theirs_did
-    holds = ours.holds if ours else tuple(filter(_is_no_exemption, theirs.holds))
-    our, their = _persons(holds), _persons(theirs.holds)
-    ended_since = our and our.status is HoldStatus.ENDED and change.order < 0
-    for hold in filter(change.theirs_did.may_have_placed, active(theirs.holds)):
-        if not (hold is their and ended_since):
-            holds = _with_active(holds, hold)
-    ends = their and their.status is not HoldStatus.ACTIVE and change.order > 0
-    if their and ends and (_is_no_exemption(their) or change.exempts):
-        holds = (*(it for it in holds if it is not our), their)
-    return holds
-
-
-def _is_no_exemption(hold: Hold) -> bool:
-    return hold.status is not HoldStatus.EXEMPT
-
-
-def _persons(holds: Iterable[Hold]) -> Hold | None:
-    return next((it for it in holds if it.source is HoldSource.PERSON and not it.via), None)
-
-
-def _scopes(holds: Iterable[Hold]) -> set[Hold]:
-    return {replace(hold, since=0) for hold in active(holds)}
-
-
-def _with_active(holds: tuple[Hold, ...], new: Hold) -> tuple[Hold, ...]:
-    """An advisory can have two holds: what a person has overruled, and the rest."""
-    own = [it for it in holds if (it.owner, it.via) == (new.owner, new.via)]
-    for old in active(own):
-        if old.whole or new.whole:
-            new = old if old.whole else replace(old, versions=(), ranges=())
-        else:
-            versions = tuple(dict.fromkeys(old.versions + new.versions))
-            new = replace(
-                old, versions=versions, ranges=tuple(dict.fromkeys(old.ranges + new.ranges))
-            )
-    kept = (it for it in holds if it not in own or (it.id and it.status is HoldStatus.ENDED))
-    return (*kept, new)
 
 
 def _note_held(merged: Merged, leaf: Entry | Release | Project) -> None:

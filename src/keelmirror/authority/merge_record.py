@@ -9,7 +9,8 @@ from keelmirror.authority.alarm import REPAIRED
 from keelmirror.authority.former import MERGED
 from keelmirror.authority.log_tail import Unconfirmed
 from keelmirror.authority.marking import active
-from keelmirror.authority.merge import ALERTED, Merged, alerted, alerting
+from keelmirror.authority.merge import Merged
+from keelmirror.authority.merged_values import ALERTED, alerted, alerting
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Edit, Step, StopStep

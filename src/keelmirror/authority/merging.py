@@ -10,13 +10,14 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
 
 from keelmirror.authority import lost_files, merge_record
 from keelmirror.authority.alarm import repaired_at
+from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.editor import Editor
 from keelmirror.authority.epochs import MERGING, is_merging
 from keelmirror.authority.former import FORMER, merged_at, name_of
@@ -29,17 +30,21 @@ from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.steps import Edit, Step
 from keelmirror.catalog.failures import CATALOG_FAILURES
-from keelmirror.config import Peer
+from keelmirror.config import CLUSTER_SETTINGS, Peer
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.node.feed import load_catalog
-from keelmirror.node.server import GRANT, mirrors_of, read_message, reply
+from keelmirror.node.monitor import members
+from keelmirror.node.server import GRANT, bearer_token, read_message, reply
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
+from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Beat
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
+from keelmirror.wire.joining import JOINED_SETTING, read_joined
 from keelmirror.wire.messages import Head, decode
 from keelmirror.wire.offers import OfferState
 
@@ -55,6 +60,11 @@ LARGER_BYTES = 256 << 20  # an offered catalog may have twice the size of ours, 
 REST = 10  # times as long as a node's last offer took, before it gets another turn
 
 
+class _Offer(NamedTuple):
+    beat: Beat
+    token: str  # the node's own, which it is shown again: it may not know a later leader's
+
+
 class Merger:
     """One catalog at a time, the replicas' first."""
 
@@ -65,8 +75,11 @@ class Merger:
         self._origin, self._inventory = origin, inventory
         self._catalog, self._config = member.catalog_writer, member.catalog_writer.config
         self._who, self._scratch = f"node:{self._config.name}", Path(self._config.dir) / "merging"
-        self._offers: dict[Peer, Beat] = {}
+        self._offers: dict[Peer, _Offer] = {}
         self._rest_until: dict[Peer, float] = {}
+        self._unlisted: dict[
+            str, float
+        ] = {}  # such nodes that have offered, and until when that counts
         self._failures: dict[str, str] = {}  # by node
         self._lost: set[bytes] | None = None  # the catalog's marks, while this replica leads
         self._thread = ThreadPoolExecutor(1, "merge")
@@ -75,21 +88,32 @@ class Merger:
         if not self._member.sequencer:
             return []
         failures = (f"it cannot merge the catalog of {a}: {b}" for a, b in self._failures.items())
-        return [*failures, merge_record.warning(self._catalog.view())]
+        waiting = (
+            f"{name} is not listed, and has a catalog from before the restore that is not merged."
+            " Its log says what only it has"
+            for name, until in self._unlisted.items()
+            if time.monotonic() < until
+        )
+        return [*failures, *waiting, merge_record.warning(self._catalog.view())]
 
     async def serve_offer(self, request: web.Request) -> web.Response:
         head, view = await read_message(request, Head), self._catalog.view()
         if not self._member.sequencer or is_merging(view):
             raise web.HTTPServiceUnavailable(text="this replica does not lead")
-        nodes = *mirrors_of(self._catalog), *self._config.mirrors, *self._config.intakes
+        listed = [it for peers in members(self._catalog).values() for it in peers]
+        joined = read_joined(view.setting(CLUSTER_SETTINGS, JOINED_SETTING)).values()
+        nodes = *listed, *(it.peer for it in joined), *self._config.mirrors, *self._config.intakes
+        name, says = request[GRANT].name.removeprefix("node:"), head.beat.says
         peer = next((it for it in nodes if f"node:{it.name}" == request[GRANT].name), None)
-        says = head.beat.says
+        self._unlisted.pop(name, None)
         if version := merged_at(view, name_of(says.version, says.record)):
             return reply(OfferState(merged=version))
+        if peer not in listed:  # so `keel status` does not ask it for its own warning
+            self._unlisted[name] = time.monotonic() + self._config.max_age
         if not (peer and says.index < repaired_at(view) and self._is_trusted(head)):
             return reply(OfferState(refused=True))
         if time.monotonic() >= self._rest_until.get(peer, 0):
-            self._offers[peer] = head.beat
+            self._offers[peer] = _Offer(head.beat, bearer_token(request))
         return reply(OfferState())
 
     def _is_trusted(self, head: Head) -> bool:
@@ -106,7 +130,7 @@ class Merger:
                 with suppress(Deposed):
                     await self._lead(sequencer)
             else:
-                self._offers, self._failures, self._lost = {}, {}, None
+                self._offers, self._rest_until, self._failures, self._lost = {}, {}, {}, None
 
     async def _lead(self, sequencer: Sequencer) -> None:
         member, failures = self._member, dict[str, str]()
@@ -115,12 +139,12 @@ class Merger:
         formers = sorted(
             ((name, it.sender) for it in standings for name in it.former), reverse=True
         )
-        work: list[tuple[Peer, str, Beat | None]] = [
+        work: list[tuple[Peer, str, _Offer | None]] = [
             (self._config.authorities[sender], name, None) for name, sender in formers
         ]
         for peer in list(islice(self._offers, 1)):
-            beat = self._offers.pop(peer)
-            work.append((peer, name_of(beat.says.version, beat.says.record), beat))
+            says = (offer := self._offers.pop(peer)).beat.says
+            work.append((peer, name_of(says.version, says.record), offer))
         for peer, name, proof in work:
             began = time.monotonic()
             try:
@@ -136,28 +160,28 @@ class Merger:
                 self._rest_until[peer] = time.monotonic() + REST * (time.monotonic() - began)
         self._failures = failures
         if is_merging(self._catalog.view()) and not member.epochs.unmerged(member.status()):
-            await self._save(sequencer, iter([Edit(lambda plan: plan.put_setting(*MERGING, b""))]))
-        await self._unmark_found(sequencer)
+            await self._set(sequencer, MERGING, b"")
+        await self._keep_marks(sequencer)
         await asyncio.sleep(RETRY_SECONDS * bool(failures))
 
-    async def _merge(self, sequencer: Sequencer, peer: Peer, name: str, beat: Beat | None) -> None:
+    async def _merge(
+        self, sequencer: Sequencer, peer: Peer, name: str, offer: _Offer | None
+    ) -> None:
         log.warning("merging a catalog that %s had before the restore", peer.name)
         async with asyncio.timeout(COPY_SECONDS):
-            copy, tail = await self._copy(peer, name, beat)
+            copy, tail = await self._copy(peer, name, offer)
         try:
             await sequencer.await_migration(lambda: None)
             merged, version = Merged(), copy.view().version
             theirs = Editor(copy.catalog, copy.root(1))
             await self._in_thread(theirs.catch_up)
+            await self._mark_ahead(sequencer, theirs)
             for stage in Merge(self._catalog.catalog.private_view, theirs, merged).stages():
                 await self._save(sequencer, stage)
         finally:
             await self._in_thread(copy.catalog.close)
         await self._save(sequencer, self._holds_for(tail, merged))
-        absent = await self._origin.stores_of_lacking(merged.blobs[: lost_files.MOST])
-        lost = [blob.digest for blob, stores in absent.items() if not stores]
-        await self._save(sequencer, lost_files.marking(lost))
-        self._lost, now = None, SYSTEM.wall() // 1000
+        now = SYSTEM.wall() // 1000
         steps: list[Step] = [*merge_record.losses(merged, self._who, now)]
         for held in dict.fromkeys(merged.held_again):
             detail = f"held, by a decision that only one history had: {held}"
@@ -168,12 +192,27 @@ class Merger:
         steps.append(Edit(partial(merge_record.mark_merged, name)))
         await self._save(sequencer, iter(steps))
 
+    async def _mark_ahead(self, sequencer: Sequencer, theirs: Editor) -> None:
+        """Or every replica would look for each lost file at once, and new ones would wait."""
+
+        def new_blobs() -> list[Blob]:
+            with self._catalog.catalog.private_view() as view:
+                new = (it for key, it in theirs.plan.view.leaves() if not view.at(key))
+                return [
+                    it for it in blobs_named(new)[: lost_files.MOST] if not view.blob(it.digest)
+                ]
+
+        await self._set(sequencer, lost_files.MARKS_DUE, b"1")
+        absent = await self._origin.stores_of_lacking(await self._in_thread(new_blobs))
+        lost = [blob.digest for blob, stores in absent.items() if not stores]
+        await self._save(sequencer, lost_files.marking(lost))
+
     def _holds_for(self, tail: list[Unconfirmed], merged: Merged) -> Iterator[Step]:
         with self._catalog.catalog.private_view() as view:
             yield from merge_record.holds_for(view, tail, merged)
 
     async def _copy(
-        self, peer: Peer, name: str, beat: Beat | None
+        self, peer: Peer, name: str, offer: _Offer | None
     ) -> tuple[CatalogWriter, list[Unconfirmed]]:
         """A replica's word is taken. Another node's leaves must match the beat that it offered."""
         config = msgspec.structs.replace(self._config, dir=str(self._scratch))
@@ -188,13 +227,13 @@ class Merger:
             return CatalogWriter(config), decode(former.tail(name), list[Unconfirmed])
         copy, caller = await CatalogWriter.open(config), self._caller
         try:
-            if beat:
-                weaker = caller.showing(auditing_token)
+            if offer:
+                weaker = caller.showing(lambda _: auditing_token(offer.token))
                 most = 2 * self._catalog.catalog.data.stat().st_size + LARGER_BYTES
                 dump = await load_catalog(
                     copy, weaker, peer.url, PATIENCE, signed=False, may_trickle=False, most=most
                 )
-                if dump.record.hash != beat.says.record:
+                if dump.record.hash != offer.beat.says.record:
                     raise BadAnswer("it is not the one that was offered")
                 return copy, []
             tail = await caller.read(peer.url, FORMER + name, patience=PATIENCE, limit=TAIL_BYTES)
@@ -214,11 +253,30 @@ class Merger:
     async def _in_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._thread.submit(work))
 
-    async def _unmark_found(self, sequencer: Sequencer) -> None:
-        view = self._catalog.view()
+    async def _keep_marks(self, sequencer: Sequencer) -> None:
+        """Mark what a restore or a merge has left without bytes, and unmark what turns up."""
+        view, inventory = self._catalog.view(), self._inventory
+        if view.setting(*lost_files.MARKS_DUE):
+            is_counted, pace, new = inventory.has_counted(view.version), TimeSlicer(), []
+            for digest in inventory.unmarked():
+                new += [digest] * (not lost_files.is_lost(self._catalog.view(), digest))
+                if pace.due():
+                    await pace.rest()
+            await self._save(sequencer, lost_files.marking(new))
+            self._lost = None
+            if is_counted:
+                await self._set(sequencer, lost_files.MARKS_DUE, b"")
+            return
         if self._lost is None:
-            self._lost = lost_files.all_lost(view)
-        if self._lost and (missing := self._inventory.missing_at(view.version)) is not None:
-            found = self._lost - missing
+            self._lost = await self._in_thread(self._all_lost)
+        elif self._lost and inventory.has_counted(view.version):
+            found = inventory.found_among(self._lost)
             await self._save(sequencer, lost_files.unmarking(found, last=found == self._lost))
-            self._lost &= missing
+            self._lost -= found
+
+    def _all_lost(self) -> set[bytes]:
+        with self._catalog.catalog.private_view() as view:
+            return lost_files.all_lost(view)
+
+    async def _set(self, sequencer: Sequencer, setting: tuple[str, str], value: bytes) -> None:
+        await self._save(sequencer, iter([Edit(lambda plan: plan.put_setting(*setting, value))]))

@@ -30,6 +30,7 @@ from keelmirror.verify.leaves import (
     Project,
     Release,
     Setting,
+    State,
     Tombstone,
     Value,
     encode_value,
@@ -140,6 +141,10 @@ class Overlay:
         elif type(leaf) is Release and leaf.links and leaf.links != getattr(old, "links", None):
             for digest in leaf.links.contents:
                 self._by_digest[digest].add(key)
+        if type(old) is Entry and old.state is State.ALLOWED and type(leaf) is Entry:
+            is_gone = leaf.state is State.SEEN or leaf.digest != old.digest
+            if is_gone:  # a record names only the digests that its leaves stop
+                self.doubt(old.digest)
         return old
 
     def begin(self, tally: Tally) -> None:

@@ -13,7 +13,7 @@ import msgspec
 from keelmirror.authority import auditing, lost_files, merge_record
 from keelmirror.authority.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.editor import Editor
-from keelmirror.authority.epochs import EPOCH, MERGING, REACHED, epoch_of
+from keelmirror.authority.epochs import EPOCH, MERGING, REACHED, UNOWNED_STORES, epoch_of
 from keelmirror.authority.former import MERGED, name_of
 from keelmirror.authority.gathering import Gathering, Say
 from keelmirror.authority.lacking_files import Lacking, count_lacking_files
@@ -47,6 +47,7 @@ class Repaired(Merged):
     last_write: int = 0  # the time of the newest one that was found, in seconds
     unused: list[str] = field(default_factory=list)  # nodes, each with the reason
     lacking: Lacking = field(default_factory=Lacking)  # counted by a restore
+    keeps_stores: bool = False  # it erases nothing there until the operator hands them over
 
 
 def _scratch(config: NodeConfig) -> Path:
@@ -76,7 +77,7 @@ async def repair(
     config: NodeConfig,
     without: Collection[str] = (),
     say: Say = lambda line: None,
-    open_backup: Callable[[], Awaitable[CatalogWriter]] | None = None,
+    open_backup: Callable[[Caller], Awaitable[CatalogWriter]] | None = None,
     copy_files: CopyFiles | None = None,
 ) -> Repaired:
     """The other replicas take the result from this one, once it is started.
@@ -101,7 +102,7 @@ async def repair(
         if own.view().version == 1:
             own.catalog.close()
             own = None
-        more = [await open_backup()] if open_backup else []
+        more = [await open_backup(caller)] if open_backup else []
         return await rebuild(
             config, caller, own, without, say, REPAIRING, copy_files, tail=tail, more=more
         )
@@ -118,6 +119,7 @@ async def rebuild(
     check: Callable[[list[CatalogWriter]], None] = lambda copies: None,
     tail: Sequence[Unconfirmed] = (),
     more: Sequence[CatalogWriter] = (),
+    take_over_stores: bool = False,
 ) -> Repaired:
     """The replica's data is touched only at the end, behind an alarm that says `unfinished`."""
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
@@ -136,6 +138,9 @@ async def rebuild(
         base = _merge_all(
             config, copies, tail, result, start if unfinished == REPAIRING else reached
         )
+        result.keeps_stores = bool(config.stores) and not take_over_stores
+        base.plan.put_setting(*UNOWNED_STORES, b"1" * result.keeps_stores)
+        base.save()
         alarm.guard(start - 1, unfinished)
         data_folder.label(config)
         if copy_files:
@@ -203,6 +208,7 @@ def _merge_all(
         plan.put_setting(MERGED, name, version)
     plan.put_setting(*REPAIRED, version)
     plan.put_setting(*EPOCH, version)
+    plan.put_setting(*lost_files.MARKS_DUE, b"1")
     plan.put_setting(*REACHED, b"%d" % reached)
     plan.put_setting(*MERGING, b"1" * (len(config.authorities) > 1))
     key, detail = setting_key(*REPAIRED), f"{result.added:,} leaves from other histories"

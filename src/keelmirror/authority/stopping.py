@@ -330,7 +330,7 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
     op, target, *_ = step
 
     def stays(hold: Hold) -> bool:
-        return hold.status is HoldStatus.ACTIVE or not _is_persons(hold) or _is_later(hold, op)
+        return hold.status is not HoldStatus.EXEMPT or not _is_persons(hold) or _is_later(hold, op)
 
     if not (own := own_leaf(plan, target, files)):
         return
@@ -373,10 +373,22 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         return is_meant(hold) and hold.status is HoldStatus.ACTIVE and not _is_later(hold, op)
 
     inside = holders(plan, target)
+    around = plan.owners(prefix) if target.project else []
+    persons = (
+        it for leaf in around for it in active(getattr(leaf, "holds", ())) if _is_persons(it)
+    )
+    held_around = max((it.since for it in persons), default=0)
+
+    def is_superseded(hold: Hold) -> bool:
+        """By a wider one that was placed after it had ended."""
+        is_earlier = hold.status is HoldStatus.ENDED and hold.since < held_around
+        return is_earlier and not _is_later(hold, op)
+
     held_itself = not op.overrule and any(
         _is_persons(hold) and (target.digest or key == own_key(prefix) or not _is_settled(hold, op))
         for key, leaf in inside
         for hold in leaf.holds
+        if not is_superseded(hold)
     )
     if target.digest and files and not held_itself:
         done = not op.overrule and image_holds.release_bytes(plan, target.digest, op.seen)

@@ -61,10 +61,13 @@ class PackFiles:
         except FileNotFoundError:
             return 0
 
-    def has_tail(self, pack: int, length: int) -> bool:
-        """Whether a record begins after the first `length` bytes."""
+    def has_tail(self, pack: int, length: int, *, anywhere: bool) -> bool:
+        """Whether a record begins right after the first `length` bytes, or `anywhere` later."""
         with suppress(FileNotFoundError), open(self._path(pack), "rb", buffering=0) as file:
-            return any(os.pread(file.fileno(), HEADER, length))
+            file.seek(length)
+            while part := file.read(INLINE_LIMIT if anywhere else HEADER):
+                if (is_filled := part != bytes(len(part))) or not anywhere:
+                    return is_filled
         return False
 
     def written(self, pack: int) -> float:
@@ -128,7 +131,7 @@ class PackFiles:
         """Write records after the `length` bytes that the index knows of."""
         buffers = [part for content in contents for part in (header(len(content)), content)]
         end = length + sum(map(len, buffers))
-        if self.has_tail(pack, length):
+        if self.has_tail(pack, length, anywhere=False):
             self.trim(pack, length)  # what a killed writer left in a cache
         with self._writing(pack, sync=self._durable) as fd:
             write_all(fd, buffers, length)
@@ -138,6 +141,15 @@ class PackFiles:
                     os.ftruncate(fd, end * 2)
         if self._durable and not length:
             sync_folder(self._folder)
+
+    def copy_to_end(self, pack: int, contents: Sequence[bytes]) -> list[int]:
+        """Returns where each new record starts. A cache can fetch again, and makes none."""
+        starts: list[int] = []
+        for content in contents if self._durable else ():
+            starts.append(self.length(pack))
+            with self._writing(pack, sync=True) as fd:
+                write_all(fd, [header(len(content)), content], starts[-1])
+        return starts
 
     def trim(self, pack: int, length: int) -> None:
         """Remove whatever follows the indexed records. No reader looks there."""

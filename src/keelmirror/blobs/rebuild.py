@@ -33,12 +33,20 @@ def own_files(folder: Path) -> dict[bytes, Path]:
 def index_pack(index: Index, packs: PackFiles, known: Pack) -> None:
     """Enter the records that follow the `known` part of a pack."""
     rows: dict[bytes, Row] = {}
-    pack, length = known.id, known.length
-    for start, content in _records(packs.map(pack), known.length):
+    pack, length, view = known.id, known.length, packs.map(known.id)
+    doubtful: list[bytes] = []
+    for start, content in _records(view, known.length, doubtful.append):
         row = Row(sha256(content).digest(), pack, start, len(content))
         rows.setdefault(row.digest, row)
         length = max(length, start + HEADER + row.size)
-    if gaps := list(_gaps(packs.map(pack), known.length, rows.values())):
+    gaps = list(_gaps(view, known.length, rows.values()))
+    # Either reading may be the true one, and erasing the other must not harm it.
+    for start, whole in zip(packs.copy_to_end(pack, doubtful), doubtful, strict=False):
+        row = Row(sha256(whole).digest(), pack, start, len(whole))
+        if rows.setdefault(row.digest, row) is not row:
+            gaps.append((start, row.size))
+        length = start + HEADER + row.size
+    if gaps:
         packs.wipe(pack, gaps)
     packs.sync(pack)
     # A crash during eviction leaves two copies, and an erase would find only one.
@@ -61,14 +69,21 @@ def _gaps(view: memoryview, start: int, rows: Iterable[Row]) -> Iterator[tuple[i
         start = max(start, resume)
 
 
-def _records(view: memoryview, start: int) -> Iterator[tuple[int, memoryview]]:
-    """The start and the content of each record that is not erased."""
+def _records(
+    view: memoryview, start: int, on_doubt: Callable[[bytes], None]
+) -> Iterator[tuple[int, memoryview]]:
+    """The start and the content of each record that is not erased.
+
+    `on_doubt` gets the content of one that is passed over since it seems to end in other records.
+    """
     filled = _filled(view, start)
     while start < filled:
+        end = _record_end(view, start)
         if following := _jumped_over(view, start, filled):
+            if end and view[start] == BLOB:
+                on_doubt(bytes(view[start + HEADER : end]))
             start = following
             continue
-        end = _record_end(view, start)
         if end and view[start] == BLOB:
             yield start, view[start + HEADER : end]
         # A wrong length can look right, so it is trusted only if a record follows, or nothing.

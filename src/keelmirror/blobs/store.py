@@ -15,6 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Concatenate, NamedTuple, ParamSpec, TypeVar
 
@@ -377,7 +378,8 @@ class BlobStore:
             packs = [known.get(it) or Pack(it, False, 0, 0) for it in self._packs.on_disk()]
         else:
             packs = list(self._open_packs(list(known.values())))
-        behind = [p for p in packs if p.id not in known or self._packs.has_tail(p.id, p.length)]
+        has_tail = partial(self._packs.has_tail, anywhere=every)
+        behind = [it for it in packs if it.id not in known or has_tail(it.id, it.length)]
         for pack in behind:
             index_pack(index, self._packs, pack)
         return bool(behind)

@@ -130,6 +130,19 @@ def set_stores(path: Path, folder: Path, replicas_down: bool) -> None:
     say("`keel status` says when the stores are up to date.")
 
 
+@admin.command()
+@dir_option
+@timeout_option
+def take_over_stores(**where: Any) -> None:
+    """Let a restored or repaired cluster erase revoked files in its object stores.
+
+    Never run it for a trial: the original needs those files.
+    """
+    with operating(offline=None, **where) as operator:
+        operator.take_over_stores()
+    say("The replicas now erase revoked files in the stores.")
+
+
 def new_node_options(command: F) -> F:
     for option in (
         click.option("--data", default="", metavar="PATH", help="[default: /var/lib/keel/NAME]"),

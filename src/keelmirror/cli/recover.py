@@ -20,6 +20,10 @@ from keelmirror.errors import KeelError, UsageError
 from keelmirror.wire.incidents import utc
 
 MAJORITY_SECONDS = 20
+STORES = (
+    "It erases nothing in the object stores until you run `keel admin take-over-stores`."
+    " Do that unless this is a trial."
+)
 LATER = "Any later one is lost, unless a node that has it turns up."
 
 
@@ -89,13 +93,13 @@ def backup(folder: Path, config: NodeConfig) -> None:
 @click.argument("folder", type=FOLDER)
 @config_option
 @without_option
-# Lets a restore at new addresses use the old buckets. Off since a trial copy would erase the
+# Lets a restored cluster erase in the old buckets. Off since a trial copy would erase the
 # original's files. Turn it on once the original is gone for good.
 # See journal/bugs/store-trial-restore-erases-original.md
 @click.option(
     "--take-over-stores",
     is_flag=True,
-    help="The backup's cluster ran at other addresses and is gone for good: use its object stores.",
+    help="The backup's cluster is gone for good: use its object stores, and erase in them.",
 )
 def restore(
     folder: Path, config: NodeConfig, without: Sequence[str], take_over_stores: bool
@@ -146,4 +150,5 @@ def _report(config: NodeConfig, result: repairs.Repaired) -> None:
             else []
         ),
         "Start it, and the other replicas follow. Then run `keel admin resend`.",
+        *[STORES] * result.keeps_stores,
     )

@@ -57,6 +57,7 @@ from keelmirror.wire.calls import is_loopback
 from keelmirror.wire.census import OLDEST_CLIENT_SETTING
 from keelmirror.wire.joining import ISSUER_SETTING, relisted
 from keelmirror.wire.messages import Status
+from keelmirror.wire.offers import STORES_SETTING
 from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, SignOut
 
 STOCK_POLLS = 10
@@ -291,6 +292,10 @@ class Operator:
 
     def set_oldest_client(self, release: str | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, OLDEST_CLIENT_SETTING, msgspec.json.encode(release))])
+
+    def take_over_stores(self) -> None:
+        """The folder does not record it, or `resend` would repeat it in a trial."""
+        self._send([Set(CLUSTER_SETTINGS, STORES_SETTING, b"%d" % self._send([]).version)])
 
     def set_second_person(self, limit: int | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SECOND_PERSON_SETTING, msgspec.json.encode(limit))])

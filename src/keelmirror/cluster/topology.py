@@ -139,7 +139,8 @@ class _StoresFile(Section, frozen=True):
 
 def _checked_store(store: StoreConfig) -> StoreConfig:
     """No error quotes a value but the name: a key could be in the wrong place."""
-    texts = {name: value.strip() for name, value in msgspec.structs.asdict(store).items()}
+    fields = msgspec.structs.asdict(store).items()
+    texts = {name: value.strip() for name, value in fields if isinstance(value, str)}
     if not _NAME.fullmatch(name := texts["name"]):
         raise KeelError("a store's name takes letters, digits, '.', '_' and '-'")
     for field, pattern in (
@@ -158,7 +159,7 @@ def _checked_store(store: StoreConfig) -> StoreConfig:
     url = texts["url"].lower().rstrip("/")
     if url.startswith("http:") and not is_loopback(urlsplit(url).hostname or ""):
         raise KeelError(f"the store {name}: {url} is not on loopback, so it must use https")
-    return StoreConfig(**texts | {"url": url, "region": texts["region"].lower()})
+    return msgspec.structs.replace(store, **texts | {"url": url, "region": texts["region"].lower()})
 
 
 def checked_stores(given: Sequence[StoreConfig]) -> tuple[StoreConfig, ...]:

@@ -3,6 +3,7 @@
 from keelmirror.verify.leaves import Packed
 
 OFFER = "/v1/offer"  # POST, to the leader; Head; OfferState. The leader copies the catalog itself
+STORES_SETTING = "stores-taken-over"  # among the cluster's: a version of the epoch that has them
 
 
 class OfferState(Packed, frozen=True):

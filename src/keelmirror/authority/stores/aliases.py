@@ -10,18 +10,24 @@ import os
 import time
 from collections.abc import Callable, Sequence
 from itertools import combinations
+from urllib.parse import urlsplit
 
 from keelmirror.authority.stores.answers import StoreError
 from keelmirror.authority.stores.store import ObjectStore
-from keelmirror.config import NodeConfig
+from keelmirror.config import NodeConfig, StoreConfig
 
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS = 0.25
 
 
+def _share_a_server(one: StoreConfig, other: StoreConfig) -> bool:
+    hosts = {urlsplit(it.url).netloc.lower() for it in (one, other)}
+    return len(hosts) == 1 and not (one.many_regions and other.many_regions)
+
+
 class AliasCheck:
-    """It fills in each store's `apart` and `aliases`."""
+    """It fills in each store's `apart`, `aliases` and `neighbours`."""
 
     def __init__(
         self, stores: Sequence[ObjectStore], config: NodeConfig, on_apart: Callable[[], None]
@@ -33,6 +39,11 @@ class AliasCheck:
             for one, other in combinations(stores, 2)
             if one.config.region != other.config.region
         }
+        for one, other in list(self._due):
+            if _share_a_server(one.config, other.config):
+                del self._due[one, other]
+                one.neighbours.add(other)
+                other.neighbours.add(one)
 
     def backlog(self) -> int:
         return any(one.usable and other.usable for one, other in self._due)

@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 AT_ONCE = 16
 HELD_BACK_BYTES = PART_BYTES
 MOST_SKIPPED_BYTES = 256 << 20  # reading more to reach a range would outlast the asker's patience
+ONE_ADDRESS = "has the same address (if that serves several regions, set many-regions in both)"
 
 
 class BadCopy(BadAnswer):
@@ -48,6 +49,7 @@ class ObjectStore:
         # Other regions' stores that have proved to be a different bucket, and the same one.
         self.apart: set[ObjectStore] = set()
         self.aliases: set[ObjectStore] = set()
+        self.neighbours: set[ObjectStore] = set()  # at the same address, whatever their regions
         self._refusing_until = 0.0
         self._corrupt: set[Blob] = set()
         # A chunk did not have its hash. If no repair follows, that was the manifest's fault.
@@ -66,6 +68,7 @@ class ObjectStore:
             "does not erase revoked bytes": self.unerased,
             "is no copy in another region": ", ".join(
                 sorted(f"{it.config.name} is the same bucket" for it in self.aliases)
+                + sorted(f"{it.config.name} {ONE_ADDRESS}" for it in self.neighbours)
             ),
         }
         said = (

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from datetime import datetime
 from itertools import islice
 
+from keelmirror.authority.epochs import owns_stores
 from keelmirror.authority.stores.answers import StoreError
 from keelmirror.authority.stores.bucket import PART_BYTES
 from keelmirror.authority.stores.contents import is_admitted, is_erasable
@@ -24,6 +25,10 @@ STEP = 200
 LONGEST_AGES = 240  # between audits, in `max-age`: six hours
 SCRUB_AGES = 28_800  # every copy is read once in this many `max-age`: 30 days
 ABANDONED_SECONDS = 86_400  # the age at which an upload in parts is given up
+NOT_OWNED = (
+    "this cluster was restored, and may be a trial. If the original is gone for good,"
+    " run `keel admin take-over-stores`"
+)
 LAST = b"\xff" * 32
 
 
@@ -64,12 +69,21 @@ class StoreUpkeep:
             await asyncio.sleep(LOOK_SECONDS)
             if self._leading():
                 await self._note_revoked()
-            if not store.down and (
+            if not owns_stores(self._view()):
+                self._withhold()
+            elif store.unerased == NOT_OWNED:
+                store.unerased = ""
+            elif not store.down and (
                 self._uploads_due or not all(map(self._is_claimed, store.revoked))
             ):
                 await self._erase()
                 if store.unerased:
                     await asyncio.sleep(self._max_age / 6)
+
+    def _withhold(self) -> None:
+        """Erase nothing, and warn if there is something to."""
+        is_due = self._leading() and self._store.revoked
+        self._uploads_due, self._store.unerased = False, NOT_OWNED if is_due else ""
 
     def _is_claimed(self, digest: bytes) -> bool:
         """A publish under way may name a revoked file's attachment again, and needs its copy."""

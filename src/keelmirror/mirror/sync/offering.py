@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from keelmirror.catalog.view import View
-from keelmirror.mirror.sync.replacing import RevokesLess, require_revocations
+from keelmirror.mirror.sync.replacing import RevokesLess, require_restated, require_revocations
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.http import Caller
@@ -32,6 +32,8 @@ class Offer:
             if not (self._state.refused or 0 < self._state.merged <= new.version):
                 raise RevokesLess(WAITING)
         require_revocations(old, new)
+        if self._state.refused and self._record == old.record.hash:
+            require_restated(old, new)
 
     async def settle(self, replicas: Sequence[str]) -> bool:
         """Raises RevokesLess while a merge is awaited. True if the leader's answer is news.

@@ -6,6 +6,7 @@ from keelmirror.catalog.comparing import lacking_revocations
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import BadAnswer
+from keelmirror.mirror.sync.unmerged import lacking_writes
 from keelmirror.verify import beats
 from keelmirror.verify.leaves import Tombstone
 from keelmirror.verify.roots import TUF_SETTINGS, Root
@@ -30,6 +31,19 @@ def require_revocations(old: View, new: View) -> None:
             f" Revoke these again: {' '.join(map(str, targets[:NAMED]))}"
             + " and more"
             * (len(targets) > NAMED)
+        )
+
+
+def require_restated(old: View, new: View) -> None:
+    """For a catalog that the leader will not merge, which may be the only record of some writes."""
+    if _is_signed_by_retired_keys(old, new):
+        return
+    if writes := [*islice(lacking_writes(old, new), NAMED + 1)]:
+        raise RevokesLess(
+            "it keeps its old catalog, which the leader cannot merge. Repeat these writes, or empty"
+            f" this node's data folder to give them up: {'; '.join(writes[:NAMED])}"
+            + " and more"
+            * (len(writes) > NAMED)
         )
 
 
