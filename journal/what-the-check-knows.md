@@ -52,7 +52,9 @@ The first version did that for every entry judged by name, and failed two sound 
   If that registry serves revoked bytes under a name that the catalog lacks, the check still exits 0.
 
 A second try removed that last exception, in three lines. Of 21 fault scripts for the check, one then failed: a sound pnpm project behind a caching proxy exited 1. The check cannot tell that project from one
-with revoked bytes, since it may not send a name upstream that could be private, and has only a SHA-512. So the exit code stays, each such package is named, and it is a known issue. Tombstones by SHA-512 would close it only for files that the cluster has seen.
+with revoked bytes, since it may not send a name upstream that could be private, and has only a SHA-512. Tombstones by SHA-512 would close it only for files that the cluster has seen.
+It stayed a known issue for a while, and then the exception went after all: "could not check" is never "clean". The sound project exits 1 until its packages have been installed through keel once, or its proxy is made an upstream.
+`--allow-unknown-files` gives the old result to those who choose it.
 
 ## Private names
 

@@ -67,6 +67,17 @@ def test_a_tarball_from_another_registry_is_judged_by_its_bytes_or_named(
     assert not any(name in path for path in site.upstream.hits)
 
 
+def test_revoked_bytes_from_a_default_registry_that_is_no_upstream_do_not_pass(
+    site, team, tmp_path, name
+):
+    team.add_npm(name, data=(data := npm_tarball(tmp_path, name).read_bytes()))
+    lockfile = install(tmp_path, team, {name: "1.0.0"}, "pnpm") / "pnpm-lock.yaml"
+    site.cluster.revoke(f"sha256:{hashlib.sha256(data).hexdigest()}")
+    (unread,) = checked(site, tmp_path, lockfile, 1)["unread"]
+    assert f"pkg:npm/{name}@1.0.0" in unread["cause"]
+    assert checked(site, tmp_path, lockfile, 0, "--allow-unknown-files")["skipped"] == [unread]
+
+
 @pytest.mark.parametrize("version", ["1.0.1", "1.0.9"])
 @pytest.mark.parametrize("form", ["alone", "beside the real one", "one of two hashes"])
 def test_an_edited_version_is_judged_by_the_hash_that_it_keeps(site, tmp_path, name, version, form):

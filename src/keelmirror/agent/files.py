@@ -38,6 +38,7 @@ async def serve_file(
     with interim_answers(request):
         delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
+    service.withheld.served(target.whole)
     await (check := delivery.final_check).confirm()
     if _may_be_cached(request, target):
         await service.caches[entry.ecosystem].note([entry], [*check.carriers])

@@ -2,7 +2,7 @@
 
 A stop of some bytes is by their SHA-256. So a locked file is cleared only if its hash shows it to
 be a file of the catalog, or if its bytes are at hand. Any other hash leaves the check incomplete.
-Only named as skipped are an entry without a hash, and an unlisted one of the default registry.
+Only an entry without a hash is just named as skipped.
 """
 
 from collections.abc import Iterable, Mapping
@@ -14,6 +14,7 @@ from keelmirror.client.client import Client
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.pins import Holding, Pin, Skipped, Uncompared, Unread
+from keelmirror.ecosystems.pypi.filenames import wheel_tags
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, is_contradicted, usable_hashes
 from keelmirror.errors import Cause
@@ -26,7 +27,6 @@ _UNFETCHED = "intake could not fetch {}"
 _TOO_YOUNG = "the minimum age keeps intake from fetching {}"
 _OTHER_HASH = "its hash for {} is not that of the catalog's file, so those bytes were not checked"
 _BY_NAME = "{:,} of its packages, such as {}, are no known files, and were judged by name alone"
-_BY_DEFAULT = "{} is from a default registry that is no upstream, and was judged by name alone"
 
 
 class LockedFiles:
@@ -36,18 +36,83 @@ class LockedFiles:
         self._client, self._survey = client, survey
         self._registries: list[tuple[str, str]] | None = None  # ecosystems and places
 
-    async def public_part(self) -> list[Holding]:
-        """The installed packages that came from an upstream, by their installers' settings."""
-        found = []
+    async def resolve(self) -> None:
+        """Finds the files of the installed and required releases that state no hash."""
+        public = await self._public_part()
+        releases = {pin: pin.release for it in public for pin in it.pins if pin.release}
+        causes = await self._list_projects(releases)
+        lacking = await self._fetch(releases)
+        files = await self._files_of(releases)
+        upstreams = {name for name, _ in self._registries or ()}
+        for holding in public:
+            unknown = []
+            for pin in holding.pins:
+                release = releases[pin]
+                cause = causes.get(release, _UNFETCHED)
+                if pin.required and cause == _TOO_YOUNG:  # so no install can take it either
+                    continue
+                if pin in lacking or (release in causes and not files[pin]):
+                    cause = f"{cause.format(release)}, so its SHA-256 was not checked"
+                    self._unread(holding.path, cause)
+                elif pin.installed and not files[pin] and release.ecosystem in upstreams:
+                    unknown.append(release)
+            if unknown:
+                cause = _BY_NAME.format(len(set(unknown)), unknown[0])
+                self._survey.skipped.append(Uncompared(holding.path, cause))
+
+    async def add_needed_files(self) -> None:
+        """Adds each stopped file that a requirement needs on some platform."""
+        holdings = self._survey.holdings
+        pins = (pin for it in holdings for pin in it.pins if pin.required)
+        files = await self._files_of(
+            {it: it.release for it in pins if it.release and it.release.version}
+        )
+        for at, holding in enumerate(holdings):
+            more = (it for pin in holding.pins for it in _needed(pin, files.get(pin, [])))
+            holdings[at] = holding._replace(pins=(*holding.pins, *more))
+
+    async def _public_part(self) -> list[Holding]:
+        """Those of them that come from an upstream, by their installers' settings."""
+        found, private = [], set[Path]()
         for holding in self._survey.holdings:
-            pins = [it for it in holding.pins if it.installed and it.release and not it.digests]
-            for name in {it.release.ecosystem for it in pins if it.release}:
+            pins = [it for it in holding.pins if (it.installed or it.required) and not it.digests]
+            names = {it.release.ecosystem for it in pins if it.release}
+            is_list = holding.path.suffix in (".txt", ".in") or any(it.required for it in pins)
+            for name in names | ({"pypi"} if is_list else set()):
                 await self._learn_registries()
                 urls = SUPPORT[name].finder().sources(holding.path)
                 if urls and self._is_public(name, urls):
                     own = (it for it in pins if it.release and it.release.ecosystem == name)
-                    found.append(holding._replace(pins=tuple(own)))
-        return found
+                    exact = tuple(it for it in own if it.release and it.release.version)
+                    found.append(holding._replace(pins=exact))
+                elif is_list:
+                    private.add(holding.path.resolve().parent)
+        # One list may name the index for another, which it includes or is installed with.
+        around = private.union(*(it.parents for it in private))
+        return [
+            it
+            for it in found
+            if not any(pin.required for pin in it.pins)
+            or (
+                (path := it.path.resolve()).parent not in around
+                and private.isdisjoint(path.parents)
+            )
+        ]
+
+    async def _files_of(self, pins: Mapping[Pin, Target]) -> dict[Pin, list[Entry]]:
+        """Those of each release, or else of the versions that differ from it by a local label."""
+        own = await self._entries(pins.values())
+        others = await self._entries(it.whole for it in own if not own[it])
+        return {
+            pin: own[release]
+            or [
+                it
+                for it in others[release.whole]
+                if SUPPORT[it.ecosystem].finder().may_become(it.version, release.version or "")
+                and (pin.installed or "+" in it.version)
+            ]
+            for pin, release in pins.items()
+        }
 
     async def tie(self) -> None:
         holdings = self._survey.holdings
@@ -88,8 +153,6 @@ class LockedFiles:
                     self._unread(holding.path, f"{cause}, so its SHA-256 was not checked")
                 elif is_public and same.get(pin) is False:
                     self._unread(holding.path, _OTHER_HASH.format(release))
-                elif pin.integrity and pin.by_default and pin not in same:
-                    self._survey.skipped.append(Skipped(holding.path, _BY_DEFAULT.format(release)))
                 else:
                     by_name.setdefault(Uncompared if pin.integrity else Skipped, []).append(release)
             holdings[at] = holding._replace(pins=(*holding.pins, *more))
@@ -187,6 +250,20 @@ class LockedFiles:
             for pin, release in pins.items()
             if any(not (it.digest or is_stopped(it)) for it in entries[release])
         }
+
+
+def _needed(pin: Pin, files: list[Entry]) -> list[Pin]:
+    """The first of a requirement's stopped files for which no allowed one can stand in."""
+    files = [it for it in files if not pin.digests or it.digest in pin.digests]
+    allowed = [wheel_tags(it.filename) for it in files if not is_stopped(it)]
+    if any(not tags or "py3-none-any" in tags for tags in allowed):  # an sdist has no tags
+        return []
+    for entry in filter(is_stopped, files):
+        is_judged = (pin.digests or not allowed) and pin.release and pin.release.names(entry)
+        if not is_judged and wheel_tags(entry.filename) not in allowed:
+            digests = (entry.digest,) if entry.digest else ()
+            return [Pin(Target.of(entry).release, digests, (entry.filename,))]
+    return []
 
 
 def _has(entry: Entry, pin: Pin) -> bool | None:

@@ -10,6 +10,7 @@ from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.wants import MIN_AGE
 
 REMEMBERED = 2000
+_SERVED = "served"
 
 Pids = frozenset[int]  # a caller and its ancestors
 _Note = Refusal | list[Refusal] | list[Entry]  # a list is of what a listing has left out
@@ -34,6 +35,14 @@ class Withheld:
         self._note(project, list(entries))
         if (caller := CALLER.get()) and any(it.standing is State.HELD for it in entries):
             caller.held_back = True
+
+    def served(self, project: Target) -> None:
+        """The caller has found a file of it to its liking, whatever the listing has left out."""
+        if (caller := CALLER.get()) and (caller.pids, project) in self._notes:
+            self._note((project, _SERVED), list[Entry]())
+
+    def was_served(self, project: Target, pid: int) -> bool:
+        return any(key == (project, _SERVED) and pid in pids for pids, key in self._notes)
 
     def too_young(self, targets: Iterable[Target]) -> None:
         """Releases, or whole projects, of which an upstream has files that the catalog lacks."""

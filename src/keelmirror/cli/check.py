@@ -68,7 +68,7 @@ def check(
         check_running(as_json, timeout)
         return
     config = load_client_config()
-    survey = search(paths)
+    survey = search(paths, hashing=True)
 
     async def judge() -> tuple[list[Found], int]:
         async with Client(config, home_path(), timeout=timeout) as client:
@@ -76,14 +76,15 @@ def check(
             outage, locked = None, LockedFiles(client, survey)
             try:
                 await locked.tie()
-                await Judge(client).with_listed_versions(await locked.public_part())
+                await locked.resolve()
             except Refused as error:
                 outage = error
+            await locked.add_needed_files()
             holdings = await Judge(client).with_listed_versions(
                 survey.holdings, from_upstream=False
             )
             oldest = await client.refresh()  # a later beat may stop what is judged before it
-            found = await Judge(client).stopped(holdings, every_digest=True)
+            found = await Judge(client).stopped([*holdings, *survey.files], every_digest=True)
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
             await _remember(client, holdings, found)

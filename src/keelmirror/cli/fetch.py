@@ -1,5 +1,7 @@
 """`keel fetch`."""
 
+import asyncio
+import signal
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -47,7 +49,7 @@ def fetch(
             raise Refused(stops.values())
         with progress("Fetching") as advance:
             delivery = await client.fetch(targets, advance, connections=CONNECTIONS)
-            await delivery.save(folder)
+            await _save_unless_ended(delivery, folder)
         return delivery
 
     delivery = run_with_client(download, timeout)
@@ -63,3 +65,24 @@ def fetch(
 
         sys.stdout.flush()
         leave_agent()  # which goes on offering them to the site
+
+
+async def _save_unless_ended(delivery: Delivery, folder: Path) -> None:
+    """A request to end takes effect once all the files are in place, or none is left there."""
+    loop, saving = asyncio.get_running_loop(), asyncio.ensure_future(delivery.save(folder))
+    received: list[int] = []
+
+    def end(number: int, _: object) -> None:
+        received.append(number)
+        loop.call_soon_threadsafe(saving.cancel)
+
+    fatal = [it for it in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(it) == signal.SIG_DFL]
+    for number in fatal:
+        signal.signal(number, end)
+    try:
+        await saving
+    finally:
+        for number in fatal:
+            signal.signal(number, signal.SIG_DFL)
+        if received:
+            signal.raise_signal(received[0])

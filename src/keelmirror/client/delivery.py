@@ -1,10 +1,13 @@
 """The files of a verified install, and writing them to a folder all at once."""
 
+import fcntl
 import os
 import shutil
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
@@ -36,6 +39,7 @@ class Delivery:
         """The files by name. Where names clash the project comes first, as with `npm pack`."""
         entries = {(e.filename, e.digest): e for files in self.files for e in files}.values()
         uses = Counter(entry.filename for entry in entries)
+        versions = Counter((entry.project, entry.filename) for entry in entries)
         named: dict[str, Entry] = {}
         for entry in entries:
             name = entry.filename
@@ -44,6 +48,8 @@ class Delivery:
                 name = f"{quote(entry.project[1:].partition('/')[0], safe='')}-{name}"
             elif uses[name] > 1 and entry.ecosystem != "npm":
                 name = f"{quote(entry.project, safe='')}-{name}"
+            if versions[entry.project, entry.filename] > 1:
+                name = f"{quote(f'{entry.project}-{entry.version}', safe='')}-{entry.filename}"
             if (other := named.setdefault(name, entry)) is not entry:
                 raise KeelError(f"{other.project} and {entry.project} both have a file {name}")
         return named
@@ -68,7 +74,7 @@ class Delivery:
         named = self.names()
         try:
             folder.mkdir(parents=True, exist_ok=True)
-            with tempfile.TemporaryDirectory(prefix=".keel-", dir=folder) as staging:
+            with _staging_in(folder) as staging:
                 self._write(named, staging)
                 self.head = await self.final_check.run()  # copying can take long
                 with os.scandir(folder) as present:
@@ -79,3 +85,20 @@ class Delivery:
         except OSError as error:
             raise KeelError(f"cannot write to {folder}: {error.strerror}") from None
         return [folder / name for name in named]
+
+
+@contextmanager
+def _staging_in(folder: Path) -> Iterator[str]:
+    """A hidden folder, which is locked while it is in use. Those that a kill has left go first."""
+    for left in [it.parent for it in folder.glob(".keel-fetch-*/files")]:
+        with suppress(OSError), open(left / "lock", "r+b") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(left)
+    with (
+        tempfile.TemporaryDirectory(prefix=".keel-fetch-", dir=folder) as staging,
+        open(f"{staging}/lock", "w+b") as lock,
+    ):
+        with suppress(OSError):  # on a file system without locks, no other fetch gets it either
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        os.mkdir(files := f"{staging}/files")
+        yield files

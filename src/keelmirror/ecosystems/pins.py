@@ -55,7 +55,7 @@ class Pin(NamedTuple):
     local: bool = False  # its bytes are at hand, whether or not the catalog lists them
     integrity: str = ""  # a lockfile's other hashes of its file, as Subresource Integrity
     unhashed: bool = False  # a lockfile has it downloaded, and states no hash of the file
-    by_default: bool = False  # it has no address but the default registry, often a caching proxy
+    required: bool = False  # it is a Python requirement, for which an installer chooses the file
 
 
 class Holding(NamedTuple):

@@ -4,6 +4,7 @@ import json
 import re
 from base64 import b64decode
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import Element
@@ -70,6 +71,10 @@ def read_sbom(path: Path) -> Reading:
             others += 1
             pins |= {Pin(None, (it,)): None for it in digests}
             continue
+        if digest := release.digest or _digest_in(release.version):  # it is stopped under any name
+            pins[Pin(None, (digest,))] = None
+        if not release.project:
+            continue
         finder = finders[release.ecosystem]
         file = release.version and entry.qualifiers.get("file_name")
         for pin in [Pin(release, filenames=(file,))] if file else finder.listed(release, entry):
@@ -85,12 +90,20 @@ def _release(url: str) -> Target | None:
     """None for what cannot be in the catalog. Scanners call anything `generic`, by any name."""
     if not (kind := ECOSYSTEMS.get(url[4:].lstrip("/").partition("/")[0].lower())):
         return None
+    if kind.by_digest:  # an image's repository and tag may be qualifiers
+        with suppress(KeelError):
+            return parse_target(url.partition("#")[0])
     try:
         return parse_target(re.split("[?#]", url)[0])
     except KeelError:
         if kind.has_installers:
             raise
         return None
+
+
+def _digest_in(version: str | None) -> bytes | None:
+    kind, _, digits = (version or "").partition(":")
+    return bytes.fromhex(digits) if kind == "sha256" and _SHA256.fullmatch(digits) else None
 
 
 def _decode(data: bytes) -> str:

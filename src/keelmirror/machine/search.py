@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -26,7 +26,7 @@ from keelmirror.machine.finder import START
 from keelmirror.machine.known import may_be_lockfile, other_lockfile
 from keelmirror.machine.scratch import MAX_DEPTH, Allowance, OverLimit, unpack
 
-_KERNEL = ("/proc", "/sys", "/dev")
+_KERNEL = ("/proc", "/sys")  # /dev has folders of ordinary files too
 _VERSION_CONTROL = (".git", ".hg", ".svn")
 _TEMPLATE = re.compile(rb"\{\{|\{%|<%")
 _THREADS = 4
@@ -36,11 +36,12 @@ class SearchResult(NamedTuple):
     holdings: list[Holding]
     unread: list[Unread]
     skipped: list[Skipped]
+    files: list[Holding]  # with `hashing`, the digests of the other files outside of packages
 
 
-def search(paths: Sequence[Path]) -> SearchResult:
+def search(paths: Sequence[Path], *, hashing: bool = False) -> SearchResult:
     """Never raises for what it cannot read, so one such thing hides no other."""
-    found = _Search()
+    found = _Search(hashing)
     folders = [path for path in paths if os.path.isdir(path)]
     for path in paths:
         if path not in folders:
@@ -89,8 +90,10 @@ class _Unpacked(NamedTuple):
 
 
 class _Search:
-    def __init__(self, within: _Unpacked | None = None) -> None:
-        self._within = within
+    def __init__(self, hashing: bool, within: _Unpacked | None = None) -> None:
+        self._hashing, self._within = hashing, within
+        self._to_hash: list[Path] = []
+        self._hashed: list[Holding] = []
         self._finders = [kind.finder() for kind in SUPPORT.values()]
         self._containers = {name for it in self._finders for name in it.containers}
         self._holdings: dict[tuple[str, tuple[Pin, ...]], Holding] = {}
@@ -105,6 +108,9 @@ class _Search:
     def add_file(self, path: Path, named: bool = False) -> None:
         """What it holds says what it is. Its name counts too, since it may be empty or garbled."""
         name = path.name.lower()
+        if not named and path.is_symlink() and _is_kernels(Path(os.path.realpath(path))):
+            self._skip(path, "it is a link to the kernel's files")
+            return
         try:
             with open_regular(path) as file:
                 start = file.read(START).removeprefix(b"\xef\xbb\xbf")
@@ -118,6 +124,8 @@ class _Search:
             elif os.path.isfile(path) or name.endswith(contents.SUFFIXES):
                 self._skip(path, cause_of(error))
             return
+        if self._hashing and start:
+            self._to_hash.append(path)
         by_content = (it.lockfile("", start) for it in self._finders)
         others = (it.other_file(path, start, named) for it in self._finders)
         if name.endswith(contents.SUFFIXES) or may_be_archive(start):
@@ -161,7 +169,7 @@ class _Search:
             if root.is_relative_to(target):
                 if target != root:
                     self._skip(link, "it is a link to a folder above the one that is checked")
-            elif any(map(target.is_relative_to, _KERNEL)):
+            elif _is_kernels(target):
                 self._skip(link, "it is a link to the kernel's files")
             else:
                 in_package = not self._containers.isdisjoint(target.parts[:-1])
@@ -171,7 +179,20 @@ class _Search:
             archives = list(self._archives.values())
             for archive, found in zip(archives, pool.map(_Archive.read, archives), strict=True):
                 self._note_archive(archive, found)
-        return SearchResult(list(self._holdings.values()), list(self._unread), list(self._skipped))
+        holdings = list(self._holdings.values())
+        files = list(self._other_files(holdings))
+        return SearchResult(holdings, list(self._unread), list(self._skipped), files)
+
+    def _other_files(self, holdings: list[Holding]) -> Iterator[Holding]:
+        """Any file may have been published, and so stopped, as it is."""
+        for path in self._to_hash:
+            for each in guarded(path, contents.read_plain):
+                if isinstance(each, Holding):
+                    self._hashed.append(each)
+                elif path.exists():
+                    self._note([each])
+        known = {(it.path, pin.digests) for it in holdings for pin in it.pins}
+        return (it for it in self._hashed if (it.path, it.pins[0].digests) not in known)
 
     def _note_archive(self, archive: _Archive, found: contents.Contents) -> None:
         pins, note = list(found.pins), found.note
@@ -209,9 +230,10 @@ class _Search:
                 self._note([Unread(path, cause_of(error))])
             except READ_ERRORS as error:
                 self._note([archive.fault(cause_of(error))])
-            inner = _Search(_Unpacked(root, allowance, depth))
+            inner = _Search(self._hashing, _Unpacked(root, allowance, depth))
             inner._walk(_Folder(str(root), root.name, is_package or archive.in_package), root)
-            holdings, unread, skipped = inner.finish()
+            holdings, unread, skipped, files = inner.finish()
+        self._hashed += (contents.holding_of(path, it.pins) for it in files)
         notes: list[Unread | Skipped] = [*unread, *skipped]
         for note in notes:
             self._note([type(note)(path, f"{note.path}: {note.cause}".replace(f"{root}/", ""))])
@@ -311,6 +333,10 @@ class _Search:
 
     def _skip(self, path: Path | str, cause: str) -> None:
         self._skipped[Skipped(Path(path), cause)] = None
+
+
+def _is_kernels(real: Path) -> bool:
+    return any(map(real.is_relative_to, _KERNEL))
 
 
 def _is_plain(pin: Pin) -> bool:

@@ -82,7 +82,6 @@ def _with_origins(holding: Holding, lock: Lock, kind: str, known: Registries) ->
             pin = pin._replace(
                 urls=pin.urls or ((registry,) if registry else ()),
                 unhashed=not pin.integrity and (kind == "yarn.lock" or pin.release in downloads),
-                by_default=bool(registry) and not pin.urls and registry == known.get(""),
             )
             yield from (pin._replace(integrity=it) for it in accepted_hashes(pin.integrity))
         else:

@@ -195,7 +195,7 @@ def _requirement(
         yield from _place(path, asked, _shown(written), digests or digests_in(asked.place), pins)
         return
     if asked.project:
-        pins.append(Pin(asked.release or Target("pypi", asked.project), digests))
+        pins.append(Pin(asked.release or Target("pypi", asked.project), digests, required=True))
     if not _is_valid(text):
         yield Unread(path, f"{_shown(written)} is not a requirement")
 

@@ -43,6 +43,7 @@ _PEX = re.compile(
 _SYSTEM_VERSION = re.compile(r"^(?:many|musl)?(linux|macosx)[\d_]*(_[a-z])")
 _INSTALLED = (".dist-info", ".egg-info", ".egg", GOING, COMING)
 _SITES = ("site-packages", "dist-packages")
+_ENVIRONMENT = re.compile(r"^[^/]++/([^/]++/pyvenv\.cfg$|node_modules/|\.?venv/)")
 
 
 class _Archive(ArchiveReader):
@@ -53,11 +54,13 @@ class _Archive(ArchiveReader):
         self._stated: list[Target] = []
         self._declared: list[Target] = []  # by the settings of a source tree
         self._tops: set[str] = set()
+        self._has_environment = False
         self._builds, self.is_package = False, bool(self._named)
 
     def add(self, name: str, read: Callable[[], bytes]) -> None:
         top, _, below = name.partition("/")
         self._tops.add(top)
+        self._has_environment |= bool(_ENVIRONMENT.search(name))
         own = "" if self._is_wheel else below or top  # pip needs no top folder
         self._builds |= own in ("setup.py", "pyproject.toml")
         is_metadata = name.endswith(".dist-info/METADATA")
@@ -80,7 +83,9 @@ class _Archive(ArchiveReader):
         tags = wheel_tags(self.path.name.lower())
         self.own = [Pin(it, tags=tags) for it in {it.prefix: it for it in claims}.values()]
         self.is_package = self._builds or bool(claims)
-        self.rest_is_data = self._is_wheel or (bool(self._stated) and len(self._tops) == 1)
+        # A layer or a backup may hold an unpacked sdist, into which packages have been installed.
+        is_sdist = bool(self._named and self._stated and len(self._tops) == 1)
+        self.rest_is_data = self._is_wheel or (is_sdist and not self._has_environment)
         return False
 
 

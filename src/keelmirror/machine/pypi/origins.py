@@ -2,8 +2,11 @@
 
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
+from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
+from keelmirror.machine.pypi.requirements import decode
 from keelmirror.machine.settings_files import texts
 
 _FILES = (
@@ -23,8 +26,10 @@ _NAMING = re.compile(
 
 
 def indexes(site: Path) -> list[str]:
-    """PyPI, and all that the settings around it name, whichever installer has filled it."""
-    files = (text for _, text in texts(_FILES, os.environ, site.absolute()))
+    """PyPI, and all that the settings around a folder or a list of requirements name."""
+    files = [text for _, text in texts(_FILES, os.environ, site.absolute())]
+    with suppress(*READ_ERRORS):
+        files.append(decode(read_bytes(site)))
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
     named += (it for name, it in os.environ.items() if _VARIABLE.fullmatch(name))
     return ["https://pypi.org/simple", *(url for it in named for url in _URL.findall(it))]

@@ -29,7 +29,11 @@ def asked_for(words: Sequence[str], call: Invocation) -> WantedPackages:
     for before, word in pairwise(["", *words]):
         with suppress(*READ_ERRORS):
             is_list = before in INCLUDES or (before[:1] != "-" and word.endswith((".txt", ".toml")))
-            if is_list and not word.startswith("/dev/") and os.path.isfile(call.cwd / word):
+            if (
+                is_list
+                and not word.startswith(("/dev/stdin", "/dev/fd/"))
+                and os.path.isfile(call.cwd / word)
+            ):
                 wanted.add_file(call.cwd / word, call.cwd, call.env)
             elif not (is_list or word.startswith("-")) and (
                 before[:1] != "-" or before in _FLAGS or "==" in word

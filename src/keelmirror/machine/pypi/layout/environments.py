@@ -171,3 +171,7 @@ class VirtualEnvironment:
                 content = content.replace(PROMPT.encode(), self._prompt.encode())
                 content = content.replace(_PLACE.encode(), os.fsencode(self.root))
                 tree.write(path, content, bool(mode & 0o111))
+        # No later install writes these again, so a power cut must not leave them empty.
+        for path in (path for path, mode, _ in skeleton if stat.S_ISREG(mode)):
+            with open(tree.path(path), "rb") as file:
+                os.fsync(file.fileno())

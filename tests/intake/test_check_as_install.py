@@ -1,0 +1,157 @@
+"""`keel check` clears only what it has judged, and nothing that an install refuses as stopped."""
+
+import json
+import random
+import signal
+import sys
+import tempfile
+import zipfile
+from hashlib import sha256
+
+import pytest
+
+from tests.support.packages import sdist, tar_bytes, wheel
+from tests.support.python_projects import LINUX, SITE, PythonProject
+
+GETS_A_SIGNAL = """
+import os, sys
+from keelmirror.cli import main
+number = int(sys.argv.pop(1))
+def hook(event, arguments):
+    if event == "open" and "/.keel-" in str(arguments[0]) and "-2.0-" in str(arguments[0]):
+        os.kill(os.getpid(), number)
+sys.addaudithook(hook)
+main()
+"""
+
+
+@pytest.fixture
+def it(site, tmp_path):
+    project = PythonProject(site.cluster, tmp_path)
+    with project.stack:
+        yield project
+
+
+def unpack(path, folder):
+    with zipfile.ZipFile(path) as archive:
+        archive.extractall(folder)
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_it_never_clears_a_pin_that_the_install_refuses(site, it, seed):
+    chance = random.Random(seed)
+    version = chance.choice(["1.0", "1.0+cpu"])
+    tags = chance.sample(["py3-none-any", f"py3-none-{LINUX}", "sdist"], chance.choice([1, 1, 2]))
+    files = [
+        site.upstream.add_python(it.name, version, build=sdist)
+        if tag == "sdist"
+        else site.upstream.add_python(it.name, version, tag=tag)
+        for tag in (*tags, *["py3-none-win_amd64"] * chance.randint(0, 1))
+    ]
+    digest = files[0]["hashes"]["sha256"]
+    hashes = chance.choice(["", "", f" --hash=sha256:{digest}"])
+    it.require(f"{it.name}=={chance.choice(['1.0', '1.0.0'])}{hashes}")
+    release = f"pkg:pypi/{it.name}@{version}"
+    if is_fetched := chance.random() < 0.5:
+        it.keel("fetch", release, "--to", it.dist)
+        it.keel("check", ".")
+    site.cluster.revoke(release if is_fetched and chance.random() < 0.5 else f"sha256:{digest}")
+    code = it.keel("check", ".", code=None).returncode
+    installed = it.keel("install", "--no-agent", code=None)
+    assert code == 3 or installed.returncode == 0, installed.output
+
+
+@pytest.mark.parametrize("taken_down", ["the version", "the project"])
+def test_an_installed_wheel_that_upstream_lacks_is_not_called_clean(site, it, taken_down):
+    if taken_down == "the version":
+        site.upstream.add_python(it.name, "0.9")
+    unpack(wheel(it.dist, it.name), it.site)
+    assert it.name in it.keel("check", ".", code=1).stderr
+    assert it.name in it.keel("check", ".", "--allow-unknown-files").stdout
+
+
+@pytest.mark.parametrize("where", ["lists/base.txt", "lists/production.txt", "tools.txt"])
+def test_no_requirement_goes_upstream_if_a_list_nearby_names_another_index(site, it, where):
+    it.write("lists/base.txt", f"{it.name}==1.0\n")
+    with (it.project / where).open("a") as file:
+        file.write(f"--extra-index-url {it.serve(it.dist)}/simple\nother==1.0\n")
+    it.keel("check", ".")
+    assert not any(it.name in path for path in site.upstream.hits)
+
+
+def test_an_environment_in_memory_is_searched(it):
+    it.publish(path := wheel(it.dist, it.name, "1.0.0"))
+    it.revoke()
+    it.require("")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        it.venv.symlink_to(memory)
+        unpack(path, it.site)
+        it.keel("check", ".", code=3)
+
+
+@pytest.mark.parametrize("filename", ["layer.tar.gz", "app-1.0.tar.gz"])
+def test_an_environment_in_an_unpacked_sdist_is_searched_in_an_archive_too(it, filename):
+    it.publish(path := wheel(it.dist, it.name, "1.0.0"))
+    with zipfile.ZipFile(path) as archive:
+        files = {f"app/.venv/{SITE}/{name}": archive.read(name) for name in archive.namelist()}
+    files["app/PKG-INFO"] = "Name: app\nVersion: 1.0\n"
+    (it.project / filename).write_bytes(tar_bytes(files))
+    it.keel("check", filename)
+    it.revoke()
+    it.keel("check", filename, code=3)
+
+
+def test_a_plain_file_is_found_in_a_folder_and_in_an_archive(site, it):
+    urls = [f"pkg:generic/{it.name}@{version}" for version in ("1.0", "2.0")]
+    for url in urls:
+        (it.dist / "tool").write_text(url)
+        site.cluster.keel("publish", it.dist / "tool", "--as", url)
+    it.keel("fetch", *urls, "--to", "tools")
+    it.require("")
+    layer = it.dist / "layer.tar.gz"
+    layer.write_bytes(tar_bytes({"bin/tool": urls[0], "requirements.txt": "other==1"}))
+    assert list(it.keel("check", ".", "--json").json["checked"]) == ["requirements.txt"]
+    site.cluster.revoke(urls[0])
+    assert f"tools/{it.name}-1.0-tool has" in it.keel("check", ".", code=3).stderr
+    it.keel("check", layer, code=3)
+
+
+@pytest.mark.parametrize("qualifiers", ["", "?repository_url=images.test%2Fteam%2Fweb", "?os=linux"])
+def test_an_image_in_a_list_is_judged_by_its_digest(site, it, qualifiers):
+    digest = sha256(it.name.encode()).hexdigest()
+    component = {"type": "container", "purl": f"pkg:oci/web@sha256%3A{digest}{qualifiers}"}
+    it.write("bom.json", json.dumps({"bomFormat": "CycloneDX", "components": [component]}))
+    it.keel("check", ".")
+    site.cluster.revoke(f"sha256:{digest}")
+    it.keel("check", ".", code=3)
+
+
+@pytest.mark.parametrize(
+    ("lines", "code"),
+    [
+        (["-c constraints.txt", "{name}"], 3),
+        (["{name}top==1.0"], 3),
+        (["{name}==1.0", "{name}top"], 3),
+        (["{name}==7", "{name}top"], 1),
+        (["{name}", "{name}top==7"], 1),
+    ],
+)
+def test_pip_failing_for_want_of_a_revoked_version_gives_exit_3(site, it, lines, code):
+    it.publish(wheel(it.dist, it.name, "0.9"), wheel(it.dist, it.name, "1.0.0"))
+    it.publish(wheel(it.dist, f"{it.name}top", dependencies=[f"{it.name}==1.0.0"]))
+    it.revoke()
+    it.write("constraints.txt", f"{it.name}==1.0.0\n")
+    it.require(*(line.format(name=it.name) for line in lines))
+    it.keel("install", code=code)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_fetch_that_is_ended_leaves_nothing_behind(it, number):
+    it.publish(*(paths := [wheel(it.dist, it.name, version) for version in ("1.0", "2.0")]))
+    words = ["fetch", *(f"pkg:pypi/{it.name}@{n}.0" for n in (1, 2)), "--to", "."]
+    it.plain(sys.executable, "-c", GETS_A_SIGNAL, int(number), *words, code=-number)
+    whole = [path.name for path in paths]
+    if number == signal.SIGTERM:
+        assert sorted(path.name for path in it.project.iterdir()) in ([], whole)
+    it.keel(*words)
+    assert sorted(path.name for path in it.project.iterdir()) == whole
