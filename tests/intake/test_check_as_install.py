@@ -116,7 +116,9 @@ def test_a_plain_file_is_found_in_a_folder_and_in_an_archive(site, it):
     it.keel("check", layer, code=3)
 
 
-@pytest.mark.parametrize("qualifiers", ["", "?repository_url=images.test%2Fteam%2Fweb", "?os=linux"])
+@pytest.mark.parametrize(
+    "qualifiers", ["", "?repository_url=images.test%2Fteam%2Fweb", "?os=linux"]
+)
 def test_an_image_in_a_list_is_judged_by_its_digest(site, it, qualifiers):
     digest = sha256(it.name.encode()).hexdigest()
     component = {"type": "container", "purl": f"pkg:oci/web@sha256%3A{digest}{qualifiers}"}

@@ -92,6 +92,7 @@ async def serve_metadata(exchange: Exchange, service: Service, file: Target) -> 
 
 async def read_metadata(exchange: Exchange, service: Service, file: Target) -> bytes:
     """What an installer resolves by, under the same checks as the file."""
+    service.withheld.served(file.whole)
     await exchange.require(file)
 
     async def read(leaves: list[Leaf]) -> bytes | None:

@@ -12,6 +12,7 @@ from urllib.parse import unquote
 from keelmirror.agent.control import DEFAULT_PORT, asked_port
 from keelmirror.client.client import Client
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.pins import Holding, Pin, Skipped, Uncompared, Unread
 from keelmirror.ecosystems.pypi.filenames import wheel_tags
@@ -70,6 +71,17 @@ class LockedFiles:
         for at, holding in enumerate(holdings):
             more = (it for pin in holding.pins for it in _needed(pin, files.get(pin, [])))
             holdings[at] = holding._replace(pins=(*holding.pins, *more))
+
+    async def add_tagged_images(self) -> None:
+        """Adds the images that the tags in a list point to."""
+        for at, holding in enumerate(holdings := self._survey.holdings):
+            for tag in {it.release for it in holding.pins if it.release and is_tag(it.release)}:
+                try:
+                    image = Pin(await self._client.tagged(tag, from_upstream=False))
+                    holdings[at] = holdings[at]._replace(pins=(*holdings[at].pins, image))
+                except Refused as error:
+                    if error.cause not in (Cause.UNLISTED, Cause.REVOKED):
+                        raise
 
     async def _public_part(self) -> list[Holding]:
         """Those of them that come from an upstream, by their installers' settings."""

@@ -80,6 +80,7 @@ def check(
             except Refused as error:
                 outage = error
             await locked.add_needed_files()
+            await locked.add_tagged_images()
             holdings = await Judge(client).with_listed_versions(
                 survey.holdings, from_upstream=False
             )

@@ -54,13 +54,14 @@ class _Archive(ArchiveReader):
         self._stated: list[Target] = []
         self._declared: list[Target] = []  # by the settings of a source tree
         self._tops: set[str] = set()
-        self._has_environment = False
+        self._has_environment = self._has_packages = False
         self._builds, self.is_package = False, bool(self._named)
 
     def add(self, name: str, read: Callable[[], bytes]) -> None:
         top, _, below = name.partition("/")
         self._tops.add(top)
         self._has_environment |= bool(_ENVIRONMENT.search(name))
+        self._has_packages |= ".dist-info/" in name or "/node_modules/" in name
         own = "" if self._is_wheel else below or top  # pip needs no top folder
         self._builds |= own in ("setup.py", "pyproject.toml")
         is_metadata = name.endswith(".dist-info/METADATA")
@@ -75,6 +76,12 @@ class _Archive(ArchiveReader):
         elif name.endswith(".whl") and (file := file_target(name.rpartition("/")[2])):
             self.inside.append(Pin(file.release, filenames=(file.filename or "",)))
 
+    def _is_named_inside(self) -> bool:
+        """A renamed sdist still has its release as its folder's name, and nothing installed."""
+        named = file_target(f"{min(self._tops).lower()}.tar.gz")
+        is_own = named and named.release.prefix == self._stated[0].prefix
+        return bool(is_own) and not self._has_packages
+
     def finish(self, damaged: bool) -> bool:
         claims = self._stated or self._declared
         if self._named and (claims or self._is_wheel or self._builds or damaged):
@@ -84,7 +91,8 @@ class _Archive(ArchiveReader):
         self.own = [Pin(it, tags=tags) for it in {it.prefix: it for it in claims}.values()]
         self.is_package = self._builds or bool(claims)
         # A layer or a backup may hold an unpacked sdist, into which packages have been installed.
-        is_sdist = bool(self._named and self._stated and len(self._tops) == 1)
+        is_sdist = bool(self._stated) and len(self._tops) == 1
+        is_sdist = is_sdist and (bool(self._named) or self._is_named_inside())
         self.rest_is_data = self._is_wheel or (is_sdist and not self._has_environment)
         return False
 

@@ -92,7 +92,9 @@ class ExistingTree:
 
     def other_commands(self) -> list[Path]:
         """After `update`: those in the project's .bin folders that no install accounts for."""
-        return [self._base / it for it in (*self.strays, *self._others) if "/.bin/" in it]
+        paths = [self._base / it for it in (*self.strays, *self._others)]
+        inside = (each for it in paths if it.name == ".bin" for each in it.glob("*"))
+        return [*(it for it in paths if it.parent.name == ".bin"), *inside]
 
     def other_packages(self) -> list[Holding]:
         """After `update`: all that stay and that keel has not laid, but for the strays."""
