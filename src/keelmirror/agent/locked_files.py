@@ -18,7 +18,7 @@ from keelmirror.ecosystems.pins import Holding, Pin, Skipped, Uncompared, Unread
 from keelmirror.ecosystems.pypi.filenames import wheel_tags
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, is_contradicted, usable_hashes
-from keelmirror.errors import Cause
+from keelmirror.errors import Cause, Refused
 from keelmirror.machine import SUPPORT
 from keelmirror.machine.search import SearchResult
 from keelmirror.verify.leaves import Entry
