@@ -42,5 +42,8 @@ to the end, but `--all-versions` is one step for each image, and each would then
 
 That is too near the election's timeout of 1 s, so a manifest now counts for about twice as much of a version's budget.
 
+The same images on three real replicas, at a load of 55, once each: holding the repository took 30.5 s, holding a layer 32.7 s, their releases 9.3 and 9.6 s, and revoking a layer 32.3 s.
+Each took about 90 versions, and the leader stayed in its first term. One more push to that repository took 0.46 s.
+
 The model test runs with budgets of 2 to 13 files too. That found a fault at once: a sweep resumed at a manifest's key, while the index of digests has the key of its version, which sorts before it.
 So each pause skipped one image.

@@ -57,9 +57,10 @@ def test_nothing_is_called_unknown_while_the_catalog_may_be_old(make_cluster):
     agent = RunningAgent(cluster := make_cluster(max_age=90))
     app = Repository(agent, "acme/app", cluster.admin_config.token)
     absent = image()
-    assert app.get(absent.path).status == 404
+    assert app.get(absent.path).status == 404 and app.put(layer()).status == 201
     cluster.pause(*cluster.names("authority"))
     try:
+        assert b"MANIFEST_BLOB_UNKNOWN" not in app.put(index(absent)).body
         for path in (absent.path, absent.within[0].path, "tags/list"):
             assert app.get(path).status == 412
     finally:
