@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -119,6 +120,14 @@ def test_a_foreground_agent_takes_a_changed_configuration_in_place(cluster):
             assert process.wait(60) == 0
         finally:
             process.kill()
+
+
+def test_an_agent_whose_folder_of_caches_was_deleted_is_replaced(cluster):
+    agent = RunningAgent(cluster, home := cluster.base / "cleaned")
+    control.Folder(home).run.rename(home / "away")
+    shutil.rmtree(home / "away")
+    agent.catch_up()
+    assert agent.get("/healthz").status == 200
 
 
 def test_an_agent_whose_home_is_erased_ends(cluster):

@@ -1,5 +1,6 @@
 """Deciding who may talk to the agent, which reads with its user's token and asks for none."""
 
+import asyncio
 import re
 import socket
 import struct
@@ -27,6 +28,14 @@ _ANSWER = struct.Struct("=xB62xII")  # state, user, inode
 def is_loopback_host(host: str) -> bool:
     """Whether a Host header names this machine. A web page's own name may resolve to it too."""
     return _LOOPBACK_HOST.fullmatch(host) is not None
+
+
+def peer_pid(writer: asyncio.StreamWriter) -> int:
+    """Of the process at the other end of a Unix socket."""
+    credentials = writer.get_extra_info("socket").getsockopt(
+        socket.SOL_SOCKET, socket.SO_PEERCRED, struct.calcsize("3i")
+    )
+    return int(struct.unpack("3i", credentials)[0])
 
 
 class PeerSocket(NamedTuple):

@@ -10,12 +10,16 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from keelmirror.agent.callers import CALLER, Process
 from keelmirror.client import installs
 from keelmirror.errors import KeelError, error_lines
 from keelmirror.gate.below import GATE_NAME, name_of
 from keelmirror.machine.installer import GATED, Installer, Invocation, Plan
+
+if TYPE_CHECKING:
+    from keelmirror.agent.service import Service
 
 _PIDFD_OPEN, _PIDFD_GETFD = 434, 438  # system calls, on every processor but Alpha and MIPS
 
@@ -25,6 +29,7 @@ class Command:
     process: Process
     launcher: bool  # the process is keel's own, which waits for the command and reports
     config: str = ""  # the path of its configuration
+    service: "Service | None" = None  # with a launcher's settings and credentials
     call: Invocation | None = None  # of a launcher's command
     installer: Installer | None = None
     started: Sequence[str] = ()  # the arguments that its program was given
@@ -93,6 +98,10 @@ class Commands:
         """Whether a command is running that has another file as its configuration."""
         launched = (it for it in self._running.values() if it.launcher)
         return any(it.config != config and it.process.alive for it in launched)
+
+    def services(self) -> list["Service"]:
+        """Those of the launchers, the oldest first."""
+        return [it.service for it in self._running.values() if it.service]
 
     def installing(self) -> list[Command]:
         return [each for each in self._running.values() if each.installs]

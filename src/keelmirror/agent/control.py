@@ -45,6 +45,8 @@ class Agent(NamedTuple):
     settings: str  # the fingerprint of its configuration
     format: int = FORMAT
     dormant: bool = False  # it only holds its sockets, until the first connection
+    foreground: bool = False  # `keel agent` has started it, as a service manager does
+    retired: bool = False  # it gives way to another installation of keel
 
     @property
     def url(self) -> str:
@@ -52,7 +54,8 @@ class Agent(NamedTuple):
 
     def serves(self, port: int | None) -> bool:
         """Whether it will do for someone who asks for this port."""
-        return self.format == FORMAT and port in (None, self.asked_port, self.port)
+        is_usable = self.format == FORMAT and not self.retired
+        return is_usable and port in (None, self.asked_port, self.port)
 
 
 class Folder:
@@ -181,13 +184,13 @@ def ensure(config: "ClientConfig", home: Path, port: int | None = None) -> Agent
     """
     settings = encode_settings(config)
     agent = find(home)
-    if agent and agent.serves(port) and agent.settings == fingerprint(settings):
+    if agent and _will_do(agent, home, port) and agent.settings == fingerprint(settings):
         return agent
     folder = Folder(home).create()
     with locked(folder.changing):
         _wait(lambda: folder.holder() is None or find(home) is not None, PATIENCE)
         agent = find(home)
-        if agent is None or not agent.serves(port):
+        if agent is None or not _will_do(agent, home, port):
             _stop(folder)
             replace_file(folder.settings, settings, sync=False)
             return _start(folder, DEFAULT_PORT if port is None else port, settings, _AT_ONCE)
@@ -196,6 +199,11 @@ def ensure(config: "ClientConfig", home: Path, port: int | None = None) -> Agent
             replace_file(folder.settings, settings, sync=False)
             call(agent, "POST", "/keel/reload", os.environ.get("ACTIONS_ID_TOKEN_REQUEST_TOKEN"))
         return agent._replace(settings=fingerprint(settings))
+
+
+def _will_do(agent: Agent, home: Path, port: int | None) -> bool:
+    """No command can reach one whose socket was deleted, as with the caches to make room."""
+    return agent.serves(port) and (Folder(home).run / launcher.SOCKET).exists()
 
 
 def start_soon(config: "ClientConfig", home: Path, port: int | None) -> None:

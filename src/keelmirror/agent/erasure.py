@@ -48,6 +48,24 @@ async def keep_erasing(client: Client, home: Path, max_age: float) -> None:
             await asyncio.sleep(max_age * random.uniform(0.1, 0.5))
 
 
+async def keep_forgetting_ended_holds(client: Client, home: Path, max_age: float) -> None:
+    """Until cancelled, or an outage would bring them back. It asks on a timer of its own, so that
+    a write does not make the whole fleet ask at once.
+    """
+    known, asked_at = known_stops(home), b""
+    while True:
+        await asyncio.sleep(max_age * random.uniform(0.1, 0.5))
+        if not (head := client.head) or head.record == asked_at or not client.is_fresh(head):
+            continue
+        try:
+            if held := await asyncio.to_thread(known.holds):
+                still = {held[it.position].release for it in await client.verdicts(held)}
+                known.update({}, [it for it in held if it.release not in still])
+            asked_at = head.record
+        except (KeelError, OSError) as error:
+            logging.warning("cannot ask whether holds have ended: %s", error)
+
+
 async def _erase_stopped(
     client: Client, store: Store, known: KnownStops, digests: set[bytes]
 ) -> list[Target]:

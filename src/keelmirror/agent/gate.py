@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from keelmirror.agent import local_wheels
+from keelmirror.agent.access import peer_pid
 from keelmirror.agent.cache_misses import named_among
 from keelmirror.agent.cached_archives import is_bystander
 from keelmirror.agent.callers import Process
@@ -49,11 +50,13 @@ _LEAST_PAUSE = 0.5  # seconds, between two changes of which a gate is told
 _RUN_IN_PLACE = (".jar", ".zip", ".egg")
 
 
-async def serve_gates(folder: Folder, current: Callable[[], Service], guard: CacheWatcher) -> None:
+async def serve_gates(
+    folder: Folder, service_of: Callable[[int], Service], guard: CacheWatcher
+) -> None:
     """Until cancelled."""
     installs.begin(installs.NO_INSTALL)  # running what is installed needs no mirror's answer
     loop = asyncio.get_running_loop()
-    server = GateServer(current, guard.commands, lambda: guard.check(current()))
+    server = GateServer(service_of, guard.commands, lambda pid: guard.check(service_of(pid)))
     with folder.listen(SOCKET) as listener:
         listener.setblocking(False)
         try:
@@ -71,15 +74,17 @@ async def serve_gates(folder: Folder, current: Callable[[], Service], guard: Cac
 class GateServer:
     def __init__(
         self,
-        current: Callable[[], Source],
+        service_of: Callable[[int], Source],
         commands: Commands | None,
-        vet_caches: Callable[[], Awaitable[None]] | None = None,
+        vet_caches: Callable[[int], Awaitable[None]] | None = None,
     ) -> None:
-        self._vet_caches = vet_caches
-        self._current, self._commands, self._verdicts = current, commands, Verdicts(current())
-        self._vetting = DownloadVetting(self._verdicts)
+        """Both functions take the id of a process, whose command has settings of its own."""
+        self._service_of, self._commands, self._vet_caches = service_of, commands, vet_caches
+        self._verdicts: dict[Source, Verdicts] = {}
+        self._vettings: dict[Verdicts, DownloadVetting] = {}
         self._talks = set[asyncio.Task[None]]()
-        self._told_at = 0.0  # when gates last heard of a change that doubts no listed file
+        self._next_telling = 0.0  # when gates may next hear of a change that doubts no listed file
+        self._told_at = 0.0
         self._denied = deque[tuple[int, Message]](maxlen=100)  # to daemons, and when
         self._daemons = deque[int](maxlen=100)
         self._misses = Counter[Path]()  # archives in each folder that needed a round trip
@@ -101,7 +106,7 @@ class GateServer:
                     length = int.from_bytes(await reader.readexactly(HEAD))
                     question = marshal.loads(await reader.readexactly(length))
                     if "changes" in question:
-                        await self._await_change(question["changes"], reader)
+                        await self._await_change(question["changes"], reader, peer_pid(writer))
                         return writer.write(encoded({}))
                     writer.write(encoded(await self._answer(question)))
             finally:
@@ -121,9 +126,7 @@ class GateServer:
             return {"stops": [*denied, *self._refused_to_daemons(question["mark"])]}
         if not sees_as(question["gate"], question["mounts"], _paths_in(question)):
             return {"unseen": True}
-        if self._verdicts.service is not (service := self._current()):
-            self._verdicts = Verdicts(service)
-            self._vetting = DownloadVetting(self._verdicts)
+        service = self._service_of(question["pid"] or question["gate"])
         head = service.client.head
         try:
             with service.in_use():
@@ -131,20 +134,30 @@ class GateServer:
                 judge = self._start if "starting" in question else judge
                 judge = self._installed if "installs" in question else judge
                 judge = self._use if "using" in question else judge
-                answer = await judge(self._verdicts, question)
+                answer = await judge(self._verdicts_of(service), question)
         except Exception as error:
             logging.exception("judging a file failed")
             return {"error": f"the agent could not judge it: {error!r}"}
         record = answer.get("record") or (head and head.record)  # the gate is told of what follows
         return answer | {"record": None if answer["unchecked"] else record}
 
-    async def _await_change(self, record: bytes | None, reader: asyncio.StreamReader) -> None:
+    def _verdicts_of(self, service: Source) -> Verdicts:
+        for closed in [it for it in self._verdicts if it.is_closed]:
+            del self._vettings[self._verdicts.pop(closed)]
+        if service not in self._verdicts:
+            verdicts = self._verdicts[service] = Verdicts(service)
+            self._vettings[verdicts] = DownloadVetting(verdicts)
+        return self._verdicts[service]
+
+    async def _await_change(
+        self, record: bytes | None, reader: asyncio.StreamReader, gate: int
+    ) -> None:
         """A change that doubts listed files is told at once. After any other, gates would ask only
         about what is unlisted, so those are told sparingly: or the fleet would ask at each write.
         """
-        service, gone = self._current(), asyncio.ensure_future(reader.read(1))
+        service, gone = self._service_of(gate), asyncio.ensure_future(reader.read(1))
         client, beat = service.client, asyncio.Event()
-        pause = service.config.max_age * random.uniform(0.1, 0.5)
+        began = time.monotonic()
 
         def on_beat(*_: object) -> None:
             beat.set()
@@ -153,15 +166,17 @@ class GateServer:
         gone.add_done_callback(on_beat)
         try:
             await asyncio.wait([gone], timeout=_LEAST_PAUSE)
-            while not gone.done() and service is self._current():
+            while not gone.done() and service is self._service_of(gate):
                 beat.clear()
                 if record and not client.is_fresh(client.head):  # no archive may be installed now
                     return
                 if client.head and client.head.record != record and client.is_fresh(client.head):
                     if not record or client.doubts_since(record) != set():
                         return
-                    if time.monotonic() > self._told_at + pause:
-                        asyncio.get_running_loop().call_soon(self._note_told)  # after other gates
+                    if (now := time.monotonic()) >= self._next_telling:
+                        pause = service.config.max_age * random.uniform(0.1, 0.5)
+                        self._told_at, self._next_telling = now, now + pause
+                    if self._told_at >= began:  # all the gates that were waiting then are told
                         return
                 with suppress(TimeoutError):
                     async with asyncio.timeout(1):
@@ -169,9 +184,6 @@ class GateServer:
         finally:
             client.listeners.remove(on_beat)
             gone.cancel()
-
-    def _note_told(self) -> None:
-        self._told_at = time.monotonic()
 
     async def _start(self, verdicts: Verdicts, question: Message) -> Message:
         """An install may take all from a cache, so it needs fresh metadata to start."""
@@ -187,7 +199,7 @@ class GateServer:
             if catches_up:
                 await verdicts.catch_up()
             if catches_up and self._vet_caches:
-                await self._vet_caches()
+                await self._vet_caches(question["pid"] or question["gate"])
             if start.builds:
                 found = await start.refusal_to_build(verdicts, install, question["since"])
         except Refused as error:
@@ -277,7 +289,7 @@ class GateServer:
 
     def _refused_to_daemons(self, mark: int) -> Iterator[Message]:
         for pid in set(self._daemons):
-            for it in self._current().withheld.since(mark, pid)[0]:
+            for it in self._service_of(pid).withheld.since(mark, pid)[0]:
                 if it.state in ("revoked", "held"):
                     yield {"code": int(it.cause), "lines": error_lines(Refused([it]))}
 
@@ -317,7 +329,7 @@ class GateServer:
             unjudged |= await restores.foreign_among([it.holding.path for it in clear], laid)
         for holding in (it.holding for it in new if not failure):
             if _is_from_own_store(holding, question) and (
-                no := await self._vetting.of_laid(holding)
+                no := await self._vettings[verdicts].of_laid(holding)
             ):
                 unjudged[holding.path] = no
 
@@ -339,10 +351,13 @@ class GateServer:
             unsettled = dict(it for it in found if isinstance(it, Unsettled))
             sole = [it.holding for it in found if len(found) == 1 and isinstance(it, Unpacked)]
             is_due = any(
-                self._vetting.is_due(it) or _is_from_own_store(it, question) for it in sole
+                self._vettings[verdicts].is_due(it) or _is_from_own_store(it, question)
+                for it in sole
             )
             holdings = (it.holding for it in found if isinstance(it, Unpacked))
-            is_due = (is_due and not stops) or any(map(self._vetting.is_due_by_maven, holdings))
+            is_due = (is_due and not stops) or any(
+                map(self._vettings[verdicts].is_due_by_maven, holdings)
+            )
             return {
                 "stops": stops,
                 "unsettled": unsettled,
@@ -364,14 +379,18 @@ class GateServer:
         for holding in (it.holding for it in found if isinstance(it, Unpacked) and it.holding.pins):
             if kind == "maven":
                 is_vetted, (digest,) = not is_bystander(pid), holding.pins[0].digests
-                is_due = self._vetting.is_due_by_maven(holding)
+                is_due = self._vettings[verdicts].is_due_by_maven(holding)
                 refusal = (
-                    await self._vetting.of_archive(holding.path, digest, pid, 0) if is_due else None
+                    await self._vettings[verdicts].of_archive(holding.path, digest, pid, 0)
+                    if is_due
+                    else None
                 )
             elif _is_from_own_store(holding, question):
-                refusal = await self._vetting.of_laid(holding)
+                refusal = await self._vettings[verdicts].of_laid(holding)
             else:
-                is_vetted, refusal = await self._vetting.of_unpacked(holding, question["by"])
+                is_vetted, refusal = await self._vettings[verdicts].of_unpacked(
+                    holding, question["by"]
+                )
             if refusal:
                 stops.append(
                     _told(refusal, holding) | {"place": str(holding.path), "foreign": True}
@@ -414,7 +433,9 @@ class GateServer:
             refusal = await unlisted(verdicts.service.client, named, pins, question["by"])
         if not (refusal or failure):
             reader, since = question["by"], question["since"]
-            refusal = await self._vetting.of_archive(named, digest, reader, since, is_new)
+            refusal = await self._vettings[verdicts].of_archive(
+                named, digest, reader, since, is_new
+            )
         if (restores := verdicts.service.restores) and not refusal:
             await restores.opened(path, named.name, pins)
             if named.suffix == ".zip":  # Yarn's
@@ -430,7 +451,7 @@ class GateServer:
         answer = {"stops": stops, "unchecked": bool(failure), "record": verdicts.record}
         if bool(stops) and await asyncio.to_thread(would_be_deleted, named, pins, question["by"]):
             return answer | {"ends": True}
-        if may_be_yarns(named) or self._vetting.may_vet(named):
+        if may_be_yarns(named) or self._vettings[verdicts].may_vet(named):
             return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
         return answer
 

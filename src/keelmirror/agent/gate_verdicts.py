@@ -15,7 +15,7 @@ from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
 
 _FIRST_LOOK, _FOR_A_BEAT, _FOR_PROOFS = 10.0, 2.5, 10.0  # seconds that installed code may wait
@@ -30,6 +30,15 @@ OFFLINE = Refusal(
 )
 
 
+def without_answer(error: KeelError | TimeoutError) -> Refused:
+    """Mirrors that reject the credentials leave a machine as offline as those that are away."""
+    if isinstance(error, TimeoutError):
+        return Refused([OFFLINE])
+    if isinstance(error, Refused):
+        return Refused(error.refusals)
+    return Refused([OFFLINE._replace(reason=str(error), next_step="put that right, and try again")])
+
+
 class Source(Protocol):
     """The agent's service, or a stand-in for it."""
 
@@ -38,6 +47,7 @@ class Source(Protocol):
     home: Path
     judge: Judge
     withheld: Withheld
+    is_closed: bool
 
     @property
     def caches(self) -> Caches | None: ...
@@ -69,13 +79,16 @@ class Verdicts:
             return await self._patiently(self._stopped(pins, since), bool(install)) if pins else {}
 
     async def require_fresh(self, install: int) -> None:
-        with installs.part_of(install):
-            await self._client.refresh()
+        try:
+            with installs.part_of(install):
+                await self._client.refresh()
+        except KeelError as error:
+            raise without_answer(error) from None
 
     async def catch_up(self) -> None:
         """With every write so far, if a mirror is in reach."""
         if self._client.is_fresh(self._client.head):
-            with installs.part_of(installs.NO_INSTALL), suppress(Refused, TimeoutError):
+            with installs.part_of(installs.NO_INSTALL), suppress(KeelError, TimeoutError):
                 async with asyncio.timeout(_FOR_PROOFS):
                     await self._client.refresh(current=True)
         self._found_since = 0  # so that no verdict outlasts a write
@@ -88,7 +101,7 @@ class Verdicts:
         file = caches.served_as(digest) if (caches := self.service.caches) else None
         if not (file and self._client.is_fresh(self._client.head)):
             return False
-        with suppress(Refused, TimeoutError):
+        with suppress(KeelError, TimeoutError):
             async with asyncio.timeout(_FOR_PROOFS):
                 return not await self._client.verdicts([file.with_digest(digest)])
         return False
@@ -113,10 +126,10 @@ class Verdicts:
             patience = 0.3 if is_fresh and has_just_tried else _FOR_PROOFS
             async with asyncio.timeout(None if to_install else patience):
                 return await task
-        except (Refused, TimeoutError) as error:
+        except (KeelError, TimeoutError) as error:
             if not has_just_tried:
                 self._tried_in_vain = time.monotonic()
-            raise Refused(error.refusals if isinstance(error, Refused) else [OFFLINE]) from None
+            raise without_answer(error) from None
         finally:
             task.cancel()
 

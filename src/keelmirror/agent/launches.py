@@ -5,29 +5,29 @@ import logging
 import marshal
 import os
 import re
-import socket
-import struct
 import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from keelmirror.agent import control
+from keelmirror.agent.access import peer_pid
 from keelmirror.agent.callers import Process
 from keelmirror.agent.commands import Command
 from keelmirror.agent.gate_verdicts import OFFLINE
-from keelmirror.agent.guard import CacheWatcher
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.leftovers import left_anywhere, require_clear
 from keelmirror.agent.mount_views import sees_as
 from keelmirror.agent.preparing import Preparer
 from keelmirror.agent.service import Service
+from keelmirror.agent.services import OtherCluster, Services
 from keelmirror.client import installs
+from keelmirror.client.endpoints import MACHINE, machine_name
 from keelmirror.config import config_path, load_client_config, passed_over
 from keelmirror.ecosystems.pins import open_regular
 from keelmirror.ecosystems.targets import parse_target
@@ -44,11 +44,13 @@ from keelmirror.run.installers import (
     installer_in,
 )
 from keelmirror.run.launcher import COMMAND
+from keelmirror.run.profiles import PASSED_ON
 from keelmirror.run.sources import named_sources
 from keelmirror.wire import identity
 
 _MAX_MESSAGE = 32 << 20
 _SETUP_PATIENCE = 0.5  # a shell must open without a network
+_SETTINGS = ("KEEL_CONFIG", MACHINE, *PASSED_ON)
 _GATE_REQUIRED = Refusal(
     "the command",
     Cause.REVOKED,
@@ -69,31 +71,14 @@ class Request(msgspec.Struct):
     resumed: bool = False  # the command is running, and an earlier agent let it start
     ended: bool = False  # or it has been, and only what it has left is to be judged
     since: float = 0.0  # when it began
-
-
-class OtherCluster(KeelError):
-    def __init__(self) -> None:
-        super().__init__(
-            "the agent of this KEEL_HOME is in use for another cluster; start the command with"
-            " `keel run --`, or give it a KEEL_HOME of its own"
-        )
+    installation: list[str] = []  # of the keel that asks
 
 
 class LaunchServer:
-    def __init__(
-        self,
-        agent: control.Agent,
-        access: AgentAccess,
-        guard: CacheWatcher,
-        service: Callable[[bytes, bool], Awaitable[Service]],
-    ) -> None:
-        """`service` gives the service that has these settings. If it is told to keep its cluster,
-        it raises OtherCluster instead of changing that.
-        """
-        self._agent, self._access, self._guard, self._service = agent, access, guard, service
-        self.preparer = Preparer(access, guard)
-        self._last_config: Path | None = None
-        self._last_job: dict[str, str] = {}  # the variables of its identity
+    def __init__(self, access: AgentAccess, services: Services) -> None:
+        self._access, self._services, self._guard = access, services, services.guard
+        self.preparer = Preparer(access, self._guard)
+        self._last: dict[str, str] = {}  # the settings of the latest `keel run` or shell
 
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Answer one request, and then the exit code of its command."""
@@ -105,7 +90,7 @@ class LaunchServer:
 
         installs.begin()
         notes: list[str] = []
-        command, fields = None, Message()
+        command, fields, holding = None, Message(), ExitStack()
         try:
             fields = await _message(reader)
             if not os.path.isdir(tempfile.gettempdir()):  # of the job that started the agent
@@ -119,21 +104,24 @@ class LaunchServer:
             if fields["how"] == "install":
                 return await self._install(fields, say, lambda: _message(reader))
             request = Request(**fields)
-            if not self._agent.serves(control.asked_port(request.env)):
+            if not self._services.agent.serves(control.asked_port(request.env)):
                 return None
+            if self._needs_its_own_agent(request, _peer(writer)):
+                if self._guard.commands.any_but_with(""):
+                    return say({"elsewhere": True})
+                return self._services.retire()
             if request.how in ("run", "isolate") and (
                 line := passed_over(request.env, Path(request.cwd))
             ):
                 notes.append(line)
             command = Command(_peer(writer), launcher=request.how != "setup")
             command.resumed, command.since = request.resumed, request.since
-            starting = command if command.launcher else None
-            service = await self._service_for(request.env, request.cwd, request.how, starting)
-            mark = service.withheld.mark
-            with service.in_use():
-                if request.resumed:
-                    say({"resumed": True})
-                answer = await self._answer(request, service, command)
+            service = await self._service_for(request.env, request.cwd, request.how, command)
+            holding.enter_context(service.in_use())
+            command.service, mark = service, service.withheld.mark
+            if request.resumed:
+                say({"resumed": True})
+            answer = await self._answer(request, service, command)
             if not request.resumed:
                 say(answer | {"lines": notes})
             notes = []
@@ -141,7 +129,7 @@ class LaunchServer:
             await asyncio.to_thread(command.ending.close)
             if ending:
                 try:
-                    await self._judge_ended(service, command, request.env, request.cwd)
+                    await self._judge_ended(service, command)
                 except KeelError:
                     # A signal, or the cause that ended it, says more. Both are failures too.
                     if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
@@ -162,6 +150,7 @@ class LaunchServer:
         except Exception:
             logging.exception("vetting a command failed")
         finally:
+            holding.close()
             if command and command.launcher:
                 self._guard.commands.remove(command)
                 command.ending.close()
@@ -181,46 +170,66 @@ class LaunchServer:
             with (service := await self._service_for(dict(env), cwd, "run")).in_use():
                 await serve_install(service, fields, say, hear)
 
-    async def _judge_ended(
-        self, service: Service, command: Command, env: dict[str, str], cwd: str
-    ) -> None:
+    async def _judge_ended(self, service: Service, command: Command) -> None:
         """Raises the refusal of what a command without a gate has left."""
         if not command.gated and (
             holdings := await asyncio.to_thread(left_anywhere, service, command)
         ):
-            with (service := await self._service_for(env, cwd, "")).in_use():
-                await require_clear(service, holdings, command.since)
+            await require_clear(service, holdings, command.since)
+
+    def _needs_its_own_agent(self, request: Request, process: Process) -> bool:
+        """Another installation's shims would break as soon as that one is moved or deleted.
+
+        What is below a command goes on as that has begun, and a service manager's agent stays.
+        """
+        if request.installation == (own := launcher.installation()) or request.resumed:
+            return False
+        if self._guard.commands.above(process):
+            return False
+        may_stay = self._services.agent.foreground or request.how == "shim"
+        return not (may_stay and all(map(os.path.exists, own)))
 
     async def _service_for(
-        self, env: dict[str, str], cwd: str, how: str, starting: Command | None = None
+        self, env: dict[str, str], cwd: str, how: str, command: Command | None = None
     ) -> Service:
-        """Below `keel run`, a tool such as tox may have dropped KEEL_CONFIG. The working folder
-        must not then decide.
-
-        One agent has one catalog, so it keeps its cluster while a command is running under it.
-        """
-        is_first, commands = how in ("run", "isolate", "setup"), self._guard.commands
-        last = None if is_first or env.get("KEEL_CONFIG") else self._last_config
-        env["KEEL_CONFIG"] = str(path := last or config_path(env, Path(cwd)))
-        if env.get(identity.FILE):
-            env[identity.FILE] = os.path.join(cwd, env[identity.FILE])
-        job = {name: env[name] for name in identity.VARIABLES if env.get(name)}
-        self._last_job = job if job or is_first else self._last_job
-        if shared := env.get("KEEL_SHARED_CACHE"):
-            env["KEEL_SHARED_CACHE"] = os.path.join(cwd, shared)
-        settings = control.encode_settings(load_client_config(path, env | self._last_job))
+        """One agent has one catalog, so it keeps its cluster while a command is running."""
+        commands, dropped = self._guard.commands, dict[str, str]()
+        is_guessed = env.pop(launcher.GUESSED, None)
+        if how == "shim" and command:
+            dropped = self._settings_above(command.process)
+            if is_guessed or not env.get("KEEL_CONFIG"):
+                env["KEEL_CONFIG"] = dropped.get("KEEL_CONFIG") or env.get("KEEL_CONFIG", "")
+            else:  # what else a script has unset is meant to be
+                dropped = {it: dropped[it] for it in dropped.keys() - PASSED_ON}
+            if any(map(env.get, identity.VARIABLES)):
+                dropped = {it: dropped[it] for it in dropped.keys() - identity.VARIABLES}
+        env["KEEL_CONFIG"] = str(path := config_path(env, Path(cwd)))
+        env |= _absolute(env, cwd)
+        whole = dropped | {name: value for name, value in env.items() if value}
+        settings = control.encode_settings(load_client_config(path, whole))
         keeping = commands.any_but_with(str(path))
-        if starting:
-            starting.config = str(path)
-            commands.add(starting)
-        try:
-            service = await self._service(settings, keeping)
-        except OtherCluster:
-            if starting:
-                commands.remove(starting)
-            raise
-        self._last_config = path if is_first else self._last_config
+        if command and command.launcher:
+            command.config = str(path)
+            commands.add(command)
+        service = await self._services.switch(settings, keeping, machine_name(whole))
+        self._last = self._last if how == "shim" else _settings_in(env)
         return service
+
+    def _settings_above(self, process: Process) -> dict[str, str]:
+        """A tool such as tox drops keel's variables. Neither the working folder nor another job
+        must then decide, so they are taken from the nearest ancestor that has them.
+        """
+        found: dict[str, str] = {}
+        for each in process.lineage[1:]:
+            given = self._guard.commands.given_by(each.pid)
+            with suppress(OSError):
+                if given or (launcher.PROXY in each.env and each.user == os.geteuid()):
+                    env = given or each.env | _absolute(each.env, str(each.call.cwd))
+                    found = _settings_in(env) | found
+            if given:
+                break
+        # A shell does not show the variables that it has exported itself.
+        return found if "KEEL_CONFIG" in found else self._last
 
     async def _answer(self, request: Request, service: Service, command: Command) -> Message:
         if os.pathsep in str(self._access.folder):
@@ -305,6 +314,15 @@ class LaunchServer:
         return exemptions.harmless(call.env, urls)
 
 
+def _settings_in(env: dict[str, str]) -> dict[str, str]:
+    return {name: env[name] for name in (*_SETTINGS, *identity.VARIABLES) if env.get(name)}
+
+
+def _absolute(env: dict[str, str], cwd: str) -> dict[str, str]:
+    paths = (identity.FILE, "KEEL_SHARED_CACHE")
+    return {name: os.path.join(cwd, env[name]) for name in paths if env.get(name)}
+
+
 def _is_shell_script(program: Path) -> bool:
     """Also one without a `#!` line, if it can be run. Node needs neither for its scripts."""
     if not os.access(program, os.X_OK) or program.suffix in (".js", ".cjs", ".mjs"):
@@ -341,10 +359,7 @@ def _sees_its_folder(fields: Message, writer: asyncio.StreamWriter) -> bool:
 
 
 def _peer(writer: asyncio.StreamWriter) -> Process:
-    credentials = writer.get_extra_info("socket").getsockopt(
-        socket.SOL_SOCKET, socket.SO_PEERCRED, struct.calcsize("3i")
-    )
-    return Process(struct.unpack("3i", credentials)[0])
+    return Process(peer_pid(writer))
 
 
 async def _message(reader: asyncio.StreamReader) -> Message:

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import logging
 import os
 import socket
 import ssl
@@ -12,27 +11,20 @@ from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from keelmirror.agent import ca
-from keelmirror.agent.caches import Caches
 from keelmirror.agent.callers import CALLER
 from keelmirror.agent.control import Agent, Folder, encode_settings, fingerprint, listen
-from keelmirror.agent.erasure import keep_erasing
 from keelmirror.agent.gate import serve_gates
 from keelmirror.agent.guard import CacheWatcher
-from keelmirror.agent.launches import LaunchServer, OtherCluster
+from keelmirror.agent.launches import LaunchServer
 from keelmirror.agent.memory_trim import give_back_memory
 from keelmirror.agent.namespaces import serve_namespaces
 from keelmirror.agent.preparing import Preparer
-from keelmirror.agent.pruning import keep_pruning
-from keelmirror.agent.service import Service
+from keelmirror.agent.services import Services
+from keelmirror.agent.services import keep_watching as keep_watching
 from keelmirror.agent.stored_images import serve_hooks
-from keelmirror.agent.withheld import Withheld
 from keelmirror.client import installs
-from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
-from keelmirror.install.known_stops import known_stops
 from keelmirror.machine.installer import AgentAccess
 from keelmirror.run.launcher import NAMESPACES
 
@@ -44,7 +36,7 @@ async def main(
     folder, settings = Folder(home).create(), encode_settings(config)
     with folder.claimed() as lock, listen(port) as listener:
         agent = Agent(os.getpid(), listener.getsockname()[1], port, fingerprint(settings))
-        private = folder.listen()
+        agent, private = agent._replace(foreground=True), folder.listen()
         folder.announce(agent)
         if started:
             started(agent)
@@ -61,7 +53,7 @@ async def serve(
     secret: bytes,
 ) -> None:
     """`secret` is its CA."""
-    services = _Services(folder, agent)
+    services = Services(folder, agent)
     async with AsyncExitStack() as stack:
         stack.enter_context(private)
         namespaces = stack.enter_context(folder.listen(NAMESPACES))
@@ -69,7 +61,7 @@ async def serve(
         await services.switch(settings)
         public, guard = ca.publish(folder.run, secret), services.guard
         access = AgentAccess(agent.url, public, folder.run)
-        talks = LaunchServer(agent, access, guard, services.switch)
+        talks = LaunchServer(access, services)
         stack.push_async_callback(talks.preparer.close)
         # The socket was bound through a descriptor that is closed now, so its name means nothing.
         keep: dict[str, Any] = {"cleanup_socket": False} if sys.version_info >= (3, 13) else {}
@@ -80,7 +72,7 @@ async def serve(
                 _serve_http(listener, namespaces, secret, services, guard, talks.preparer),
                 give_back_memory(),
                 _serve_installs(folder, services),
-                serve_gates(folder, lambda: services.current, guard),
+                serve_gates(folder, services.of_process, guard),
                 serve_hooks(folder, lambda: services.current.images),
                 _watch_caches(guard, services),
             ]
@@ -93,12 +85,12 @@ async def serve(
                 task.cancel()
 
 
-async def _watch_caches(guard: CacheWatcher, services: "_Services") -> None:
+async def _watch_caches(guard: CacheWatcher, services: Services) -> None:
     installs.begin(installs.NO_INSTALL)  # or every write would have the whole fleet ask
-    await guard.watch(lambda: services.current)
+    await guard.watch(services.freshest)
 
 
-async def _serve_installs(folder: Folder, services: "_Services") -> None:
+async def _serve_installs(folder: Folder, services: Services) -> None:
     """Where `keel install` is in use, do ahead what its next run would wait for."""
     await asyncio.sleep(0.2)  # whoever has started the agent comes first
     while not (folder.path.parent / "store").exists():
@@ -115,7 +107,7 @@ async def _serve_http(
     listener: socket.socket,
     namespaces: socket.socket,
     secret: bytes,
-    services: "_Services",
+    services: Services,
     guard: CacheWatcher,
     preparer: Preparer,
 ) -> None:
@@ -135,7 +127,7 @@ async def _serve_http(
     @web.middleware
     async def as_install(request: web.Request, handler: Handler) -> web.StreamResponse:
         if caller := CALLER.get():
-            await preparer.for_caller(services.current, caller)
+            await preparer.for_caller(services.of_caller(), caller)
         with installs.part_of(guard.commands.install_of_request()):
             return await handler(request)
 
@@ -152,7 +144,7 @@ async def _serve_http(
     async with AsyncExitStack() as stack:
         servers = []
         for proxied in (False, True):
-            app = application(lambda: services.current, services.reload, proxied=proxied)
+            app = application(services.of_caller, services.reload, proxied=proxied)
             app.middlewares.append(as_install)
             app.on_response_prepare.append(answering)
             runner = web.AppRunner(
@@ -162,7 +154,7 @@ async def _serve_http(
             stack.push_async_callback(runner.cleanup)
             assert runner.server
             servers.append(runner.server)
-        front = ProxyListener(secret, lambda: services.current, guard.commands, *servers)
+        front = ProxyListener(secret, services.of_caller, guard.commands, *servers)
         async with asyncio.TaskGroup() as group:
             group.create_task(front.accept(listener))
             group.create_task(serve_namespaces(namespaces, front.accept))
@@ -180,74 +172,3 @@ def _quick_imports() -> Iterator[None]:
     finally:
         gc.enable()
         del ssl.SSLContext.set_default_verify_paths  # which leaves the inherited one
-
-
-class _Services:
-    """The current service, and earlier ones until they have answered their last request."""
-
-    current: Service
-
-    def __init__(self, folder: Folder, agent: Agent) -> None:
-        self._folder, self._agent = folder, agent
-        self._withheld, self._settings = Withheld(), b""
-        self.caches = Caches(folder.run / "caches")
-        self.guard = CacheWatcher(self.caches, known_stops(folder.path.parent))
-        self._replaced = asyncio.Event()
-        self._tasks: set[asyncio.Task[None]] = set()
-
-    async def switch(self, settings: bytes, keep_cluster: bool = False) -> Service:
-        if settings == self._settings:
-            return self.current
-        config, home = msgspec.json.decode(settings, type=ClientConfig), self._folder.path.parent
-        if keep_cluster and config.root != self.current.config.root:
-            raise OtherCluster
-        self.current = Service(config, Client(config, home), home, self._withheld, self.caches)
-        self._settings = settings
-        self._replaced.set()
-        self._replaced = asyncio.Event()
-        task = asyncio.create_task(_keep(self.current, self._replaced))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        self._folder.announce(self._agent._replace(settings=fingerprint(settings)))
-        await self.current.client.locate()  # before the first request
-        return self.current
-
-    async def reload(self) -> Service:
-        is_busy = self.guard.commands.any_but_with("")
-        return await self.switch(self._folder.settings.read_bytes(), is_busy)
-
-    async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-
-
-async def _keep(service: Service, replaced: asyncio.Event) -> None:
-    installs.begin(installs.NO_INSTALL)
-    async with service.client, asyncio.TaskGroup() as group:
-        watching = group.create_task(keep_watching(service.client))
-        following = group.create_task(service.client.follow_mirrors())
-        pruning = group.create_task(
-            keep_pruning(service.caches, service.idle, service.home, service.config.cache_bytes)
-        )
-        erasing = group.create_task(
-            keep_erasing(service.client, service.home, service.config.max_age)
-        )
-        images = group.create_task(service.images.keep_current(service.config.max_age))
-        await replaced.wait()
-        await service.idle.wait()
-        watching.cancel()
-        following.cancel()
-        pruning.cancel()
-        erasing.cancel()
-        images.cancel()
-
-
-async def keep_watching(client: Client) -> None:
-    # While this is down nothing is unsafe, only slower: the client asks for beats instead.
-    while True:
-        try:
-            await client.watch()
-        except Exception:
-            logging.exception("listening for beats failed")
-        await asyncio.sleep(5)

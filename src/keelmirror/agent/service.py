@@ -43,7 +43,7 @@ class Service:
         self.indexes = Indexes(client, self.listings, withheld)
         self.images = StoredImages(client, home)
         self.handovers: deque[Handover] = deque(maxlen=4)
-        self._requests = 0
+        self._requests, self.is_closed = 0, False
         self._background: set[asyncio.Task[None]] = set()
         self.idle = asyncio.Event()
         self.idle.set()

@@ -27,6 +27,7 @@ class StandIn:
     """Implements `gate_verdicts.Source`."""
 
     caches = restores = None
+    is_closed = False
 
     def __init__(self) -> None:
         self.config, self.home = load_client_config(), home_path()
@@ -52,7 +53,7 @@ class StandIn:
                 task.cancel()
 
     async def _accept(self, gate: Channel) -> None:
-        server, is_readable = GateServer(lambda: self, None), asyncio.Event()
+        server, is_readable = GateServer(lambda _: self, None), asyncio.Event()
         asyncio.get_running_loop().add_reader(gate.fd, is_readable.set)
         while await is_readable.wait():
             is_readable.clear()

@@ -7,8 +7,9 @@ import re
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from hashlib import sha256
 from itertools import chain, zip_longest
@@ -25,6 +26,8 @@ NEIGHBOURS = 3  # mirrors of the usual region to try before the other regions ge
 MIRRORS_BEFORE_SOURCES = 8
 PROVEN = 3  # mirrors that have delivered, and come next after the usual one
 PROVEN_SECONDS = 60.0  # before the latest delivery
+MACHINE = "KEEL_MACHINE"
+_named = ContextVar("machine", default="")
 
 
 @dataclass(eq=False)
@@ -94,9 +97,19 @@ def remembered_region(home: Path, mirrors: Sequence[Peer]) -> str:
     return ""
 
 
-def machine_name() -> str:
-    name = os.environ.get("KEEL_MACHINE") or socket.gethostname()
+def machine_name(env: Mapping[str, str] = os.environ) -> str:
+    name = _named.get() or env.get(MACHINE) or socket.gethostname()
     return name.encode(errors="replace")[:255].decode(errors="ignore")
+
+
+@contextmanager
+def named_machine(name: str) -> Iterator[None]:
+    """A client that is made in here goes by that name, whatever this process's variables say."""
+    token = _named.set(name)
+    try:
+        yield
+    finally:
+        _named.reset(token)
 
 
 def spread(mirrors: Sequence[Peer], machine: str, region: str) -> list[Peer]:

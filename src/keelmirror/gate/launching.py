@@ -5,7 +5,7 @@ from __future__ import annotations
 import fcntl
 import os
 
-from keelmirror.gate import below, starting
+from keelmirror.gate import below, orphans, starting
 from keelmirror.gate.below import Channel
 
 TYPE_CHECKING = False
@@ -125,6 +125,7 @@ class Outermost(Ungated):
     ) -> int:
         order = *_startable(program, argv), env, [*map(int, mask)]
         self._gate.send("start", *order, fds=[0])
+        orphans.adopt()  # while the gate starts the command
         kind, *rest = self._gate.receive()
         if kind == "no gate":
             raise GateRefused(
@@ -160,10 +161,9 @@ class Outermost(Ungated):
             if kind == "ended":
                 self._is_last = rest[1]
                 return int(rest[0])
-            try:  # noqa: SIM105 (contextlib is slow to import)
-                os.kill(self._pid, signal.SIGKILL)  # each of its opens would fail
-            except OSError:
-                pass
+            os.kill(self._process, signal.SIGKILL)
+            os.waitpid(self._process, 0)  # by when its children are this process's
+            orphans.end_those_of_gate(self._pid)
             return 1
         return None
 

@@ -15,8 +15,8 @@ import msgspec
 from keelmirror.disk import make_folders, replace_file, sync_folder
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refusal, inert
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import Cause, KeelError, Refusal, inert
 from keelmirror.install.stop_files import DAMAGED, FOLDER, read_stop
 
 _FORMER = "run/caches/stopped.json"  # where earlier releases kept the stops of packages
@@ -63,6 +63,24 @@ class KnownStops:
         pins = (pin for it in holdings for pin in it.pins) if self._has_any() else ()
         releases = {pin.release.release for pin in pins if pin.release}
         return {it: refusal for it in releases if (refusal := self.get(it))}
+
+    def holds(self) -> list[Target]:
+        """The held releases of packages, and files of those. A hold may end unnoticed."""
+        names, found = {*self._unsaved}, []
+        with suppress(OSError):
+            names.update(os.listdir(self._home / FOLDER))
+        for name in names:
+            with suppress(ValueError, KeelError):  # it is damaged, or of bytes alone
+                data = read_stop(str(self._home), name) or b""
+                refusal = self._unsaved.get(name) or msgspec.json.decode(data, type=_Saved).refusal
+                if not refusal or refusal.state != "held":
+                    continue
+                if (
+                    release := parse_target(refusal.package)
+                ).version and release.ecosystem != "oci":
+                    is_own = name == _name(release.release)
+                    found.append(release if is_own else release.with_digest(bytes.fromhex(name)))
+        return found
 
     def note(self, pins: Iterable[Pin], refusals: Mapping[Pin, Refusal]) -> bool:
         """As `update`, of a fresh verdict. Bytes say nothing of a release whose name they state."""

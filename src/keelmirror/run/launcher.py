@@ -26,9 +26,12 @@ HEAD = 4  # bytes, which give a message's length
 FOLDER, SOCKET, NAMESPACES = "run", "socket", "namespaces"  # in KEEL_HOME
 SHIMS = "keel-shims"  # in that folder
 PATIENCE = 300.0
+# Seconds. An agent that has been silent for the first must show within the second that it runs.
+_PULSE, _PULSE_PATIENCE = 5.0, 25.0
 KEPT = "_WITHOUT_KEEL"  # ends the name of the variable that keeps the user's own value
 ISOLATED, GATED, TRIGGER = "KEEL_ISOLATED", "KEEL_GATED", "KEEL_TRIGGER"
 PROXY = "KEEL_PROXY"  # the agent's address, wherever the baseline applies
+GUESSED = "KEEL_CONFIG_GUESSED"  # a shim has put back the KEEL_CONFIG of the latest command
 COMMAND = "KEEL_RUN"  # the same for everything below one `keel run`
 _REVIVALS = 3
 _WITHOUT_GATE = (
@@ -68,6 +71,11 @@ def place() -> list[object]:
     ]
 
 
+def installation() -> list[str]:
+    """Where this keel is. The agent's shims and variables lead to its own."""
+    return [os.path.realpath(it) for it in (os.path.dirname(sys.executable), __file__)]
+
+
 def at_socket(home: str, use: Callable[[str], None], name: str = SOCKET) -> None:
     """Bind or connect by way of a descriptor, since a socket's address has only 107 bytes."""
     folder = os.open(os.path.join(home, FOLDER), os.O_PATH)
@@ -88,7 +96,8 @@ def writer() -> list[object]:
     with open("/proc/self/status", "rb") as status:
         fields = (b"Umask", b"Uid", b"Gid", b"Groups", b"CapEff")
         lines = [line for line in status if line.startswith(fields)]
-    return [*lines, *(os.readlink(f"/proc/self/ns/{it}") for it in ("mnt", "user"))]
+    namespaces = (os.readlink(f"/proc/self/ns/{it}") for it in ("mnt", "user"))
+    return [*lines, *namespaces, *installation()]
 
 
 class Line:
@@ -115,13 +124,16 @@ class Line:
         data = self._unread
         try:
             while len(data) < (end := HEAD + int.from_bytes(data[:HEAD], "big")):
-                if not (more := self._socket.recv(1 << 16)):
+                if not (more := self._receive()):
                     return {}
                 data += more
         except OSError:
             return {}
         self._unread = data[end:]
         return dict(marshal.loads(data[HEAD:end]))
+
+    def _receive(self) -> bytes:
+        return self._socket.recv(1 << 16)
 
     def close(self) -> None:
         self._socket.close()
@@ -137,12 +149,12 @@ class Conversation(Line):
         start: Callable[[], None],
     ):
         request = {**request, "format": FORMAT, "cwd": os.getcwd(), "env": env}
-        request["since"] = time.time()
-        self._request, self._env = request, env
+        request["since"], request["installation"] = time.time(), installation()
+        self._request, self._env, self._hangs = request, env, False
         if not env.get(ISOLATED):
             request["place"], request["users"] = place(), os.readlink("/proc/self/ns/user")
         self.answer = self._reach(start)
-        while "elsewhere" in self.answer:  # another container, or another cluster, has this home
+        while "elsewhere" in self.answer:  # another container, cluster or keel has this home
             self.close()
             env["KEEL_HOME"] = os.environ["KEEL_HOME"] = os.path.join(home_of(env), "beside")
             self.answer = self._reach(start)
@@ -150,6 +162,31 @@ class Conversation(Line):
             raise CommandRefused(1, [self._silence()])
         if "exit" in self.answer:
             raise CommandRefused(self.answer["exit"], self.answer["lines"])
+
+    def _receive(self) -> bytes:
+        """An agent may take long over an answer, but one that hangs is not waited for."""
+        self._socket.settimeout(_PULSE)
+        for _ in range(int(PATIENCE / _PULSE)):
+            try:
+                return super()._receive()
+            except TimeoutError:
+                if not self._has_pulse():
+                    self._hangs = True
+                    break
+        self.close()  # or its late answer would be taken for the next one
+        return b""
+
+    def _has_pulse(self) -> bool:
+        other = Line()
+        try:
+            if other.connect(self._env, _PULSE_PATIENCE):
+                other._socket.sendall(encoded({}))
+                other._receive()  # it hangs up on an empty request
+        except OSError as error:
+            return not isinstance(error, TimeoutError)
+        finally:
+            other.close()
+        return True
 
     def _silence(self) -> str:
         log = os.path.join(home_of(self._env), "agent", "log")
@@ -171,18 +208,21 @@ class Conversation(Line):
         return ending if "lines" in ending else {"exit": 1, "lines": lines}
 
     def _reach(self, start: Callable[[], None]) -> dict[str, Any]:
-        if answer := self._open():
-            return answer
-        try:
-            start()
-        except Exception:
-            if answer := self._open():  # another container was quicker
-                return answer
-            raise
-        return self._open()
+        answer = self._open()
+        for _ in range(_REVIVALS):  # another installation of keel may start its own meanwhile
+            if answer or self._hangs:
+                break
+            try:
+                start()
+            except Exception:
+                if answer := self._open():  # another container was quicker
+                    return answer
+                raise
+            answer = self._open()
+        return answer
 
     def _open(self) -> dict[str, Any]:
-        return self.say(self._request) if self.connect(self._env) else {}
+        return self.say(self._request) if not self._hangs and self.connect(self._env) else {}
 
     def keep_alive(self) -> None:
         """Start another agent if this one has died, unless it was told to stop. SIGIO says when."""
