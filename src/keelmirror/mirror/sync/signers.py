@@ -20,6 +20,7 @@ from keelmirror.wire.messages import Time
 GAP = 0.005  # seconds between batches, under load
 OVERDUE = 0.06  # after so long a silence of the signers, the replicas are asked as well
 CHECK_SECONDS = 0.5  # between an idle mirror's questions, by which it knows that it is cut off
+MOST_CHECK_SECONDS = 8  # for slow signers. Soon enough to keep the connections open
 
 
 class RegionSigners:
@@ -66,7 +67,8 @@ class RegionSigners:
             listed = self._catalog.view().setting(CLUSTER_SETTINGS, SIGNERS_SETTING)
             peers = msgspec.json.decode(listed, type=tuple[Peer, ...]) if listed else config.signers
             self._urls = [peer.url for peer in peers if peer.region == config.region]
+            pause = min(self._stamps.stretched(CHECK_SECONDS), MOST_CHECK_SECONDS)
             is_awaited = self._unanswered <= self._asked and self.in_reach()
-            if time.monotonic() - self._asked >= CHECK_SECONDS and not is_awaited:
+            if time.monotonic() - self._asked >= pause and not is_awaited:
                 self._tasks.start(self._ask(secrets.token_bytes(NONCE_BYTES)))
             await asyncio.sleep(CHECK_SECONDS)

@@ -18,12 +18,16 @@ from keelmirror.wire.messages import Time
 
 FLEET_RATE = 1200  # batches a second that a replica gets from all mirrors together, at most
 LEAST_GAP = 0.005
+OVERDUE_SECONDS = 0.4  # over any round trip
 RELAY_AFTER_SECONDS = 0.6
 RELAYS = 3
 
 
 class Batcher:
-    """Asks about the top of a tree of nonces: at once when idle, and then once every `gap`."""
+    """Asks about the top of a tree of nonces: at once when idle, and then once every `gap`.
+
+    While a batch is overdue, the next waits for it. Each further one would need new connections.
+    """
 
     def __init__(
         self, ask: Callable[[bytes], Awaitable[Time | None]], gap: float, tasks: Tasks
@@ -31,6 +35,7 @@ class Batcher:
         self._ask, self._gap, self._tasks = ask, gap, tasks
         self._waiting: list[tuple[bytes, asyncio.Future[Time | None]]] = []
         self._next = 0.0
+        self._asking: dict[asyncio.Task[Time | None], float] = {}  # with when each began
 
     async def time(self, nonce: bytes) -> Time | None:
         answer: asyncio.Future[Time | None] = asyncio.Future()
@@ -42,13 +47,18 @@ class Batcher:
     async def _send(self) -> None:
         loop = asyncio.get_running_loop()
         await asyncio.sleep(self._next - loop.time())
+        for oldest, began in list(self._asking.items())[:1]:
+            if (age := loop.time() - began) > OVERDUE_SECONDS:
+                await asyncio.wait([oldest], timeout=age)
         self._next = loop.time() + self._gap
         batch, self._waiting = self._waiting, []
         top, paths = signing.gather_nonces([nonce for nonce, _ in batch])
         found = None
+        self._asking[asking := asyncio.ensure_future(self._ask(top))] = loop.time()
         try:
-            found = await self._ask(top)
+            found = await asking
         finally:
+            del self._asking[asking]
             for (_, answer), path in zip(batch, paths, strict=True):
                 if not answer.done():
                     answer.set_result(found and Time(path + found.path, found.stamps, found.roots))
