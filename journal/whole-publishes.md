@@ -45,5 +45,5 @@ files took under 3 s meanwhile. With both the command and the leader killed, a p
 
 Uploaded bytes that no entry names are collected about once an hour, so by our reading an upload that takes hours may have to send some again, or fail.
 
-A command that is killed or gives up while the leader changes between its parts leaves some of them, and says that its fate is unknown. Running it again
-finishes it. A leader of 0.3.0 reserves nothing. `keel import` still saves batch by batch, as it says.
+A command that was killed together with the leader used to leave some of its parts. [The next leader now finishes it](bugs/authority-interrupted-write-leaves-part.md).
+ A leader of 0.3.0 reserves nothing. `keel import` still saves batch by batch, as it says.

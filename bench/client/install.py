@@ -8,6 +8,7 @@ import gc
 import os
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -130,6 +131,7 @@ def run(command: Command) -> Result:
                 thread.join(READING_SECONDS)
         result = run_with_client(work, command.timeout)
     except Exception as error:
+        traceback.print_exc()
         result = Result(began, time.time(), error=repr(error))
     result.began, result.cpu = began, time.process_time() - cpu
     result.cpu_wait = max(0, result.cpu_wait - waited)

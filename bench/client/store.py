@@ -77,6 +77,7 @@ class HashingReceiver:
         began = time.thread_time()
         if self._new:
             line = msgspec.json.encode([(digest, *it) for digest, it in self._new.items()])
+            self._home.mkdir(parents=True, exist_ok=True)  # a refused install has made none
             with open(self._home / "store", "ab", buffering=0) as file:
                 file.write(b"\n" + line)
         self._stored |= self._new

@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import time
+import traceback
 from collections import defaultdict
 from collections.abc import Awaitable, Coroutine
 from contextlib import suppress
@@ -174,6 +175,7 @@ class Load:
                 result = await life.install(targets, self.clock.zero + install.at)
             self._note(result, install, line)
         except Exception as error:
+            traceback.print_exc()
             line.outcome, line.detail, line.end = "error", repr(error)[:200], self.clock.now()
         self.machine.recorder.add(line)
         life.owner.leave(life)

@@ -6,4 +6,4 @@
 - **Fix:** While the beat at hand is likely to be fresh, the search for the time lasts until the timeout, and busy mirrors stay in it
   ([design](../slow-is-not-stale.md)).
 - **Cost:** A fresh machine whose mirrors have a fresh beat and no signed time is refused after its timeout, and no longer after 3 s.
-- **Test:** tests/faults/test_late_time.py::test_a_fresh_machine_waits_for_replicas_that_have_stalled
+- **Test:** tests/faults/test_late_time.py::test_a_fresh_machine_waits_for_replicas_that_restart

@@ -15,7 +15,7 @@ from keelmirror.wire.messages import encode
 from keelmirror.wire.replicas import REPLICAS, ReplicaList
 from tests.support.agent import RunningAgent
 from tests.support.cluster import run
-from tests.support.liar import lying_mirror
+from tests.support.liar import Forges, lying_mirror
 from tests.support.packages import npm_tarball, wheel
 from tests.support.tools import POETRY
 
@@ -58,6 +58,25 @@ def test_a_mirror_cannot_have_the_token_sent_elsewhere(cluster, tmp_path, key):
         liar.lie, token = names_itself, cluster.admin_config.token
         agent = reader_agent(cluster, f"misled-{len(key)}", KEEL_MIRRORS=liar.url)
         assert "no replica has signed" in put(agent, npm_tarball(tmp_path, "led"), token).reason
+        assert token not in liar.tokens
+
+
+def test_one_replicas_key_cannot_have_the_token_sent_elsewhere(make_cluster, tmp_path):
+    async def names_itself(liar, request, body):
+        if request.path != REPLICAS:
+            return None
+        listed = ReplicaList([(liar.url, "authority-0")])
+        signed = ReplicaList(listed.peers, key.public, key.sign(listed.subject))
+        return web.Response(body=encode(signed))
+
+    cluster = make_cluster(authorities=3, mirrors=1)
+    (key,), token = Forges(cluster, ["authority-0"]).keys, cluster.admin_config.token
+    with lying_mirror(cluster) as liar:
+        liar.lie = names_itself
+        agent = reader_agent(
+            cluster, "misled", KEEL_MIRRORS=f"{liar.url},{cluster.url('mirror-0')}"
+        )
+        assert put(agent, npm_tarball(tmp_path, "led"), token).status == 200
         assert token not in liar.tokens
 
 

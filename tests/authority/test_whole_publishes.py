@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
-from keelmirror.authority import reservations, sequencer
+from keelmirror.authority import reservations, sequencer, staged_publishes
 from keelmirror.authority.payload import Payload
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.writing import Writing
@@ -172,7 +172,20 @@ async def test_the_next_leader_keeps_the_projects_for_the_publish(offline, monke
     assert published(offline) == OURS
 
 
+async def test_the_next_leader_finishes_a_publish_that_never_comes_back(offline, monkeypatch):
+    monkeypatch.setattr(staged_publishes, "PART_BYTES", 500)
+    await interrupt(offline)
+    monkeypatch.setattr(reservations, "KEPT_SECONDS", 0)
+    async with leading(offline, held=False) as term:
+        assert (await term.write(RIVAL)).problems and published(offline) == OURS
+        assert not (await term.write(add("part19", "2.0"))).problems
+    for group in (reservations.RESERVED, staged_publishes.STAGED):
+        assert not any(offline.catalog.view().settings(group).values())
+
+
 async def test_a_publish_that_never_comes_back_blocks_nobody_for_good(offline, monkeypatch):
+    """One that a leader of an earlier release began, without staging it."""
+    monkeypatch.setattr(staged_publishes, "is_staged", lambda *_: False)
     await interrupt(offline)
     monkeypatch.setattr(reservations, "KEPT_SECONDS", 0)
     async with leading(offline, held=False) as term:

@@ -11,13 +11,13 @@ from tests.support.liar import lying_mirror
 from tests.support.load import client_of, install
 
 
-async def test_a_fresh_machine_waits_for_replicas_that_have_stalled(start, lockfile):
+async def test_a_fresh_machine_waits_for_replicas_that_restart(start, lockfile):
     cluster, _ = await start(mirrors=1, signers=0, max_age=600)
-    cluster.pause("authority-0")
+    cluster.kill("authority-0")
     async with client_of(cluster, timeout=120) as client:
         installing = asyncio.create_task(install(client, lockfile[:1]))
         await asyncio.wait([installing], timeout=4 * HOPELESS)
-        cluster.resume("authority-0")
+        cluster.start("authority-0", wait=False)
         await installing
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from keelmirror.authority import deferral, marking
 from keelmirror.authority.sequencer import WriteJob
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.steps import Objection, step_of
 from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, State, tombstone_key
 from tests.stops.test_deferral import files_in, finish, job_of, take_part
 from tests.support.authority import revoke
@@ -52,6 +52,16 @@ def test_an_interrupted_revocation_leaves_no_version_half_revoked(tmp_path, monk
         finish(offline, WriteJob(steps))
     states = {frozenset(offline.states(f"pkg:pypi/lib@{it}").values()) for it in versions}
     assert states == {frozenset([State.ALLOWED]), frozenset([State.REVOKED])}
+
+
+def test_an_interrupted_revocation_closes_the_versions_that_it_named(tmp_path):
+    (offline := Offline(tmp_path)).write(add("lib", "1"), by_digest := add("lib", "2"))
+    take_part(offline, job_of(offline, [revoke("pkg:pypi/lib@1"), revoke(digest_of(by_digest))]))
+    for _, steps in list(deferral.interrupted(offline.catalog.view())):
+        finish(offline, WriteJob(steps))
+    offline.write(add("lib", "2", seed="rebuilt 2", filename="lib-2.zip"))
+    with pytest.raises(Objection, match="revoked"):
+        offline.write(add("lib", "1", seed="rebuilt 1", filename="lib-1.zip"))
 
 
 def test_a_later_objection_does_not_undo_the_end_of_a_sweep(tmp_path, monkeypatch):

@@ -1,9 +1,7 @@
 """A command whose network is away when it starts."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from keelmirror.wire.writes import PROMPT_SECONDS
 from tests.support.cluster import eventually
 from tests.support.faults import valve_to
 
@@ -16,7 +14,6 @@ def waiting(cluster, words, meanwhile):
         valve.holds = "all"
         result = pool.submit(cluster.keel, *words, "--timeout", "120", config=remote, code=None)
         eventually(lambda: valve.has_held)
-        time.sleep(PROMPT_SECONDS)  # what is saved sooner may count as earlier
         meanwhile()
         valve.holds = None
         return result.result()

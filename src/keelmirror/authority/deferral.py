@@ -2,20 +2,22 @@
 
 The tombstones go first, those of one target together. Then each bucket gets its files as pending
 revocations, and with that the write is saved. If the leader is lost in between, a setting tells the
-next one which tombstones may have files that are still allowed.
+next one which tombstones may have files that are still allowed, and others tell it which
+of them stand for whole versions.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import groupby
 
-from keelmirror.authority import migration
+from keelmirror.authority import migration, stopping
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.marking import DEFERRALS
 from keelmirror.authority.overlay import Overlay, Tally, digests_of
-from keelmirror.authority.steps import Restate, Step, StopStep
+from keelmirror.authority.steps import Edit, Restate, Step, StopStep
 from keelmirror.authority.survey import PlainTarget
 from keelmirror.catalog.view import View
-from keelmirror.ecosystems.targets import parse_target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.private_names import opened, sealed, secrets_of
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
@@ -38,6 +40,10 @@ from keelmirror.verify.records import decode_delta
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import ENTRY_FILES, MAX_LISTED, Set, Stop
 
+CLOSING = (
+    "closing"  # settings, by a deferral's name and a version: a digest's start for each release
+)
+MARK_BYTES = 16
 PART_BYTES = 1_300_000  # of one version, which an urgent revocation waits for
 ROW_BYTES = 70  # about, without its reason
 BUCKET_BYTES = 1 << 20  # of pending revocations, which a mirror reads for one proof
@@ -134,6 +140,7 @@ class Deferral:
         if not (self.waiting or steps):
             if self._name:
                 plan.put_setting(DEFERRALS, self._name, b"")
+                _forget_closing(self._name, plan)
             self.finished = True
         if plan.changes:
             self._checked = plan.version
@@ -143,7 +150,7 @@ class Deferral:
 
     def _save_tombstones(self, plan: Overlay, log: AuditLog) -> None:
         """A digest without an entry is revoked by that alone, so it gets its line here."""
-        room, ops = PART_BYTES, self._ops
+        room, ops, closing = PART_BYTES, self._ops, []
         for rows in filter(None, self._tombstones):
             rows.sort(reverse=True)
             while rows and room > 0:
@@ -153,11 +160,15 @@ class Deferral:
                     for file in target.files:
                         plan.changes[file.tombstone] = Tombstone(file.digest, reason)
                         room -= ROW_BYTES + len(reason)
+                    if target.prefix:
+                        closing.append(target.files[0].digest[:MARK_BYTES])
                     if not target.files[0].key:
                         self._revoke(plan, log, target, reason, {})
                         room -= KEY_BYTES
             if room <= 0:
                 break
+        if closing:
+            plan.put_setting(CLOSING, f"{self._name} {plan.version}", b"".join(closing))
         plan.tally.leaves += 1
 
     def _save_pending(self, plan: Overlay, log: AuditLog) -> list[int]:
@@ -224,9 +235,34 @@ def interrupted(view: View) -> Iterator[tuple[str, list[Step]]]:
     """For each deferral that an earlier leader has left: whose it is, and the steps that end it."""
     for name, who in view.settings(DEFERRALS).items():
         if who:
-            steps = map(Restate, view.tombstones(int(name) - 1))
+            marks, steps = b"".join(_closing(view, name).values()), list[Step]()
+            closing = {marks[at : at + MARK_BYTES] for at in range(0, len(marks), MARK_BYTES)}
+            for digest in view.tombstones(int(name) - 1):
+                steps.append(Restate(digest))
+                if digest[:MARK_BYTES] in closing:
+                    steps.append(Edit(partial(_close_release, digest)))
+            steps.append(Edit(partial(_forget_closing, name)))
             grant = opened(secrets_of(view), Grant(decode(who, str), ()))
             yield grant.name, [*steps, Set(DEFERRALS, name, b"")]
+
+
+def _closing(view: View, name: str) -> dict[str, bytes]:
+    return {each: it for each, it in view.settings(CLOSING).items() if each.split()[0] == name}
+
+
+def _forget_closing(name: str, plan: Overlay) -> None:
+    for each in _closing(plan.view, name):
+        plan.put_setting(CLOSING, each, b"")
+
+
+def _close_release(digest: bytes, plan: Overlay) -> None:
+    """The one that had these bytes. If an upstream has listed them since, none is guessed."""
+    tombstone = plan.view.tombstone(digest)
+    entries = [entry for _, entry in plan.view.entries_of(digest)]
+    if tombstone and len(entries) == 1:
+        release = Target.of(entries[0]).release
+        op = Stop("revoke", str(release), tombstone.reason)
+        stopping.stop(plan, StopStep(op, release, release.prefix))
 
 
 def store_pending(plan: Overlay) -> None:

@@ -2,6 +2,8 @@
 
 import logging
 import os
+import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -23,6 +25,7 @@ from keelmirror.verify.beats import Statement
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode, encode
+from keelmirror.wire.writes import PROMPT_SECONDS
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +66,18 @@ class Machine:
         self._catalog_writer, self._signer, self._caller = catalog_writer, signer, caller
         self._epochs, self._status = epochs, status
         self.applied = 0  # the last index, even once the log has stopped
+        self._recent: deque[tuple[int, float]] = deque()  # versions, and when each was applied
+
+    def recent_versions(self) -> list[tuple[int, float]]:
+        """Those of the last PROMPT_SECONDS, with their ages."""
+        now = time.monotonic()
+        while self._recent and self._recent[0][1] < now - PROMPT_SECONDS:
+            self._recent.popleft()
+        return [(version, now - applied) for version, applied in self._recent]
+
+    def _note_version(self, version: int) -> None:
+        self.recent_versions()
+        self._recent.append((version, time.monotonic()))
 
     def position(self) -> Position:
         with catalog_trouble():
@@ -77,6 +92,7 @@ class Machine:
         with catalog_trouble():
             if payload.delta:
                 async with catalog_writer.writing:
+                    self._note_version(catalog_writer.view().version + 1)
                     await catalog_writer.apply([payload.delta], mark=encode(entry.position))
                 if position_of(catalog_writer.view()) != entry.position:
                     # Whatever it signed or planned next would lack this entry.
@@ -100,6 +116,7 @@ class Machine:
             other = catalog_writer.config.authorities[peer]
             try:
                 async with catalog_writer.writing:
+                    first = catalog_writer.catalog.view().version + 1
                     await load_catalog(
                         catalog_writer,
                         self._caller,
@@ -108,6 +125,7 @@ class Machine:
                         signed=False,
                         compare=partial(_require_successor, self._epochs.settings.epoch, at_least),
                     )
+                    self._note_version(first)
             except NODE_FAILURES as error:
                 failures.append(f"{other.name}: {describe(error)}")
             except HistoryLost:

@@ -185,6 +185,7 @@ class Authority:
             self.merger.run,
             partial(self.links.learn_membership, member.serving),
             guarded.enforce,
+            self.origin.watch_for_stalls,
             partial(guarded.scrub, self.inventory.lost),
             partial(self.inventory.run, member.serving),
             GarbageCollector(
@@ -366,7 +367,7 @@ class Authority:
         member, state = self.member, self.member.status()
         if status.serving and state.applied >= state.commit:
             member.trouble = ""
-        status.state = state.role.value
+        status.state, status.recent = state.role.value, member.recent_versions()
         status.leader = None if state.leader is None else self.config.authorities[state.leader].name
         status.keys = [key.public.hex() for key in member.signer.stored_keys()]
         status.stocked = self.inventory.stocked()

@@ -87,6 +87,7 @@ class Member:
         self._leaving: Sequencer | None = None
         self.on_reset: Callable[[], None] = lambda: None
         self._machine = Machine(catalog_writer, self.signer, caller, self.epochs, self.status)
+        self.recent_versions = self._machine.recent_versions
         self.log = self._new_log()
         self._interruption: asyncio.Future[None] | None = None  # until it first takes part
 

@@ -18,6 +18,7 @@ from keelmirror.authority.stores.bucket import Read
 from keelmirror.authority.stores.contents import is_offloadable
 from keelmirror.authority.stores.listed import Listed
 from keelmirror.authority.stores.store import AT_ONCE, ObjectStore, in_two_regions
+from keelmirror.blobs.spool import naming_disk_trouble
 from keelmirror.blobs.store import BlobStore, DiskTrouble
 from keelmirror.config import StoreConfig
 from keelmirror.ecosystems.manifest import CHUNK, decode_manifest
@@ -36,6 +37,8 @@ from keelmirror.wire.writes import MAX_FILE_BYTES
 T = TypeVar("T")
 
 WORTH_A_LISTING = 50  # blobs of one step that are not on this disk
+STALLED_SECONDS = 15
+SYNC_BYTES = 16 << 20  # of an upload, so that no one sync outlasts its sender's patience
 LOOKUP = 4000  # digests in one query
 _UPLOAD_FRAMES = {frames.BLOB: frames.INLINE_LIMIT, frames.END: 0}
 
@@ -89,13 +92,25 @@ class OriginStore:
         self._trouble_until = time.monotonic() + self.signed_catalog.config.max_age / 3
         self.on_trouble()
 
+    async def watch_for_stalls(self) -> None:
+        """It counts its own ticks, so that a pause of the whole process is no stall."""
+        began, seconds = None, 0
+        while True:
+            await asyncio.sleep(1)
+            is_same = began == (began := self.guarded.disk_work.oldest())
+            seconds = seconds + 1 if is_same and began is not None else 0
+            if seconds >= STALLED_SECONDS:
+                self.failed(DiskTrouble(f"its store of files has not answered for {seconds} s"))
+
     def warning(self) -> str | None:
         """A write that succeeds proves little, as a smaller file may fit."""
         return self._trouble if time.monotonic() < self._trouble_until else None
 
     async def in_thread(self, work: Callable[..., T], *arguments: object) -> T:
         """Cancelling waits for the work, which may be using a file that the caller will close."""
-        future = asyncio.wrap_future(self._threads.submit(work, *arguments))
+        future = asyncio.wrap_future(
+            self._threads.submit(self.guarded.disk_work.run, work, *arguments)
+        )
         try:
             return await asyncio.shield(future)
         except asyncio.CancelledError:
@@ -250,8 +265,13 @@ class OriginStore:
             raise BadAnswer(f"an upload must state its size, of at most {MAX_FILE_BYTES >> 30} GiB")
         self._require_room(int(stated))
         with await self.in_thread(self.store.spool, digest, int(stated)) as spool:
+            synced = 0
             while chunks := await frames.read_at_least(request.content, 1 << 20, REQUEST_SECONDS):
                 # Revoked bytes are read and dropped: the write that follows says why.
                 if not self.signed_catalog.view().tombstone(digest):
                     await self.in_thread(spool.write, b"".join(chunks))
+                if spool.written - synced >= SYNC_BYTES:
+                    synced = spool.written
+                    with naming_disk_trouble(spool.path.parent):
+                        await self.in_thread(os.fdatasync, spool.fd)
             await self.guarded.commit(spool)

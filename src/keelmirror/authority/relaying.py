@@ -1,4 +1,4 @@
-"""Passing on the connections of replicas that cannot reach each other."""
+"""Passing on the connections of replicas and writers that cannot reach a replica."""
 
 import asyncio
 import time
@@ -10,7 +10,7 @@ from aiohttp import web
 from keelmirror.config import NodeConfig
 from keelmirror.node.connections import long_answer
 from keelmirror.node.server import GRANT, reply, start_stream
-from keelmirror.wire.routes import Reach
+from keelmirror.wire.routes import Hops, Reach
 from keelmirror.wire.tunnels import OPEN_SECONDS, PART_BYTES, RoutedPool
 
 
@@ -28,10 +28,19 @@ class Relay:
         self._pool.reroute()
         return reply(Reach(self._pool.table.routes(time.monotonic()), self._may_lead()))
 
+    def _route_for_writer(self, request: web.Request) -> Hops:
+        peer = self._pool.peer_at(request.query["to"])
+        if peer is None:
+            raise web.HTTPNotFound(text="no other replica has that address")
+        return self._pool.table.chosen[peer]
+
     async def serve_tunnel(self, request: web.Request) -> web.StreamResponse:
         """It leads only to the listed address of another replica."""
-        self._require_replica(request)
-        hops = tuple(map(int, request.match_info["hops"].split(",")))
+        if "to" in request.query:
+            hops = self._route_for_writer(request)
+        else:
+            self._require_replica(request)
+            hops = tuple(map(int, request.match_info["hops"].split(",")))
         if len(self._pool.table.chosen.keys() & hops) < len(hops):
             raise web.HTTPNotFound(text="there is no such route")
         with long_answer(request, files=3):

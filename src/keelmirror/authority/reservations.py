@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from hashlib import sha256
 
+from keelmirror.authority import staged_publishes
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Add, DescribeStep, Step, TagStep
 from keelmirror.verify.leaves import PROJECT_BYTES
@@ -15,6 +16,7 @@ from keelmirror.wire.writes import AnyOp, Publish
 
 RESERVED = "publishing"  # settings, by a reservation's name: its prefixes joined, or nothing
 KEPT_SECONDS = 60  # for a publish that was interrupted to be sent again
+RESUME_SECONDS = 5  # of those, after which the leader finishes one whose ops are staged
 
 
 def name_of(ops: Sequence[AnyOp]) -> str:
@@ -50,8 +52,10 @@ class Reservations:
     def __init__(self) -> None:
         self._held: dict[str, Reservation] = {}
         self._ends: dict[str, float] = {}  # of those whose publishes have been interrupted
+        self._ended: set[str] = set()  # whose staged ops may be left
 
     def inherit(self, plan: Overlay) -> None:
+        self._ended = staged_publishes.names(plan.view)
         for name, value in plan.view.settings(RESERVED).items():
             if starts := range(0, len(value), PROJECT_BYTES):
                 self.take(Reservation(name, (value[at : at + PROJECT_BYTES] for at in starts)))
@@ -66,12 +70,30 @@ class Reservations:
             self._ends[name] = time.monotonic() + KEPT_SECONDS
         else:
             del self._held[name]
+            self._ended.add(name)
+
+    def take_abandoned(self, plan: Overlay) -> Reservation | None:
+        """One whose publish this leader has to finish by itself."""
+        for name, end in self._ends.items():
+            is_due = time.monotonic() >= min(end, end - KEPT_SECONDS + RESUME_SECONDS)
+            if is_due and staged_publishes.is_staged(plan, name):
+                self.take(self._held[name])
+                return self._held[name]
+        return None
+
+    @property
+    def has_interrupted(self) -> bool:
+        return bool(self._ends)
 
     def expire(self, plan: Overlay) -> None:
-        """End those whose publishes have not come back."""
+        """End those whose publishes have not come back, and cannot be finished without them."""
         for name in [name for name, end in self._ends.items() if end <= time.monotonic()]:
-            del self._ends[name], self._held[name]
-            plan.put_setting(RESERVED, name, b"")
+            if not staged_publishes.is_staged(plan, name):
+                del self._ends[name], self._held[name]
+                plan.put_setting(RESERVED, name, b"")
+        for name in self._ended - self._held.keys():
+            staged_publishes.clear(plan, name)
+        self._ended.clear()
 
     def block(self, steps: Sequence[Step], start: int, own: Reservation | None) -> bool:
         """Whether a write has to wait before it takes its steps from `start` on."""

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from keelmirror.authority import deferral, migration, privacy
+from keelmirror.authority import deferral, migration, privacy, staged_publishes
 from keelmirror.authority.auditing import AuditLog
 from keelmirror.authority.deferral import Deferral
 from keelmirror.authority.marking import SWEEPS
@@ -168,6 +168,7 @@ class Sequencer:
         """Return when the term is over."""
         loop, period = asyncio.get_running_loop(), beats.period(self.signed_catalog.config.max_age)
         due = loop.time() + period
+        finishing: asyncio.Task[None] | None = None
         try:
             self._reservations.inherit(self.plan())
             if steps := self.plan().left_over():
@@ -177,6 +178,11 @@ class Sequencer:
                 self._others[WriteJob(steps, who=who)] = asyncio.Event()
             with suppress(NotAppended, UnknownFate):
                 while (after := self.log.ready()) and after.term == self.term:
+                    if finishing and finishing.done():
+                        finishing = finishing.result()
+                    if self._reservations.has_interrupted and not finishing:
+                        left = self._reservations.take_abandoned(self.plan())
+                        finishing = asyncio.create_task(self._finish(left)) if left else None
                     if self._urgent or self._others or loop.time() >= due or self._may_store():
                         due = loop.time() + period
                         await self._append(after)
@@ -187,8 +193,19 @@ class Sequencer:
                             await self._arrived.wait()
         finally:
             self._over = True
+            if finishing:
+                finishing.cancel()
             for done in (*self._urgent.values(), *self._others.values()):
                 done.set()
+
+    async def _finish(self, reservation: Reservation) -> None:
+        """A publish whose sender has gone. A majority had all its bytes before its first part."""
+        who, write, steps = await staged_publishes.read(
+            self.signed_catalog.view(), reservation.name
+        )
+        with suppress(Deposed):
+            await self.submit(WriteJob(steps, who=who, write=write, reservation=reservation))
+            self._reservations.release(self.plan(), reservation.name)
 
     def put_off_storing(self, seconds: float = STORING_GAP) -> None:
         self._store_after = max(self._store_after, time.monotonic() + seconds)
@@ -300,6 +317,8 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
         value = b"" if job.problem or job.taken == len(job.steps) else job.reservation.value
         if value or plan.setting(RESERVED, job.reservation.name):
             plan.put_setting(RESERVED, job.reservation.name, value)
+        if not value:
+            staged_publishes.clear(plan, job.reservation.name)
     if failed:
         return
     if logs is None or job.burst is None:

@@ -10,7 +10,15 @@ from typing import TypeGuard, TypeVar
 from aiohttp import web
 from msgspec.structs import astuple, replace
 
-from keelmirror.authority import images, late_publishes, migration, reservations, stopping, survey
+from keelmirror.authority import (
+    images,
+    late_publishes,
+    migration,
+    reservations,
+    staged_publishes,
+    stopping,
+    survey,
+)
 from keelmirror.authority.deferral import Deferral, count
 from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
@@ -206,7 +214,7 @@ class Writing:
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
-                if job.needs_reservation and not await self._reserve(job, stack):
+                if job.needs_reservation and not await self._reserve(job, write, stack):
                     return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():
                     await latest.catch_up(self._sequencer.signed_catalog.view(), self._pace)
@@ -240,7 +248,7 @@ class Writing:
             self._report, awaiting=[at for at in awaiting if at not in self._holds]
         )
 
-    async def _reserve(self, job: WriteJob, stack: AsyncExitStack) -> bool:
+    async def _reserve(self, job: WriteJob, write: Write, stack: AsyncExitStack) -> bool:
         """Check a publish whole, so that no part can be rejected. False if it has problems."""
         projects = reservations.projects_of(job.steps)
         reservation = reservations.Reservation(self._reservation, projects)
@@ -255,6 +263,13 @@ class Writing:
                 return False
         job.steps = [it._replace(passed=True) for it in adds]
         job.needs_reservation, self._passed = False, True
+        if not (done or reservations.has_begun(plan, reservation.name)):
+            parts = staged_publishes.staging(
+                plan, reservation.name, job.who, job.write, write.ops, self._pace
+            )
+            del plan
+            async for part in parts:
+                await self._sequencer.submit(WriteJob([part], advanced=self._advanced))
         return True
 
     async def _defer(self, write: Write, grant: Grant) -> Deferral | None:

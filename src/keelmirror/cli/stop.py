@@ -93,7 +93,10 @@ def revoke(
                 "good, or use `keel hold`, which can be undone and covers future releases"
             )
     start = starting_version(seen) if all_versions and yes and not dry_run else 0
-    targets = with_builds(targets, timeout, stopping=True, revoking=True)
+    doubts: list[Refusal] = []
+    targets = with_builds(
+        targets, timeout, stopping=True, revoking=True, doubts=None if dry_run else doubts
+    )
     ops = [
         Stop("revoke", str(target), reason, all_versions=not (target.digest or target.version))
         for target in targets
@@ -108,7 +111,7 @@ def revoke(
                 "nothing was revoked: other packages have the same bytes, so look again"
             )
         ops = [replace(op, seen=shown.version) if op.all_versions else op for op in ops]
-    save(ops, "Revoked", wait, as_json, timeout, start)
+    save(ops, "Revoked", wait, as_json, timeout, start, doubts)
 
 
 @click.command(epilog=TARGETS)
@@ -138,11 +141,13 @@ def hold(
     A package URL without a version means the whole project, future releases too.
     """
     targets, start = gather(texts, lists, ecosystem), 0 if dry_run else starting_version(seen)
-    ops = [Stop("hold", str(it), reason) for it in with_builds(targets, timeout, stopping=True)]
+    doubts: list[Refusal] = []
+    targets = with_builds(targets, timeout, stopping=True, doubts=None if dry_run else doubts)
+    ops = [Stop("hold", str(it), reason) for it in targets]
     if dry_run:
         _preview(ops, "hold {}", dry_run, as_json, timeout)
     else:
-        save(ops, "Held", wait, as_json, timeout, start)
+        save(ops, "Held", wait, as_json, timeout, start, doubts)
 
 
 @click.command(epilog=TARGETS)
@@ -229,11 +234,12 @@ def save(
     as_json: bool,
     timeout: float,
     start: int = 0,
+    doubts: Sequence[Refusal] = (),
     /,
     **more: object,
 ) -> None:
     saved = _write(ops, timeout, wait=wait, start=start)
-    outcome, shortfalls = saved.outcome, list(outcomes.shortfalls(ops, saved, preview=False))
+    outcome, shortfalls = saved.outcome, [*outcomes.shortfalls(ops, saved, preview=False), *doubts]
     verb = "Stopped" if outcome.awaiting else verb
     title = "" if shortfalls else f"{verb} nothing"
     if extent := outcomes.extent(ops, outcome):

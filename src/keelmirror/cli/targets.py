@@ -12,7 +12,7 @@ from keelmirror.cli.report import note
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, UsageError
+from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
 from keelmirror.machine.target_lists import read_line, read_targets
 from keelmirror.verify.leaves import Entry, Project
 
@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from keelmirror.client.client import Client
 
 SHOWN = 20
+_CURRENT_SECONDS = 10
 _UPSTREAM_SECONDS = 10
 
 targets_argument = click.argument("texts", metavar="TARGET...", nargs=-1)
@@ -48,11 +49,17 @@ def gather(
 
 
 def with_builds(
-    targets: list[Target], timeout: float, *, stopping: bool = False, revoking: bool = False
+    targets: list[Target],
+    timeout: float,
+    *,
+    stopping: bool = False,
+    revoking: bool = False,
+    doubts: list[Refusal] | None = None,
 ) -> list[Target]:
     """A snapshot stands for its builds. It stays as well if it has files, or an upstream.
 
     For `stopping`, an upstream's builds so far take its place, if upstream can say what they are.
+    If no mirror shows that it has the newest builds, that is added to `doubts`, or else refused.
     """
     targets = _with_images(targets, timeout, stopping, revoking)
     series = [it for it in targets if it.is_series]
@@ -62,7 +69,12 @@ def with_builds(
 
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()
-        now = (await client.refresh(current=True)).dated / 1000
+        since, seconds = client.link.clock.since_boot(), min(timeout, _CURRENT_SECONDS)
+        if not await client.link.catch_up(since, seconds, insist=True):
+            if doubts is None:
+                raise Refused(map(_unconfirmed, series))
+            doubts.extend(map(_unconfirmed, series))
+        now = (await client.refresh()).dated / 1000
         found, meant = await client.lookup([it.whole for it in series], from_upstream=False), {}
         for target, leaves in zip(series, found, strict=True):
             meant[target] = target.with_builds(leaves, stopping=stopping)
@@ -74,6 +86,12 @@ def with_builds(
 
     meant = run_with_client(look, timeout)
     return list(dict.fromkeys(it for target in targets for it in meant.get(target, [target])))
+
+
+def _unconfirmed(series: Target) -> Refusal:
+    reason = "no mirror could show that it is up to date, so the newest builds may be left out"
+    step = "run this again, or name the builds; see `keel status`"
+    return Refusal(str(series), Cause.STALE, "stale", reason, step)
 
 
 def _with_images(

@@ -1,36 +1,80 @@
-"""Finding the replicas through a mirror, which must not choose where a write token is sent."""
+"""Finding the replicas. Neither a mirror nor one replica chooses where a write token is sent."""
+
+import asyncio
 
 from keelmirror.client.endpoints import in_order
 from keelmirror.client.freshness import Link
 from keelmirror.config import Peer
 from keelmirror.errors import KeelError
-from keelmirror.verify.roots import is_signed
+from keelmirror.verify.roots import Root
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.messages import decode
 from keelmirror.wire.replicas import REPLICAS, ReplicaList
 
 MAX_MIRRORS = 4
 MAX_REPLICAS = 9
+MAX_ADDRESSES = 100
 PATIENCE = 2.0
 
 
 async def find_replicas(link: Link) -> tuple[Peer, ...]:
-    """As one of them has signed it, with a key of the trusted root."""
-    trouble = "no replica has signed their list"
+    """As a majority of the trusted root's keys have signed them."""
+    trouble, signed = "", dict[str, ReplicaList]()  # by the address that has answered
 
     async def ask(url: str) -> ReplicaList:
         nonlocal trouble
         try:
             return decode(await link.caller.read(url, REPLICAS, patience=PATIENCE), ReplicaList)
         except (*NODE_FAILURES, KeelError) as error:
-            trouble = describe(error)
+            trouble = f"; {describe(error)}"
             return ReplicaList([])
 
-    for mirror in in_order(link.mirrors)[:MAX_MIRRORS]:
-        for url, _ in (await ask(mirror.url)).peers[:MAX_REPLICAS]:
-            said = await ask(url)
-            if said.key in link.trusted.root.key_ids and is_signed(
-                said.key, said.subject, said.signature
-            ):
-                return tuple(Peer(*peer) for peer in said.peers)
-    raise KeelError(f"cannot find the authority, which the configuration does not name: {trouble}")
+    def follow(said: ReplicaList) -> None:
+        for url, _ in said.peers[:MAX_REPLICAS]:
+            if url not in asking.values() and len(asking) < MAX_ADDRESSES:
+                asking[task := asyncio.create_task(ask(url))] = url
+                waiting.add(task)
+
+    asking: dict[asyncio.Task[ReplicaList], str] = {}
+    waiting: set[asyncio.Task[ReplicaList]] = set()
+    root = link.trusted.root
+    try:
+        for mirror in in_order(link.mirrors)[:MAX_MIRRORS]:
+            follow(await ask(mirror.url))
+            while waiting:
+                done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    said = task.result()
+                    if root.signed(said.key, said.subject, said.signature):
+                        signed[asking[task]] = said
+                        same = (it.key for it in signed.values() if it.peers == said.peers)
+                        if root.is_majority(same):
+                            return tuple(Peer(*peer) for peer in said.peers)
+                        follow(said)
+            if len(found := _reconciled(signed, root)) >= root.threshold:
+                return found
+    finally:
+        for task in asking:
+            task.cancel()
+        await asyncio.gather(*asking, return_exceptions=True)
+    who = "no majority of the replicas" if signed else "no replica"
+    raise KeelError(
+        "cannot find the authority, which the configuration does not name:"
+        f" {who} has signed their list{trouble}"
+    )
+
+
+def _reconciled(signed: dict[str, ReplicaList], root: Root) -> tuple[Peer, ...]:
+    """For replicas that reach each other by different addresses. A majority must name each one.
+    Where no majority agrees on its address, a key may vouch for one: that at which it answers.
+    """
+    found: dict[str, Peer] = {}
+    lists = {it.key: it.peers[:MAX_REPLICAS] for it in signed.values()}
+    for url, name in (peer for peers in lists.values() for peer in peers):
+        if root.is_majority(key for key, peers in lists.items() if (url, name) in peers):
+            found[name] = Peer(url, name)
+    own = {it.key: peer for url, it in signed.items() for peer in it.peers if peer[0] == url}
+    for url, name in own.values():
+        if root.is_majority(key for key, peers in lists.items() if name in dict(peers).values()):
+            found.setdefault(name, Peer(url, name))
+    return tuple(found.values())

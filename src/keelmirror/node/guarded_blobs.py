@@ -17,6 +17,7 @@ from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.node import blob_integrity
+from keelmirror.node.disk_work import DiskWork
 from keelmirror.node.send_queue import SendQueue
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import RELEASE_BYTES, Release, State, own_key
@@ -58,6 +59,7 @@ class GuardedBlobStore:
         self.on_overtaken: Callable[[int], None] = lambda version: None
         self._states = (State.ALLOWED, State.HELD) if held_too else (State.ALLOWED,)
         # One thread, so that an erase always follows any write that was let in before it.
+        self.disk_work = DiskWork()
         self._writer = ThreadPoolExecutor(1, "blobs")
         self._transfers: dict[SendQueue, _Transfer] = {}
         self._doubts = lru_cache(CACHED_DOUBTS)(self._read_doubts)  # all transfers ask the same
@@ -116,7 +118,7 @@ class GuardedBlobStore:
 
     async def _write(self, work: Callable[[], T]) -> T:
         """Even if cancelled, this returns only once the work is done with the caller's files."""
-        future = asyncio.wrap_future(self._writer.submit(work))
+        future = asyncio.wrap_future(self._writer.submit(self.disk_work.run, work))
         try:
             return await asyncio.shield(future)
         except asyncio.CancelledError:

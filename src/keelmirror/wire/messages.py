@@ -165,6 +165,8 @@ class Status(msgspec.Struct, omit_defaults=True):
     store_backlog: int = 0  # blobs that it has yet to copy there, erase there or give up
     places: list[str] = []  # a replica's: its stores, by `place_id`
     filled: list[str] = []  # a leader's: the stores that have every file to be had, by `place_id`
+    # A replica's: each version of the last second, and the seconds since it was applied.
+    recent: list[tuple[int, float]] | None = None
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -127,16 +127,16 @@ class RoutedPool(_RediallingPool):
     def is_relayed(self, peer: int) -> bool:
         return len(self.table.chosen.get(peer, ())) > 1
 
-    def _peer_at(self, url: str) -> int | None:
+    def peer_at(self, url: str) -> int | None:
         addresses = self._addresses()
         return next((peer for peer in self.table.chosen if addresses[peer] == url), None)
 
     def _note_direct(self, url: str, connection: PooledConnection) -> None:
-        if (peer := self._peer_at(url)) is not None:
+        if (peer := self.peer_at(url)) is not None:
             self._connections[connection] = (peer,)
 
     async def _dial(self, url: str) -> PooledConnection:
-        if (peer := self._peer_at(url)) is None:
+        if (peer := self.peer_at(url)) is None:
             return await super()._dial(url)
         async with self.on_route(peer) as hops:
             connection = await super()._dial(url)
@@ -145,7 +145,7 @@ class RoutedPool(_RediallingPool):
         return connection
 
     async def _socket(self, url: str, host: str, port: int) -> socket.socket:
-        if (peer := self._peer_at(url)) is None:
+        if (peer := self.peer_at(url)) is None:
             return await super()._socket(url, host, port)
         return await self.socket_to(self.table.chosen[peer])
 
@@ -157,29 +157,11 @@ class RoutedPool(_RediallingPool):
             port = parts.port or (443 if parts.scheme == "https" else 80)
             return await super()._socket(url, parts.hostname or "", port)
         near, far = socket.socketpair()
-        task = asyncio.create_task(self._carry(far, url, hops[1:]))
+        path = TUNNEL + ",".join(map(str, hops[1:]))
+        task = asyncio.create_task(carry(self._direct, far, url, path))
         self._tunnels.add(task)
         task.add_done_callback(self._tunnels.discard)
         return near
-
-    async def _carry(self, sock: socket.socket, url: str, rest: Hops) -> None:
-        reader, writer = await asyncio.open_unix_connection(sock=sock, limit=PART_BYTES)
-
-        async def sent() -> AsyncIterator[bytes]:
-            with suppress(OSError):
-                while part := await reader.read(PART_BYTES):
-                    yield part
-            ended.reschedule(0)
-
-        path = TUNNEL + ",".join(map(str, rest))
-        with closing(writer), suppress(*NODE_FAILURES, OSError):
-            async with (
-                asyncio.timeout(None) as ended,
-                self._direct.open(url, path, sent(), patience=OPEN_SECONDS, duplex=True) as reply,
-            ):
-                while (part := await reply.readany()) and not writer.is_closing():
-                    writer.write(part)
-                    await writer.drain()
 
     async def close(self) -> None:
         await super().close()
@@ -187,3 +169,26 @@ class RoutedPool(_RediallingPool):
             task.cancel()
         await asyncio.gather(*self._tunnels, return_exceptions=True)
         await self._direct.close()
+
+
+async def carry(
+    caller: Caller, sock: socket.socket, url: str, path: str, opened: Callable[[], object] = bool
+) -> None:
+    """Copy a socket's bytes through a replica's tunnel and back, until either end closes."""
+    reader, writer = await asyncio.open_unix_connection(sock=sock, limit=PART_BYTES)
+
+    async def sent() -> AsyncIterator[bytes]:
+        with suppress(OSError):
+            while part := await reader.read(PART_BYTES):
+                yield part
+        ended.reschedule(0)
+
+    with closing(writer), suppress(*NODE_FAILURES, OSError):
+        async with (
+            asyncio.timeout(None) as ended,
+            caller.open(url, path, sent(), patience=OPEN_SECONDS, duplex=True) as reply,
+        ):
+            opened()
+            while (part := await reply.readany()) and not writer.is_closing():
+                writer.write(part)
+                await writer.drain()

@@ -15,6 +15,7 @@ from keelmirror.client.roster import ANSWER_BYTES, BRIEF_SECONDS, current
 from keelmirror.client.writer.bursts import BurstSender, may_travel_together
 from keelmirror.client.writer.leader import FINAL, Leader, LeaderFinder, cancel
 from keelmirror.client.writer.propagation import spread
+from keelmirror.client.writer.relayed import RelayedPool
 from keelmirror.client.writer.seen import lacks_version, version_now, with_versions
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems import ecosystem
@@ -118,7 +119,9 @@ class Writer:
                 "this configuration names no authority: writing needs admin.toml or `keel login`"
             )
         self._config, self.timeout = config, timeout
-        self._caller = caller or Caller(config.token, config.ca, to_replicas=True)
+        self._caller = caller or Caller(config.token, config.ca, to_replicas=True).through(
+            RelayedPool(config)
+        )
         self._is_lent = bool(caller)
         self._finder = LeaderFinder(self._caller, config, timeout, self._note, moved)
         self._bursts = BurstSender(

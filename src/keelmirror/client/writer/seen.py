@@ -33,18 +33,24 @@ def lacks_version(op: AnyOp) -> bool:
 
 
 async def version_now(config: ClientConfig) -> int:
-    """The highest that a replica names within PROMPT_SECONDS. It needs no leader, and one that
-    is too low only makes a command change nothing.
+    """The highest that a replica shows, within PROMPT_SECONDS, to be from before this call. It
+    needs no leader, and one that is too low only makes a command change nothing.
     """
     caller, found = Caller(reading_token(config.token), config.ca), [NOTHING_SEEN]
-    deadline = _now() + PROMPT_SECONDS
+    began = _now()
 
     async def leads(url: str) -> bool:
         with suppress(*NODE_FAILURES):
-            said = read_status(await caller.read(url, STATUS, patience=PROMPT_SECONDS))
-            if _now() <= deadline:  # this machine may have been paused, or asleep
-                found.append(said.version)
-            return said.state == "leader"
+            while True:
+                asked = _now() - began
+                said = read_status(await caller.read(url, STATUS, patience=PROMPT_SECONDS))
+                if (passed := _now() - began) > PROMPT_SECONDS:  # this machine may have been paused
+                    return False
+                later = [(version, age) for version, age in said.recent or () if age < passed]
+                found.append(min([said.version, *(version - 1 for version, _ in later)]))
+                # Else a version may only seem later because this answer was slow to come back.
+                if all(age <= asked for _, age in later):
+                    return said.state == "leader"
         return False
 
     asks = [asyncio.create_task(leads(peer.url)) for peer in config.authorities]

@@ -1,0 +1,8 @@
+# authority-stalled-blob-store-keeps-lead
+
+- **Found by:** an independent tester
+- **How it showed:** While one sync of the leader's blob store hung, every publish timed out, and `keel status` had no warning.
+- **Cause:** Only errors of that store counted as trouble.
+- **Fix:** Its work is timed. After 15 s for one piece, the replica warns and gives up the lead, at most once in `max-age`.
+- **Cost:** Not measured.
+- **Test:** tests/faults/test_hindered_writes.py::test_a_leader_whose_store_of_files_hangs_gives_way
