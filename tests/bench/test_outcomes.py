@@ -1,7 +1,6 @@
 """The harness records what the client said."""
 
 from bench.client.install import install
-from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause
 from tests.support.fetching import publish
 from tests.support.load import client_of
@@ -13,5 +12,5 @@ async def test_a_cold_install_in_an_outage_is_recorded_as_stale(make_cluster, tm
     cluster.keel("fetch", target, "--to", tmp_path / "out")
     cluster.kill("authority-0")
     async with client_of(cluster, home="cold", timeout=5) as client:
-        result = await install(client, cluster.base / "cold", [parse_target(target)])
+        result = await install(client, cluster.base / "cold", [target])
     assert [it.cause for it in result.refusals] == [Cause.STALE]

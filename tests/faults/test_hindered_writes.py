@@ -67,6 +67,7 @@ def test_a_snapshots_stop_says_that_a_cut_off_mirror_may_hide_builds(make_cluste
     uplink = valve(cluster.url("authority-0"))
     deploy(1)
     cluster.detour("mirror-0", {"authority-0": uplink.url})
+    cluster.keel("fetch", f"pkg:maven/{GROUP}/lib@1-20240102.030405-1", "--to", "out")
     uplink.holds = "all"
     deploy(2)
     said = cluster.revoke(snapshot := f"pkg:maven/{GROUP}/lib@1-SNAPSHOT", code=4)

@@ -20,7 +20,7 @@ from keelmirror.verify.bounds import Bound
 
 log = logging.getLogger(__name__)
 
-FORMAT = 1
+FORMAT = 2  # which added the bound
 
 
 class Noted(msgspec.Struct):
