@@ -175,6 +175,17 @@ def test_a_package_whose_manifest_cannot_be_read_does_not_run(js):
     assert "cannot tell which package" in js.trial.plain(*run, *loading(js), code=3).stderr
 
 
+@using("bun")
+@pytest.mark.parametrize("options", [[], ["--no-gate"]])
+def test_a_closed_folder_that_is_none_of_an_installs_refuses_nothing(js, options):
+    js.publish()
+    for closed in (js.project / "node_modules/lost+found", js.trial.user / "closed"):
+        closed.mkdir(0, parents=True)
+        js.trial.stack.callback(closed.chmod, 0o700)
+    run = [*ORDINARY, *js.trial.cluster.program, "run", *options, "--"]
+    js.trial.plain(*run, *js.add, js.name, env={"BUN_INSTALL_GLOBAL_DIR": f"{closed}/global"})
+
+
 def test_a_rename_that_has_failed_opens_nothing(py):
     py.bad_wheel()
     py.trial.run(*py.install, "--target", "lib", py.name)

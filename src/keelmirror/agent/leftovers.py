@@ -22,7 +22,7 @@ def destinations_of(service: Source, installer: Installer, call: Invocation) -> 
     """Where a call installs, if it does. The local wheels of what is there are noted."""
     if not installer.installs(call) or "--dry-run" in call.arguments:
         return []
-    places = [*installer.destinations(call)]
+    places = [it for it in installer.destinations(call) if it.is_whole or os.path.isdir(it.folder)]
     if installer.ecosystem == "pypi":
         with suppress(*READ_ERRORS):  # then the installer cannot read them either
             local_wheels.remember_linked(service, installer, call, places)

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from collections.abc import Collection, Iterator
 
 MODULES = "node_modules"
+LOST = "lost+found"  # which only root can enter, where a volume is mounted as node_modules
 INSTALLED = ("npm", "pypi")  # the others are built from caches, whose unused packages do no harm
 OTHER_MODULES = "modules"  # the kind of a folder of modules whose real name is not node_modules
 _NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"
@@ -55,7 +56,11 @@ def is_in_modules(folder: str) -> bool:
         return True
     if parent.startswith("@"):
         parent = above[-1]
-    return parent in (MODULES, _PLUGINS) and name != MODULES and not name.startswith((".", "@"))
+    return (
+        parent in (MODULES, _PLUGINS)
+        and name not in (MODULES, LOST)
+        and not name.startswith((".", "@"))
+    )
 
 
 def is_in_store(folder: str) -> bool:

@@ -159,7 +159,7 @@ def _packages(modules: Path, seen: set[str]) -> Iterator[str]:
         entries = []
         with suppress(FileNotFoundError):
             entries = [it for it in os.scandir(folder) if it.name[0] != "." and it.is_dir()]
-        for entry in entries:
+        for entry in (it for it in entries if it.name != "lost+found"):
             package = os.path.realpath(entry.path) if entry.is_symlink() else entry.path
             if entry.name[0] == "@":
                 pending.append(package)
