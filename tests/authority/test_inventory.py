@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from keelmirror.authority import lost_files
 from keelmirror.authority.checkpoint import FORMAT, Checked, Mark
 from keelmirror.authority.counting import find_lacking
 from keelmirror.authority.inventory import LARGE_CATALOG, BlobInventory
@@ -179,3 +180,12 @@ def test_a_large_catalogs_replica_is_whole_only_once_it_has_a_file_that_its_mark
     cluster.start(NAME)
     eventually(lambda: status(cluster, NAME).get("whole"))
     assert has_bytes(cluster, NAME, items[7])
+
+
+async def test_telling_of_lost_blobs_reads_no_mark(cluster, monkeypatch):
+    """Each peer asks several times a second."""
+    async with counting_for_ever(cluster, monkeypatch) as inventory:
+        monkeypatch.setattr(lost_files, "is_lost", is_lost := Mock(return_value=True))
+        inventory.lost([SMALL.entry.digest, LARGE.entry.digest])
+        is_lost.reset_mock()
+        assert "a restore has lost 2 blobs" in inventory.warning() and not is_lost.called

@@ -1,7 +1,10 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
 import shutil
+import sys
 from contextlib import closing
+
+import pytest
 
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
@@ -103,19 +106,60 @@ def test_lost_files_take_no_room_from_a_new_one_that_a_follower_has_missed(make_
     healthy(cluster, M, publish(cluster, [upload(f"p{it}") for it in range(1500)]).version)
     restore_without_mirrors(cluster, tmp_path / "backup")
     shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
-    program = """if True:
-        import runpy
-        from keelmirror.authority import inventory
-        inventory.MOST_REMEMBERED = 100
-        runpy.run_module("keelmirror", run_name="__main__")
-    """
-    cluster.stop(*(names := cluster.names("authority")))
-    cluster.program = KEEL[0], "-c", program
-    cluster.start(*names)
-    cluster.program = KEEL
+    limit = "from keelmirror.authority import inventory; inventory.MOST_REMEMBERED = 100"
+    (tmp_path / "sitecustomize.py").write_text(limit)
+    names = cluster.names("authority")
+    cluster.prefixes |= dict.fromkeys(names, ("env", f"PYTHONPATH={tmp_path}"))
+    cluster.restart(*names)
     cluster.start(M, wait=False)
     eventually(lambda: all("a restore has lost" in warnings(cluster, it) for it in names), 120)
     cluster.pause(follower := next(it for it in names if it != cluster.leader()))
     publish(cluster, [new := upload("new")])
     cluster.resume(follower)
     eventually(lambda: has_bytes(cluster, follower, new))
+
+
+@pytest.mark.parametrize("size", [1000, 3 << 20])
+def test_a_held_file_comes_back_from_the_mirror_that_has_it(make_cluster, tmp_path, size):
+    cluster = make_cluster(mirrors=1)
+    on_replica(cluster, "backup", tmp_path / "backup")
+    publish(cluster, [held := upload("held", size=size)])
+    cluster.keel("fetch", "pkg:pypi/held@1.0", "--to", "out")
+    eventually(lambda: has_bytes(cluster, M, held))
+    cluster.keel("hold", "pkg:pypi/held@1.0", "--reason", "odd")
+    restore(cluster, tmp_path / "backup")
+    eventually(lambda: has_bytes(cluster, A, held))
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_pip_is_told_that_the_wheel_which_it_chose_is_lost(make_cluster, tmp_path, is_listed):
+    cluster = make_cluster(mirrors=1)
+    if is_listed:  # since the backup has a wheel with the same manifest
+        cluster.publish(wheel(tmp_path, "other", "1.0"))
+    on_replica(cluster, "backup", tmp_path / "backup")
+    cluster.publish(wheel(tmp_path, "lib", "1.0"))
+    restore(cluster, tmp_path / "backup")
+    index = f"--index-url={RunningAgent(cluster).url}/pypi/simple/"
+    pip = sys.executable, "-m", "pip", "install", index, "--retries=0", "--target=out", "lib"
+    assert "were lost" in cluster.keel("run", "--", *pip, code=None).stderr
+
+
+def test_a_merge_that_a_crash_breaks_off_marks_what_is_lost(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    on_replica(cluster, "backup", tmp_path / "backup")
+    healthy(cluster, M, publish(cluster, [upload("lost")]).version)
+    restore_without_mirrors(cluster, tmp_path / "backup")
+    shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
+    program = """if True:
+        import os, runpy
+        from keelmirror.authority.merge import Merge
+        Merge._audit_log = lambda self: (os._exit(9) for _ in "1")
+        runpy.run_module("keelmirror", run_name="__main__")
+    """
+    cluster.stop(A)
+    cluster.start(M, wait=False)
+    cluster.program = KEEL[0], "-c", program
+    on_replica(cluster, "authority", code=9)
+    cluster.program = KEEL
+    cluster.start(A)
+    eventually(lambda: "a restore has lost" in warnings(cluster, A))

@@ -72,6 +72,7 @@ def test_a_mirror_that_does_not_know_the_leaders_token_is_merged(backed_up, back
     restore_without_mirrors(cluster, backup)
     cluster.start("mirror-1")
     token(cluster, "withdraw", f"node:{A}")
+    cluster.restart(A)
     file.write_text(settings)  # as on a machine that was down
     cluster.start(M, wait=False)
     fetch(cluster, "bad", code=3)

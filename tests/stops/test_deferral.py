@@ -190,7 +190,9 @@ def test_a_preview_and_a_repeated_list_tell_what_the_rules_would(tmp_path, monke
         put_off_storing=lambda seconds: None,
     )
     monkeypatch.setattr(survey, "in_processes", in_processes)
-    monkeypatch.setattr(DeltaPlan, "take", lambda *given: taken.append(1) or take(*given))
+    monkeypatch.setattr(
+        DeltaPlan, "take", lambda *given, **how: taken.append(1) or take(*given, **how)
+    )
     ops = [revoke(some_target(random)) for _ in range(14)]
     for _ in range(2):
         taken.clear()

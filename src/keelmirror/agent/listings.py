@@ -154,7 +154,11 @@ class Listings:
                         return task.result()
                     leaves = await prove()
                     if not target.filename:
+                        files = {it for it in leaves if type(it) is Entry}
                         leaves = await self._client.lost.left_out(leaves, self._client.head)
+                        self._withheld.lost(files - {it for it in leaves if type(it) is Entry})
+                    elif not done and leaves == before:
+                        await self._client.lost.refuse(target, leaves, self._client.head)
                     if done and leaves == before:
                         return task.result()
             finally:

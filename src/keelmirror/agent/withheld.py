@@ -4,6 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 
 from keelmirror.agent.callers import CALLER
+from keelmirror.client.lost import refusal_of_lost
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import Entry, State
@@ -51,6 +52,11 @@ class Withheld:
         notes = [Refusal(str(it), Cause.UNLISTED, "unlisted", reason, step) for it in targets]
         if notes:
             self._note((notes[0].package, MIN_AGE), notes)
+
+    def lost(self, entries: Iterable[Entry]) -> None:
+        """Those that a listing has left out, since a restore has lost what describes them."""
+        if notes := sorted(refusal_of_lost(Target.of(it)) for it in entries):
+            self._note((notes[0].package, notes[0].reason), notes)
 
     def since(self, mark: int, pid: int) -> tuple[list[Refusal], list[Refusal]]:
         """The requests refused below a process after a mark, and the versions left out for it."""

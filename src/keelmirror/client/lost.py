@@ -6,13 +6,21 @@ from msgspec.structs import replace
 
 from keelmirror.client.fetcher import Fetcher
 from keelmirror.client.patience import Patience
-from keelmirror.errors import Refusal
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Setting, setting_key
 from keelmirror.verify.lost import ANY_LOST, LOST_SETTINGS
 from keelmirror.verify.verdict import is_stopped
 
 PATIENCE = 2
+REASON = "the bytes of {} were lost when the authority was restored"
+STEP = "use another version, or have it published again or revoked"
+
+
+def refusal_of_lost(file: Target) -> Refusal:
+    reason = REASON.format(file.filename)
+    return Refusal(str(file.release), Cause.UNAVAILABLE, "unavailable", reason, STEP)
 
 
 class LostBlobs:
@@ -35,6 +43,12 @@ class LostBlobs:
                 kept.append(replace(leaf, document=None))
         return kept
 
+    async def refuse(self, file: Target, leaves: list[Leaf], head: Statement | None) -> None:
+        """Raises Refused if a file is lost, before its installer has given up waiting."""
+        blobs = (it.blob for it in leaves if type(it) is Entry and file.names(it))
+        if await self.among(blobs, head):
+            raise Refused([refusal_of_lost(file)])
+
     async def explained(
         self, refusals: list[Refusal], files: list[list[Entry]], head: Statement
     ) -> list[Refusal]:
@@ -43,9 +57,7 @@ class LostBlobs:
 
         def explain(no: Refusal) -> Refusal:
             names = ", ".join(it.filename for it in files[no.position] if it.digest.hex() in lost)
-            reason = f"the bytes of {names} were lost when the authority was restored"
-            step = "use another version, or have it published again or revoked"
-            return no._replace(reason=reason, next_step=step) if names else no
+            return no._replace(reason=REASON.format(names), next_step=STEP) if names else no
 
         return [*map(explain, refusals)]
 

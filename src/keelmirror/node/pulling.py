@@ -49,10 +49,16 @@ async def blobs_in(
 
 
 async def read_large(
-    caller: Caller, url: str, blob: Blob, start: int, patience: float, query: str = ""
+    caller: Caller,
+    url: str,
+    blob: Blob,
+    start: int,
+    patience: float,
+    query: str = "",
+    route: str = messages.BLOB,
 ) -> AsyncGenerator[bytes]:
     """A blob from `start` to its end, not yet hashed."""
-    path, headers = messages.BLOB + blob.digest.hex() + query, {"Range": f"bytes={start}-"}
+    path, headers = route + blob.digest.hex() + query, {"Range": f"bytes={start}-"}
     async with caller.open(url, path, patience=patience, headers=headers) as response:
         if response.headers.get("content-length") != str(blob.size - start):
             raise BadAnswer("a node sent a blob of the wrong length")

@@ -14,6 +14,7 @@ from collections.abc import (
     Sequence,
 )
 from contextlib import aclosing, asynccontextmanager, suppress
+from functools import partial
 from hashlib import sha256
 from typing import Protocol
 
@@ -24,6 +25,7 @@ from keelmirror.node import blob_integrity
 from keelmirror.node.body_writer import BodyWriter, BulkTurns, runs
 from keelmirror.node.connections import long_answer, reset
 from keelmirror.node.guarded_blobs import GuardedBlobStore
+from keelmirror.node.held_blobs import HELD, serve_held
 from keelmirror.node.metrics import MISSED, SENT_BYTES, SERVED
 from keelmirror.node.server import Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
@@ -89,6 +91,8 @@ class BlobService:
         get, batch = (server.while_allowed(guard(it)) for it in (self.get, self.batch))
         for method in ("GET", "HEAD"):
             server.route(method, BLOB_ROUTE, scope, get, always=always)
+        held = server.while_allowed(guard(partial(serve_held, self._guarded)))
+        server.route("GET", HELD + "{digest:[0-9a-f]{64}}", "node", held)
         server.route("POST", messages.BLOB_BATCH, "node", batch, always=always)
 
     # Small blobs.
