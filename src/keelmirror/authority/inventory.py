@@ -21,6 +21,7 @@ from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.ecosystems.targets import Target
+from keelmirror.node.held_blobs import HeldSource
 from keelmirror.node.pulling import BlobSource, NodeSource, copy_blobs
 from keelmirror.node.server import reply
 from keelmirror.node.serving import Arrival
@@ -322,7 +323,14 @@ class BlobInventory:
                 await copy_blobs(self._origin.guarded, source, blobs)
             except NODE_FAILURES:
                 self._demote(source)
+        for url in others:
+            held = [it for it in blobs if it in self._lost and self._is_held(it)]
+            with suppress(*NODE_FAILURES):
+                await copy_blobs(self._origin.guarded, HeldSource(weaker, url, PATIENCE), held)
         return await self._still_wanted(blobs)
+
+    def _is_held(self, blob: Blob) -> bool:
+        return self._signed_catalog.view().blob(blob.digest) == (State.HELD, blob.size)
 
     async def _still_wanted(self, blobs: list[Blob]) -> list[Blob]:
         pace, left = TimeSlicer(), []
