@@ -110,6 +110,7 @@ def test_an_archive_that_a_script_has_just_copied_counts_as_its_release(js):
     repacked = npm_tarball(js.trial.user, js.name, fields={"scripts": scripts})
     line = f"cp {repacked} local.tgz; exec {js.trial.folder}/bin/npm install ./local.tgz"
     assert is_denied(js.trial, "sh", "-c", line) and not (js.trial.user / "ran").exists()
+    assert is_denied(js.trial, "sh", "-c", f"cp {repacked} other.tgz; exec tar xf other.tgz")
 
 
 def test_a_large_sdist_counts_as_its_release(py):
