@@ -1,20 +1,15 @@
 """Open bugs of `keel run`, `keel setup` and the agent's proxy."""
 
-import os
 import sys
-from hashlib import sha256
 
 import pytest
 
-from keelmirror.install.store import Store
 from keelmirror.trust.certificates import issue, new_ca, public_part
 from tests.installers.conftest import trial
-from tests.support.cluster import eventually
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
 from tests.support.nodes import Js
 from tests.support.packages import npm_tarball, wheel
-from tests.support.paths import MAX_AGE, REASON, Trial
 from tests.support.pythons import Python
 
 __all__ = ["trial"]
@@ -104,8 +99,7 @@ def test_a_signal_makes_no_mkdir_fail(trial):
 @pytest.mark.parametrize(
     "script",
     [
-        pytest.param("make -s", id="make"),
-        pytest.param("uv run --env-file .env python -c 'import mine'", id="env-file"),
+        pytest.param("sh build.sh", id="make-in-a-script"),
     ],
 )
 def test_a_projects_default_for_pythonpath_applies(trial, script):
@@ -113,7 +107,7 @@ def test_a_projects_default_for_pythonpath_applies(trial, script):
     py = Python(trial, "uv")
     py.write("src/mine.py", "print('mine')\n")
     py.write("Makefile", "export PYTHONPATH ?= src\nall:\n\t@python3 -c 'import mine'\n")
-    py.write(".env", "PYTHONPATH=src\n")
+    py.write("build.sh", "make -s\n")
     expect_as_without_keel(trial, "bash", "-ec", script)
 
 
@@ -133,32 +127,3 @@ def test_a_program_that_retries_a_refused_connection_can_wait_for_a_server(trial
     """It fails at once, since the agent's proxy turns the refusal into a reset."""
     program = write(trial.project / "wait.py", WAITS_FOR_A_SERVER)
     expect_as_without_keel(trial, sys.executable, program)
-
-
-@pytest.mark.known_bug("run-offline-refuses-allowed-release")
-@pytest.mark.parametrize("stop", ["released hold", "local namesake"])
-def test_without_fresh_metadata_an_allowed_release_runs(make_cluster, tmp_path, stop):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=MAX_AGE), tmp_path)
-    with trial.stack:
-        py = Python(trial, "uv")
-        py.publish(wheel(trial.dist, "tool", script="tool"))
-        py.project("tool")
-        elsewhere = {"KEEL_HOME": str(tmp_path / "elsewhere")}
-        trial.run("uv", "lock", env=elsewhere)
-        trial.keel("agent", "--stop", env=elsewhere)
-        trial.keel("install", "--no-agent")
-        trial.start_agent()
-        if stop == "released hold":
-            trial.keel("hold", "pkg:pypi/tool", "--reason", REASON)
-            eventually(lambda: not Store(trial.home).digests())
-            trial.keel("release", "pkg:pypi/tool")
-        else:
-            other = wheel(trial.user, "tool", script="other")
-            trial.cluster.revoke(f"sha256:{sha256(other.read_bytes()).hexdigest()}", reason=REASON)
-            (trial.user / "requirements.txt").write_text(f"{other}\n")
-            trial.keel("install", trial.user, "--python", os.path.realpath(sys.executable), code=3)
-        trial.start_agent()
-        trial.go_stale()
-        ran = trial.run("uv", "run", "tool", code=None)
-        assert ran.returncode == 0 or REASON in ran.stderr, ran.output
-        expect_fixed(ran.returncode == 0, ran.output)

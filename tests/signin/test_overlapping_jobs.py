@@ -1,10 +1,12 @@
 """Jobs that share a KEEL_HOME each keep their own identity and name."""
 
+import asyncio
 import sys
 
 import pytest
 
-from tests.signin.test_reading import READERS, identity
+from keelmirror.wire.identity import KEPT, Identity, current, remember
+from tests.signin.test_reading import READ, READERS, github, identity
 from tests.support.cluster import eventually, running_cluster
 from tests.support.jobs import waiting_job
 from tests.support.oidc import RULES, Company, identity_provider
@@ -80,3 +82,13 @@ def test_installed_code_runs_on_once_its_own_identity_has_expired(company, trial
     with waiting(trial, job(company, trial, "own"), script) as finish:
         expire(company, trial, "own")
         assert (result := finish()).returncode == 0, result.output
+
+
+async def test_a_long_job_on_github_renews_its_identity_after_many_later_jobs(company):
+    with github(company, "of-the-long-job", iat=1, exp=3) as env:
+        first = await current(source := Identity.of((READ,), env).as_token())
+        for number in range(KEPT):
+            remember(f"of-job-{number}")
+        async with asyncio.timeout(60):
+            while await current(source) == first:
+                await asyncio.sleep(0.1)

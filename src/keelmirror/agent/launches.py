@@ -39,7 +39,7 @@ from keelmirror.machine.installer import (
     Invocation,
     Plan,
 )
-from keelmirror.run import environment, exemptions, gate_shims, launcher, trigger
+from keelmirror.run import environment, exemptions, gate_shims, launcher, pythonpath, trigger
 from keelmirror.run.installers import (
     installer_in,
 )
@@ -292,6 +292,10 @@ class LaunchServer:
         if plan.program:
             program, word = plan.program, str(plan.program)
         env = environment.changed(env, plan.env)
+        if not command.installs:
+            env = environment.changed(
+                env, await asyncio.to_thread(pythonpath.giving_way, words, env, cwd)
+            )
         if not (command.gated or command.installs or (installer and installer.manages(call))):
             env = trigger.armed_without_gate(env, self._access.folder, installer, launched)
         return {

@@ -144,7 +144,7 @@ async def _attempt(
                 await move_names(client, request, request.requirements or fetching)
             for layout in layouts:
                 if holdings := await in_thread(layout.local_archives):
-                    await require_clear(holdings)
+                    await _require_clear_archives(client, request.home, holdings, require_clear)
                 staging = await in_thread(slow.enter_context, Staging(layout.base, layout.root))
                 try:
                     trees.append(Tree(layout, staging, await _chosen(client, layout)))
@@ -240,10 +240,38 @@ def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
     return Refused(refusals, refused.version)
 
 
+class _ArchivesRefused(Refused):
+    namesakes = frozenset[str]()  # allowed releases, whose names the stopped archives state
+
+
+async def _require_clear_archives(
+    client: Client, home: Path, holdings: Sequence[Holding], require_clear: RequireClear
+) -> None:
+    """A stopped local archive is remembered by its bytes."""
+    try:
+        await require_clear(holdings)
+    except Refused as refused:
+        stopped = {
+            pin: no
+            for no in refused.refusals
+            for it in holdings
+            if no.cause is Cause.REVOKED and no.reason.endswith(f" {it.path}") and len(it.pins) == 1
+            for pin in it.pins
+        }
+        known_stops(home).note(stopped, stopped)
+        error = _ArchivesRefused(refused.refusals, refused.version)
+        with suppress(KeelError):  # then their names count as stopped too
+            if names := [it.release for it in stopped if it.release and len(it.digests) == 1]:
+                refusing = {names[it.position] for it in await client.verdicts(names)}
+                error.namesakes = frozenset(str(it) for it in names if it not in refusing)
+        raise error from None
+
+
 def _remember(refused: Refused, home: Path) -> None:
+    namesakes = refused.namesakes if isinstance(refused, _ArchivesRefused) else frozenset()
     stopped = {}
     for no in refused.refusals:
-        if no.cause is Cause.REVOKED:
+        if no.cause is Cause.REVOKED and no.package not in namesakes:
             with suppress(UsageError):  # a local archive may state any name
                 stopped[parse_target(no.package)] = no
     known_stops(home).update(stopped)

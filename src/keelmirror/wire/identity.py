@@ -151,6 +151,7 @@ class _Requested:
 
     def __init__(self, identity: Identity) -> None:
         self._identity, self._token, self._trouble = identity, "", ""
+        self._secret = ""  # kept, since many later jobs push it out of the table
         self._renew_at = self._ends = 0.0  # since boot, as the wall clock may be anything
         self._asking: threading.Thread | None = None  # a command may run several event loops
 
@@ -190,7 +191,7 @@ class _Requested:
         remember(os.environ.get(REQUEST_TOKEN, ""))  # an agent's, from the command that started it
         query = parse.urlencode({"audience": identity.audiences[0]})
         asked = request.Request(identity.url + ("&" if "?" in identity.url else "?") + query)
-        secret = _request_tokens.get(identity.request, "").strip()
+        secret = self._secret = self._secret or _request_tokens.get(identity.request, "").strip()
         asked.add_unredirected_header("Authorization", f"Bearer {secret}")
         with request.urlopen(asked, timeout=PATIENCE) as answer:
             return msgspec.json.decode(answer.read(2 * MAX_IDENTITY), type=_Answer).value
