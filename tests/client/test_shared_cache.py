@@ -14,6 +14,7 @@ import pytest
 from keelmirror.client.shared_folder import INNER, PART, USAGE, SharedFolder
 from keelmirror.ecosystems.manifest import CHUNK
 from tests.support.agent import RunningAgent
+from tests.support.authority import publish, upload
 from tests.support.cluster import KEEL, eventually
 from tests.support.faults import SmallDisk
 from tests.support.installing import installed, keel_install, lock
@@ -181,3 +182,35 @@ def test_a_full_disk_costs_only_time(host):
         host.cluster.prefixes |= {host.folder / home: disk.prefix for home in "ab"}
         with disk.full(), ThreadPoolExecutor() as pool:
             list(pool.map(host.fetch, "ab"))
+
+
+def test_a_folder_that_its_owner_has_made_read_only_stays_so(host):
+    host.fetch("a")
+    host.copies[0].unlink()
+    subprocess.run(["chmod", "-R", "a-w", host.shared], check=True)
+    as_a_user = "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"
+    host.cluster.prefixes[host.folder / "b"] = as_a_user * (os.getuid() == 0)
+    host.fetch("b")
+    assert not host.copies[0].exists() and not (host.shared / INNER).stat().st_mode & 0o222
+
+
+@pytest.mark.mounts
+def test_it_makes_room_for_a_download_of_a_home_on_its_disk(host):
+    with closing(SmallDisk(folder := host.folder / "disk", 64)) as disk:
+        SharedFolder(disk.path / "shared").__exit__()
+        for number in range(60):
+            (disk.path / "shared" / INNER / f"{number:064x}").write_bytes(bytes(CHUNK))
+        env = host.env | {"KEEL_SHARED_CACHE": str(folder / "shared"), "TMPDIR": str(folder)}
+        host.cluster.prefixes[home := folder / "home"] = disk.prefix
+        host.cluster.keel("fetch", host.targets[-1], "--to", host.folder, home=home, env=env)
+    assert (host.folder / host.paths[-1].name).read_bytes() == host.paths[-1].read_bytes()
+
+
+def test_an_agent_erases_what_was_revoked_in_a_burst_that_it_missed(host):
+    host.fetch("a")
+    publish(host.cluster, many := [upload(f"burst{it}", size=16) for it in range(3000)])
+    others = "".join(f"sha256:{it.entry.digest.hex()}\n" for it in many)
+    host.cluster.revoke(host.targets[-1], "--from=-", "--wait", input=others)
+    RunningAgent(host.cluster, host.folder / "a", host.env)
+    eventually(lambda: not host.copies[-1].exists())
+    assert host.copies[0].exists()

@@ -51,13 +51,6 @@ async def bundled_in(client: "Client", entries: Iterable[Entry]) -> dict[Entry, 
     return {entry: targets for entry, targets in known.items() if targets}
 
 
-async def check_bundled(client: "Client", entries: Iterable[Entry]) -> list[Target]:
-    """The packages that these files carry inside them. Refused if one is revoked or held."""
-    carriers = await carriers_of(client, entries)
-    refuse_carriers(carriers, await client.verdicts([*carriers]) if carriers else [])
-    return [*carriers]
-
-
 async def carriers_of(client: "Client", entries: Iterable[Entry]) -> dict[Target, Entry]:
     """Each bundled package, and a file that it is in."""
     return {

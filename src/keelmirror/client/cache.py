@@ -101,6 +101,8 @@ class Cache:
         with suppress(DiskTrouble):
             while (lack := self._budget.shortfall(size)) > 0 and remove_oldest(self.units(), lack):
                 pass
+        if self.shared and self._budget.shortfall(size) > 0:
+            self.shared.make_room(size)
         with ExitStack() as stack:
             try:
                 spool = _reserved(stack.enter_context(self.store.spool(digest, size)))

@@ -62,10 +62,18 @@ class SharedCache:
                     if folder:
                         folder.erase(digest)
 
-    def doubted(self, doubts: set[bytes]) -> list[bytes]:
-        """Its digests that start with any of these. It blocks."""
+    def make_room(self, size: int) -> None:
+        """If its disk lacks that. The caller's home may be on the same one."""
         with suppress(OSError), self._opened() as folder:
-            return [it for it in folder.digests() if it[:DOUBT_BYTES] in doubts] if folder else []
+            budget = Budget(self._path, self._size)
+            if folder and folder.is_writable and budget.shortfall(size) > 0:
+                folder.prune(budget, size)
+
+    def doubted(self, doubts: set[bytes]) -> list[bytes]:
+        """Its digests that start with any of these, or all for an empty start. It blocks."""
+        with suppress(OSError), self._opened() as folder:
+            present = folder.digests() if folder else ()
+            return [it for it in present if b"" in doubts or it[:DOUBT_BYTES] in doubts]
         return []
 
     async def _wait(self, deadline: float) -> bool:
@@ -244,9 +252,10 @@ class _Sharing(Downloads):
 
     def add(self, wanted: Wanted, content: Bytes | Path) -> None:
         assert not isinstance(content, Path)
-        with suppress(OSError), self._folder.adding(wanted.digest) as fd:
-            self.size += on_disk(wanted.size)
-            write_all(fd, [content], 0)
+        if self._folder.is_writable:  # or nothing would count it
+            with suppress(OSError), self._folder.adding(wanted.digest) as fd:
+                self.size += on_disk(wanted.size)
+                write_all(fd, [content], 0)
         self._folder.unlock(wanted.digest)
         self._downloads.add(wanted, content)
 

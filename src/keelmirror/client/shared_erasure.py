@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from typing import TYPE_CHECKING
 
 from keelmirror.ecosystems.targets import Target
@@ -18,7 +19,8 @@ async def keep_erasing(client: "Client", shared: "SharedCache") -> None:
 
     def note(_: object) -> None:
         nonlocal seen
-        doubts.update((client.doubts_since(seen.record) if seen else None) or ())
+        since = client.doubts_since(seen.record) if seen else set()
+        doubts.update({b""} if since is None else since)  # after a gap, any digest is in doubt
         seen = client.head
         if doubts:
             news.set()
@@ -27,13 +29,16 @@ async def keep_erasing(client: "Client", shared: "SharedCache") -> None:
     try:
         while await news.wait():
             news.clear()
+            if b"" in doubts:  # a burst leaves the same gap on every host
+                await asyncio.sleep(random.uniform(0, client.link.period))
             due = set(doubts)
+            doubts.clear()
             try:
                 if found := await asyncio.to_thread(shared.doubted, due):
                     refusals = await client.verdicts([Target(digest=it) for it in found])
                     shared.erase([found[no.position] for no in refusals if no.state == "revoked"])
-                doubts.difference_update(due)
             except KeelError as error:  # the next beat brings another try
+                doubts.update(due)
                 logging.warning("cannot look for revoked files in the shared cache: %s", error)
     finally:
         client.listeners.remove(note)

@@ -50,7 +50,8 @@ class SharedFolder:
         self._folder = os.open(path / INNER, os.O_RDONLY | os.O_DIRECTORY | _WARY)
         self._stack.callback(os.close, self._folder)
         with suppress(OSError):
-            if (mode := os.fstat(self._folder).st_mode) & 0o777 != 0o777:
+            mode = os.fstat(self._folder).st_mode
+            if mode & stat.S_IWUSR and mode & 0o777 != 0o777:  # its owner may make it read-only
                 os.fchmod(self._folder, mode | 0o777)
         self._usage = -1
         for flags in (0, os.O_CREAT | os.O_EXCL, 0):

@@ -1,6 +1,7 @@
 """Where a client gets bytes before it asks the mirrors. Nothing is imported for what is off."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -17,6 +18,17 @@ if TYPE_CHECKING:
     from keelmirror.client.client import Client
 
 Release = Callable[[Lookup], Awaitable[Decision]]
+
+RESTART_SECONDS = 5
+
+
+async def _keep_running(chore: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            await chore()
+        except Exception:
+            logging.exception("background work for shared downloads failed, and starts again")
+        await asyncio.sleep(RESTART_SECONDS)
 
 
 class Sharing:
@@ -47,7 +59,9 @@ class Sharing:
     @contextmanager
     def tended(self, client: "Client") -> Iterator[None]:
         """For a client that listens for beats, and so stays."""
-        tasks = [asyncio.create_task(chore(client)) for chore in self._chores]
+        tasks = [
+            asyncio.create_task(_keep_running(partial(chore, client))) for chore in self._chores
+        ]
         try:
             yield
         finally:
