@@ -166,6 +166,19 @@ def test_a_merge_has_the_images_and_the_revocations_of_both(tmp_path, seed):
         compare(merged, ours, contents)
 
 
+@pytest.mark.parametrize("by", ["", "pkg:oci/a@"])
+@pytest.mark.parametrize("revoker", [0, 1])
+def test_a_merge_keeps_the_hold_of_an_index_whose_platform_was_revoked(tmp_path, by, revoker):
+    first, whole = History(tmp_path / "one"), index(bad := image(), other := image())
+    for it in (bad, other, whole):
+        push(first, "a", it)
+    histories = first, first.copy("two")
+    first.write(Stop("hold", by + whole.digest, "why"))
+    histories[revoker].write(Stop("revoke", bad.digest, "why"))
+    for merged in both_ways(*histories):
+        assert state_in(merged, "a", other) is State.HELD
+
+
 def test_a_merge_keeps_a_tag_where_the_history_that_moved_it_has_it(tmp_path):
     push(first := History(tmp_path / "one"), "a", image(), "v1")
     push(second := first.copy("two"), "a", newer := image(), "v1")

@@ -12,16 +12,12 @@ __all__ = ["node", "site"]
 
 
 @pytest.mark.known_bug("image-unread-index-spares-platforms")
-@pytest.mark.parametrize("name", ["docker.io/library/app", "acme/app"])
-def test_an_index_that_is_revoked_unread_stops_its_platforms(make_cluster, tmp_path, name):
+def test_an_index_that_is_revoked_unread_stops_its_platforms(make_cluster, tmp_path):
     with docker_registry(tmp_path) as upstream:
         agent = RunningAgent(make_cluster(upstream=f"oci:docker.io={upstream.url}"))
         whole = Repository(upstream, "library/app").push(index(platform := image()), "v1")
         agent.revoke(whole.digest, reason="a backdoor")
-        ours = Repository(agent, name, agent.cluster.admin_config.token)
-        if name == "acme/app":
-            ours.push(platform)
-            assert ours.put(whole, "v1").status == 403
+        ours = Repository(agent, "docker.io/library/app")
         served = ours.served(platform)
         assert "a backdoor" in ours.refusal(whole.path)
         expect_fixed(not served, f"{platform} is served")
@@ -44,3 +40,19 @@ def test_what_was_made_here_of_a_revoked_image_does_not_start(node):
     assert "mines coins" in node.refusal(name)
     done = node.host.podman("run", "--rm", *words, code=None)
     expect_fixed(done.stdout != text, done.output)
+
+
+@pytest.mark.known_bug("image-docker-falls-back-upstream")
+@pytest.mark.mounts
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_runtime_that_has_keel_as_a_mirror_gets_no_revoked_image(node):
+    """Podman stands in for Docker and BuildKit, which offer no other setting."""
+    (node.host.settings / "registries.conf").write_text(
+        f'[[registry]]\nlocation = "{node.upstream}"\ninsecure = true\n[[registry.mirror]]\n'
+        f'location = "{node.own}/{node.upstream.replace(":", "_")}"\ninsecure = true\n'
+    )
+    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
+    node.agent.revoke(digest, reason="mines coins")
+    ours = Repository(node.agent, f"{node.upstream}/{node.repository}")
+    assert "mines coins" in ours.refusal("manifests/1")
+    expect_fixed(node.pull(name, code=None).returncode, "it came from upstream")

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 import msgspec
 
@@ -117,20 +119,30 @@ class Services:
         client, config, home = service.client, service.config, service.home
         async with client, asyncio.TaskGroup() as group:
             chores = (
-                keep_watching(client),
-                client.follow_mirrors(),
-                keep_pruning(service.caches, service.idle, home, config.cache_bytes),
-                keep_erasing(client, home, config.max_age),
-                keep_forgetting_ended_holds(client, home, config.max_age),
-                service.images.keep_current(config.max_age),
+                partial(keep_watching, client),
+                client.follow_mirrors,
+                partial(keep_pruning, service.caches, service.idle, home, config.cache_bytes),
+                partial(keep_erasing, client, home, config.max_age),
+                partial(keep_forgetting_ended_holds, client, home, config.max_age),
+                partial(service.images.keep_current, config.max_age),
             )
-            tasks = [group.create_task(it) for it in chores]
+            tasks = [group.create_task(_restarted(it)) for it in chores]
             while service is self._latest or not service.idle.is_set():
                 await (self._replaced if service is self._latest else service.idle).wait()
             del self._open[key]
             service.is_closed = True
             for task in tasks:
                 task.cancel()
+
+
+async def _restarted(chore: Callable[[], Awaitable[None]]) -> None:
+    """The failure of one must not end the others, nor pass unseen."""
+    while True:
+        try:
+            return await chore()
+        except Exception:
+            logging.exception("a chore of the agent failed, and starts again")
+        await asyncio.sleep(5)
 
 
 async def keep_watching(client: Client) -> None:
