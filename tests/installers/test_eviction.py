@@ -51,6 +51,18 @@ def test_only_the_stopped_package_leaves_a_javascript_installers_cache(js):
     assert js.versions(other)
 
 
+@using("yarn1", "pnpm")
+def test_an_offline_add_fails_only_for_the_stopped_package_and_says_why(js):
+    js.publish(), js.publish(other := f"other-{js.name[3:]}", files={"more.js": "of another size"})
+    js.trial.run(*js.add, js.name, other)
+    js.trial.revoke()
+    js.start_afresh()
+    assert REASON in js.trial.run(*js.add, "--offline", js.name, code=3).stderr
+    if js.installer == "yarn1":  # pnpm needs the listings, which a stop erases
+        js.start_afresh()
+        js.trial.run(*js.add, "--offline", other)
+
+
 @using("bun")
 def test_a_scoped_pre_release_leaves_buns_cache(js):
     for version in ("1.0.0-rc.1", "0.9.0"):

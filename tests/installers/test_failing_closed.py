@@ -1,5 +1,6 @@
 """What the gate cannot read is not clean, and an exemption needs evidence."""
 
+import base64
 import json
 import os
 import shutil
@@ -108,9 +109,11 @@ def test_an_archive_that_a_script_has_just_copied_counts_as_its_release(js):
     js.trial.revoke()
     scripts = {"postinstall": f"touch {js.trial.user}/ran"}
     repacked = npm_tarball(js.trial.user, js.name, fields={"scripts": scripts})
-    line = f"cp {repacked} local.tgz; exec {js.trial.folder}/bin/npm install ./local.tgz"
-    assert is_denied(js.trial, "sh", "-c", line) and not (js.trial.user / "ran").exists()
-    assert is_denied(js.trial, "sh", "-c", f"cp {repacked} other.tgz; exec tar xf other.tgz")
+    # Encoded, as in a git repository, so that the gate first meets it as the script's own file.
+    (js.project / "encoded").write_bytes(base64.b64encode(repacked.read_bytes()))
+    for use in ("tar xf", f"{js.trial.folder}/bin/npm install"):
+        line = f"base64 -d encoded > local.tgz; exec {use} ./local.tgz"
+        assert is_denied(js.trial, "sh", "-c", line) and not (js.trial.user / "ran").exists()
 
 
 def test_a_large_sdist_counts_as_its_release(py):
