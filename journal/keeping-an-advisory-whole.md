@@ -31,3 +31,9 @@ of 8,000 re-dated records stayed in one queue, ahead of any later record. So onl
 
 A team's package is held while either upstream fails just as a record about its namesake arrives. If intake restarts meanwhile, the hold stays until a person overrules it.
 A team's project of which a stranger has uploaded a file is held whole. Times were not measured.
+
+## What an independent tester broke
+
+The first version took a deleted public project for proof that the named upstream's was its own, let one comparison cover files that came later, and held that any advisory makes a name public.
+Now the catalog remembers a shared file once intake has seen one, each new file of a spared project is compared before it is admitted, and only a feed without a login makes a name public.
+A copy that was never compared before the public registry deleted its original still passes for the team's own.

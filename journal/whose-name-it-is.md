@@ -40,4 +40,4 @@ The agent knows the indexes that a command has asked, and not those that it migh
 Machines with an empty default registry need the new variable. Clusters with a vendor's index need `--upstream-names`. A wheelhouse with a wheel of its own build is
 refused beside an index that has the project. An index with no hashes costs a download of each of a project's files, when a second index lists that project. Times were not measured.
 
-`tests/intake/test_drawn_confusion.py` draws sources, faults and a stranger's uploads, and has pip, uv and npm alone as its judges.
+`tests/intake/test_drawn_confusion.py` draws sources, faults and a stranger's uploads, and has pip, uv and npm alone as its judges. 4 of its 30 cases fail on the earlier code.

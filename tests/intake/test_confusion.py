@@ -123,3 +123,17 @@ def test_the_catalog_stands_in_for_the_placeholders_of_each_command(
 def test_a_placeholder_must_be_an_origin(site, value):
     result = site.keel("run", "--", "true", env={"KEEL_PLACEHOLDERS": value}, code=None)
     assert result.returncode and "KEEL_PLACEHOLDERS" in result.stderr
+
+
+@pytest.mark.parametrize("way", ["2.tar.bz2", "2.0-1.tar.gz", "egg", "json", "utf-16"])
+def test_a_link_counts_in_every_form_that_pip_reads(site, upstream, team, way):
+    upstream.add_python(name := "odd" + "".join(filter(str.isalpha, way)), "99")
+    href = f"/{name}-{way if 'tar' in way else '2.tar.gz'}"
+    href = f"/v2.tar.gz#egg={name}-2" if way == "egg" else href
+    charset = "utf-16" if way == "utf-16" else "utf-8"
+    body, kind = f'<a href="{href}">a</a>', f"text/html; charset={charset}"
+    if way == "json":
+        body, kind = f'{{"files": [{{"url": "{href}"}}]}}', "application/vnd.pypi.simple.v1+json"
+    team.twists["/wheels/"] = lambda _: Said(200, body.encode(charset), {"Content-Type": kind})
+    words = "-i", f"{upstream.url}/simple", "-f", f"{team.url}/wheels/", name
+    assert versions(site, "pip", *words) == []

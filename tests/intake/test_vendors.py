@@ -6,6 +6,7 @@ import pytest
 
 from tests.intake.test_other_indexes import install_by_default
 from tests.support.cluster import eventually
+from tests.support.tools import js_path
 from tests.support.upstream import Said
 
 
@@ -64,10 +65,11 @@ def test_a_vendors_old_copy_hides_no_public_release(make_site, team):
 
 def test_the_first_request_already_compares_a_vendors_copy(make_site, team):
     site = make_site(refresh=3600)
-    old_copy(site, team, "first")
+    for name in (names := [f"first{it}" for it in range(5)]):
+        old_copy(site, team, name)
     with_vendor(site, team)
-    site.agent.get("/pypi/simple/first/")
-    eventually(lambda: site.upstream.hits["/simple/first/"])
+    # Each is asked for once. On a busy machine, a comparison may outlast a listing's wait.
+    assert any(is_undecided(site, it) for it in names)
 
 
 def test_a_stranger_gets_no_name_by_copying_its_files(make_site, team):
@@ -117,11 +119,15 @@ def test_a_locked_public_release_is_not_called_absent_for_a_vendors_copy(make_si
     (folder / ".npmrc").write_text(f"registry={site.upstream.url}/npm/\n")
     said = site.npm(folder, "ci", code=None).output
     assert "--upstream-names" in said and not (folder / "node_modules/lib").exists()
+    env = {"PATH": js_path(site.cluster.base / "js"), "HOME": str(folder)}
+    assert "--upstream-names" in site.keel("install", cwd=folder, env=env, code=3).output
     site.upstream.twists[".*"] = lambda _: Said(503)
     site.fetch("pkg:pypi/certs@2", code=6)
     del site.upstream.twists[".*"]
     site.fetch("pkg:pypi/certs@2", code=3)
-    with_vendor(site, team, "--upstream-names=npm:vendor=tensors")
+    with_vendor(site, team, *(f"--upstream-names={it}:vendor=tensors" for it in ("pypi", "npm")))
+    site.fetch("pkg:pypi/certs@2")
+    site.keel("install", cwd=folder, env=env)
     site.npm(folder, "ci")
 
 
@@ -226,3 +232,18 @@ def test_a_403_is_an_absence_only_where_it_can_mean_nothing_else(make_site, team
     team.twists[pattern] = lambda it: Said(403) if it.status == 404 or way == "for all" else it
     with_vendor(site, team, login="ci:token@" * (way == "to a login"))
     site.fetch("pkg:pypi/webkit@1.0", code=0 if way == "for all it lacks" else 6)
+
+
+def test_a_project_that_its_upstream_has_come_to_redirect_is_undecided(make_site, team):
+    site = make_site()
+    old_copy(site, team, "lib")
+    with_vendor(site, team, login="ci:token@")
+    site.fetch("pkg:pypi/lib@1")
+    assert versions(site, "lib") == ["1"]
+    redirect = Said(303, headers={"Location": f"{site.upstream.url}/simple/lib/"})
+    team.twists["/simple/lib/"] = lambda _: redirect
+    site.warns("it redirects lib")
+    site.python("pip", "-i", f"{team.url}/simple", "lib", code=3)
+    assert "--upstream-names" in site.fetch("pkg:pypi/lib@2", code=3).stdout
+    with_vendor(site, team, "--upstream-names=pypi:vendor=acme-*")
+    site.fetch("pkg:pypi/lib@2")

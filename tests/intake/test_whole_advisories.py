@@ -184,7 +184,7 @@ def test_an_older_record_ends_no_hold_after_a_restart(site):
     site.becomes("pkg:pypi/lib@2", "held")
     site.upstream.advisories = [earlier]
     site.cluster.restart("intake-0")
-    site.upstream.after("/feed.json", 6)
+    site.upstream.after("/feed.json", 15)
     assert site.state("pkg:pypi/lib@2") == "held"
     earlier["modified"] = "2025-01-03T00:00:00Z"
     site.becomes("pkg:pypi/lib@2", "allowed")
@@ -225,3 +225,65 @@ def test_a_feed_of_changes_that_names_nothing_hides_no_removal(make_site):
     for name in names:
         del site.upstream.npm[name]["versions"]["2.0.0"]
     eventually(lambda: site.keel("review").stdout.count("it had been admitted") == len(names), 240)
+
+
+def test_a_known_copy_is_not_spared_once_the_public_project_is_deleted(site, team):
+    site.upstream.add_python("lib"), team.add_python("lib")
+    with_vendor(site, team)
+    site.fetch("pkg:pypi/lib@1.0")
+    site.fetch("pkg:pypi/lib@2.0", code=5)  # for which the two are compared
+    del site.upstream.pypi["lib"]
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "lib", events=OPEN)]
+    site.becomes("pkg:pypi/lib@1.0", "held")
+
+
+def test_a_spared_project_takes_no_new_file_that_cannot_be_compared(site, team):
+    team.add_python("billing", "1")
+    with_vendor(site, team)
+    site.fetch("pkg:pypi/billing@1")
+    site.upstream.twists["/simple/billing/"] = lambda _: Said(451)
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "billing", events=OPEN)]
+    site.warns("with no last version")
+    site.upstream.twists["/simple/billing/"] = lambda _: Said(503)
+    site.upstream.add_python("billing", "99"), team.add_python("billing", "99")
+    site.becomes("pkg:pypi/billing@99", "unavailable")
+    site.fetch("pkg:pypi/billing@1")
+
+
+def test_a_request_that_waits_for_the_first_reading_is_spared_too(site, team):
+    team.add_python("billing")
+    sent = threading.Event()
+    site.cluster.stop("intake-0")
+    site.upstream.twists["/feed.json"] = lambda it: sent.wait(60) and it
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "billing", events=OPEN)]
+    with_vendor(site, team)
+    threading.Timer(3, sent.set).start()
+    site.becomes("pkg:pypi/billing@1.0", "allowed")
+
+
+def test_a_feed_with_a_login_gives_no_private_name_away(make_site, team, tmp_path):
+    site = make_site()
+    site.cluster.publish(wheel(tmp_path, "secret"))
+    team.advisories = [
+        advisory(f"MAL-{it}", "PyPI", it, ["1.0"]) for it in ("secret", "secret-reserved", "gone")
+    ]
+    reconfigure(
+        site,
+        reserved=("pypi/secret-",),
+        feeds=(team.url.replace("//", "//keel:word@") + "/feed.json",),
+    )
+    site.upstream.after("/simple/gone/", 3)
+    assert not [it for it in [*site.upstream.hits] if "secret" in it]
+
+
+def test_a_silent_upstream_delays_the_hashing_of_no_other(site):
+    anonymous(site.upstream, "copy", "1", anonymous(site.upstream, "bad", "1"))
+    ended, records = threading.Event(), site.upstream.advisories
+    site.upstream.twists["/npm/.*"] = lambda it: ended.wait(600) and it
+    try:
+        records += [advisory(f"MAL-{it}", "npm", f"gone{it}", ["1.0.0"]) for it in range(40)]
+        eventually(lambda: sum("/npm/gone" in it for it in [*site.upstream.hits]) >= 8)
+        records.append(advisory("MAL-bad", "PyPI", "bad", ["1"]))
+        site.becomes("pkg:pypi/copy@1", "held")
+    finally:
+        ended.set()

@@ -5,7 +5,7 @@ import errno
 import hashlib
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Self
 
 import aiohttp
@@ -99,6 +99,9 @@ class IndexProbe:
                 body += chunk
                 if len(body) > MAX_PAGE_BYTES:
                     raise Unreachable("its page is too large")
+        with suppress(LookupError):
+            if response.charset and response.content_type == "text/html":
+                return str(response.url), body.decode(response.charset, "replace").encode()
         return str(response.url), bytes(body)
 
     async def text(self, url: str) -> str:

@@ -138,7 +138,8 @@ class Indexes:
         began, batch = self._batches.get(project := Target.of(leaf), (0.0, None))
         starts = [it.began for it in self._calling()] if batch else []
         if batch and starts and max(starts) <= began and source in ("", leaf.source):
-            return (await asyncio.shield(batch)).get(project)
+            undecided = await asyncio.shield(batch)
+            return None if source else undecided.get(project)
         return (await self._client.upstream.revalidate([project], source)).get(project)
 
     def _is_settled(self, project: Target, leaves: list[Leaf]) -> bool:
@@ -322,7 +323,7 @@ class Indexes:
         source = await self._source_at(project, index) if foreign else ""
         is_at_default = bool(index) and source == ""
         asked_at = AT_DEFAULT if leaf.source and is_at_default else source or ""
-        if (undecided := await self._revalidate(leaf, asked_at)) and source == "":
+        if (undecided := await self._revalidate(leaf, asked_at)) and source in ("", leaf.source):
             if files := await self._locked_files(project):
                 return _Answer(files, is_settled=True)
             self._comparisons.keep(project, AT_DEFAULT, [undecided])

@@ -233,7 +233,7 @@ def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
     }
     refusals = (
         no._replace(next_step=steps.get(no.package) or no.next_step)
-        if no.cause is Cause.REVOKED
+        if no.cause is Cause.REVOKED and no.state != "unsafe"
         else no
         for no in refused.refusals
     )

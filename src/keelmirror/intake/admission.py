@@ -16,6 +16,7 @@ from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
+from keelmirror.intake.namesakes import require_own
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
 from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
 from keelmirror.intake.registry import Registry
@@ -103,11 +104,14 @@ class Admitter:
                 lambda: not ((leaf := self._reconciler.project(target)) and leaf.source),
             )
         if not project or project.source in ("", source):
-            return await self._look(target)
+            index = await self._look(target)
+            self._copies.check_redirect(target)
+            return index
         asked_there = source == AT_DEFAULT
         comparing = self._copies.for_listing(target, AWAITED_SECONDS, asked_there=asked_there)
         looks = [asyncio.ensure_future(it) for it in (comparing, self._look(target))]
         await asyncio.gather(*looks, return_exceptions=True)
+        self._copies.check_redirect(target)
         return max(it.result() for it in looks)
 
     async def _share(
@@ -149,10 +153,13 @@ class Admitter:
         return index
 
     async def _admit_or_hand_back(self, target: Target) -> int:
+        if self._lacks(target):
+            await self._screened()  # which may bring the holds that are to spare it
         before = self._reconciler.project(target)
         try:
             return await self._spared(target.whole, await self._admit(target), before)
         except Absent:
+            self._copies.check_redirect(target.whole)
             if not (index := await self._copies.settle(target.whole, self._source_of(target))):
                 raise
         await self._reconciler.signed_catalog.beat_at(index)
@@ -263,6 +270,8 @@ class Admitter:
                     listed = remote.hashed(entry)
                     manifest = {Blob.of(remote.manifest): remote.manifest}
                     return await self._saver.save([Take(listed, registry.source)], manifest)
+                if (leaf := reconciler.project(Target.of(seen))) and leaf.source:
+                    await require_own(self._registries, leaf, remote, entry.digest)
                 contents: dict[Blob, Source] = {Blob.of(each): each for each in attachments}
                 contents[entry.blob] = path
                 index = await self._saver.save([Take(entry, registry.source), *more], contents)

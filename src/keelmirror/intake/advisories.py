@@ -58,7 +58,13 @@ class Adviser:
         """`latest_index` is that of a beat with every write that can still be saved."""
         self._latest_index, self._catalog = latest_index, reconciler.signed_catalog
         self._reconciler, self._index, self._saver = reconciler, index, saver
-        self._memory, self._namesakes = reconciler.memory, Namesakes(registries, reconciler.memory)
+        self._memory = reconciler.memory
+        self._namesakes = Namesakes(registries, reconciler.memory, self.is_public)
+        self._open_feeds = [
+            url
+            for url in reconciler.config.feeds
+            if not any(it.registry.web.logs_in(url) for it in registries)
+        ]
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
             url: {} for url in reconciler.config.feeds
         }
@@ -75,6 +81,10 @@ class Adviser:
         self._rejected: set[tuple[str, str]] = set()  # projects
         self._saved = 0  # the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
+
+    def is_public(self, name: str) -> bool:
+        """Whether a feed without a login has an id, so that the names in it are no secret."""
+        return any(self._ids[url].may_have(name) for url in self._open_feeds)
 
     async def apply(
         self, feed: str, advisories: Sequence[Advisory], reading: Reading, whole: bool

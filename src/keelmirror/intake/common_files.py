@@ -13,8 +13,7 @@ async def have_common_file(
     named: Registry, own: Sequence[Remote], default: Registry, public: Sequence[Remote]
 ) -> bool:
     """Raises KeelError if that cannot be told."""
-    stated = {pair for it in public for pair in it.hashes.items()}
-    if any(pair in stated for it in own for pair in it.hashes.items()):
+    if have_common_hash(own, public):
         return True
     theirs = {it.filename: it for it in public}
     pairs = [(it, theirs[it.filename]) for it in own if it.filename in theirs]
@@ -25,6 +24,11 @@ async def have_common_file(
     if len(unsure) > MOST_DOWNLOADED:
         raise Trouble(f"{len(unsure):,} files have the same names, and no hashes to compare")
     return False
+
+
+def have_common_hash(own: Sequence[Remote], public: Sequence[Remote]) -> bool:
+    stated = {pair for it in public for pair in it.hashes.items()}
+    return any(pair in stated for it in own for pair in it.hashes.items())
 
 
 async def _digest(registry: Registry, file: Remote) -> bytes:

@@ -16,7 +16,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import AddressedUpstream, Remote
 from keelmirror.errors import KeelError
-from keelmirror.intake.common_files import have_common_file
+from keelmirror.intake.common_files import have_common_file, have_common_hash
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed, Registries
@@ -53,6 +53,17 @@ class Copies:
         self._settling: Flights[int] = Flights(0)
         self._reading: Flights[frozenset[str]] = Flights(0)
         self._lists: dict[str, tuple[float, frozenset[str]]] = {}  # by ecosystem, with their expiry
+
+    def check_redirect(self, project: Target) -> None:
+        """Raises Undecided if its upstream now sends it on. Earlier releases followed that."""
+        leaf = self._reconciler.project(project)
+        named = self._registries.named(project.ecosystem, leaf.source) if leaf else None
+        if named and named.names is None and project.project in named.registry.deferred:
+            raise Undecided(
+                f"{UNDECIDED}{project} comes from the upstream {named.registry.source}, which"
+                f" redirects it to another{NEXT_STEP}say which names are that upstream's own, with"
+                f" `keel up --upstream-names '{named.registry.name}=NAMES'`"
+            )
 
     async def for_listing(self, project: Target, seconds: float, *, asked_there: bool) -> int:
         """As `settle`. A named upstream's listing does not depend on the default one's answer."""
@@ -102,6 +113,8 @@ class Copies:
             self._own_until[project] = time.monotonic() + UNLISTED_SECONDS
             return 0
         if (public := await default.page(name)) and (own := await named.page(name)):
+            if have_common_hash(own.files, public.files):
+                await named.signs.note_copy(name)
             if {it.filename for it in public.files} <= {it.filename for it in own.files}:
                 return 0  # nothing is hidden so far
             if _has_rebuilt(own.files, public.files) or await have_common_file(

@@ -215,7 +215,9 @@ class Intake:
             )
             group.create_task(refetcher.run())
             group.create_task(self._learner.run())
-            unlisted = UnlistedLearner(reconciler, index, self._registries, self._writer)
+            unlisted = UnlistedLearner(
+                reconciler, index, self._registries, self._writer, self._adviser.is_public
+            )
             group.create_task(unlisted.run())
             for upstream in self._registries:
                 registry = upstream.registry

@@ -8,18 +8,19 @@ project.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from keelmirror.ecosystems.targets import Target
-from keelmirror.intake.common_files import have_common_file
+from keelmirror.ecosystems.upstream import Remote
+from keelmirror.intake.common_files import have_common_file, have_common_hash
 from keelmirror.intake.memory import Memory
-from keelmirror.intake.upstreams import Registries
-from keelmirror.intake.web import Trouble
+from keelmirror.intake.upstreams import Followed, Registries
+from keelmirror.intake.web import Blocked, Trouble
 from keelmirror.verify.leaves import Hold, Project
-from keelmirror.verify.verdict import is_open
+from keelmirror.verify.verdict import is_open, may_be_namesake
 from keelmirror.wire.writes import Advise
 
 PROBE_SECONDS = 5  # for which a new range waits for the comparison
@@ -28,7 +29,10 @@ _Key = tuple[Target, str]  # a project, and its source
 
 
 class Namesakes:
-    def __init__(self, registries: Registries, memory: Memory) -> None:
+    def __init__(
+        self, registries: Registries, memory: Memory, is_public: Callable[[str], bool]
+    ) -> None:
+        self._is_public = is_public  # of an id
         self._registries, self._memory = registries, memory
         self.proxies: set[tuple[str, str]] = set()  # upstreams that have served a public project
         self._spared = defaultdict[tuple[str, str], set[str]](set)  # ids, by upstream
@@ -106,7 +110,8 @@ class Namesakes:
 
     async def _compare(self, key: _Key) -> bool:
         await asyncio.sleep(PROBE_SECONDS * (key in self._overdue))
-        return await self._is_own(*key)
+        # The company's own feed is about no stranger, and the public upstream is not to hear of it.
+        return any(map(self._is_public, self._undecided[key])) and await self._is_own(*key)
 
     async def _is_own(self, project: Target, source: str) -> bool:
         named, name = self._registries.named(project.ecosystem, source), project.project
@@ -115,9 +120,25 @@ class Namesakes:
             return False
         if not (default := self._registries.named(project.ecosystem, "")):
             return named in self._registries.owners(project)  # there is nothing to compare
-        if not (public := await default.page(name)):
-            await default.witnesses.confirm_unknown(project)
-            return True
+        if named.signs.has_copied(name):
+            return False
         if not (own := await named.page(name)):
             raise Trouble(f"the upstream {source} does not list it now")
-        return not await have_common_file(named.registry, own.files, default.registry, public.files)
+        public = await _public_files(default, project)
+        return not await have_common_file(named.registry, own.files, default.registry, public)
+
+
+async def _public_files(default: Followed, project: Target) -> list[Remote]:
+    with suppress(Blocked):  # a takedown
+        if page := await default.page(project.project):
+            return page.files
+    await default.witnesses.confirm_unknown(project)
+    return []
+
+
+async def require_own(registries: Registries, leaf: Project, file: Remote, digest: bytes) -> None:
+    """Before a spared project's file is admitted, since it may be newer than the comparison."""
+    if may_be_namesake(leaf) and (default := registries.named(leaf.ecosystem, "")):
+        hashed = file._replace(hashes=file.hashes | {"sha256": digest.hex()})
+        if have_common_hash([hashed], await _public_files(default, Target.of(leaf))):
+            raise Trouble(f"{file.filename} is a file of the public project that an advisory names")

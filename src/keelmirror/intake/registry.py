@@ -48,6 +48,7 @@ class Registry:
         self.changes = self.protocol.PUBLIC_CHANGES if public else ""
         self.logs_in = web.logs_in(base)
         self._workers, self._spool = workers, spool
+        self.deferred: set[str] = set()  # the projects that it last redirected to another upstream
         # Only an end mark says for good how it writes pages: it may give up JSON for bare links.
         self.on_whole_page: Callable[[bool], None] = lambda is_closed: None
         self._settings, self._settings_due, self._reading_settings = b"", 0.0, asyncio.Lock()
@@ -58,10 +59,12 @@ class Registry:
         try:
             reply = await self.web.page(url, self.protocol.ACCEPT, etag, source=self.base)
         except Deferred:
+            self.deferred.add(project)
             raise
         except NotFound as error:
             self._check_address(project, error.url)
             raise Absent("the upstream registry does not have it") from None
+        self.deferred.discard(project)
         if reply.unchanged:
             return None
         page = await self._read(self.protocol.read_page, project, reply)

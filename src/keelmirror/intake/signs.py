@@ -39,6 +39,15 @@ class Signs:
     def has(self, sign: Sign) -> bool:
         return sign in self._noted or self._is_saved(sign)
 
+    async def note_copy(self, project: str) -> None:
+        """It has had a public file of that project, which the public registry may yet delete."""
+        if not self.has_copied(project):
+            await self._saver.save([FeedRead(setting_name(self._url, f"copies {project}"))])
+
+    def has_copied(self, project: str) -> bool:
+        name = setting_name(self._url, f"copies {project}")
+        return bool(self._view().setting(FEED_SETTINGS, name))
+
     def _is_saved(self, sign: Sign) -> bool:
         return bool(self._view().setting(FEED_SETTINGS, setting_name(self._url, sign)))
 

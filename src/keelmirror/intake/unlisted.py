@@ -9,6 +9,7 @@ import logging
 import random
 import time
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from itertools import cycle
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 
 from keelmirror.client.writer import Writer
 from keelmirror.disk import replace_file, seal, unseal
-from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
@@ -41,6 +42,7 @@ CATALOG_FORMAT = 4  # whose leaders know the op
 AT_ONCE = 8
 BURST, PER_SECOND = 5000, 4  # pages and files. 200,000 take 14 hours
 LOOK_SECONDS = 0.2
+WITNESS_SECONDS = 10  # for which other upstreams' digests wait to be saved
 BUSY_SAVE_SECONDS = 30  # once the burst is spent, since every version goes out to every client
 LISTING_SECONDS = 5  # in which a small revocation has its projects listed, as a rule
 MAX_RETRY_SECONDS = 86400
@@ -70,8 +72,15 @@ class _Look(NamedTuple):
 
 class UnlistedLearner:
     def __init__(
-        self, reconciler: Reconciler, index: CatalogIndex, registries: Registries, writer: Writer
+        self,
+        reconciler: Reconciler,
+        index: CatalogIndex,
+        registries: Registries,
+        writer: Writer,
+        is_public: Callable[[str], bool],
     ) -> None:
+        self._is_public = is_public  # of an advisory's id
+        self._queues = defaultdict[str, OrderedDict[Target, None]](OrderedDict)  # by ecosystem
         self._reconciler, self._registries, self._writer = reconciler, registries, writer
         self._waiting, self._path = index.stopped_by_name, reconciler.memory.folder / "unlisted"
         self._running: set[Target] = set()
@@ -98,8 +107,8 @@ class UnlistedLearner:
         async with asyncio.TaskGroup() as group:
             for upstream in self._registries:
                 group.create_task(self._take_turns(upstream))
-            for _ in range(AT_ONCE):
-                group.create_task(self._lane())
+            for kind in [*ECOSYSTEMS] * AT_ONCE:
+                group.create_task(self._lane(self._queues[kind]))
             while True:
                 await asyncio.sleep(1 if self._allowance > BURST / 10 else BUSY_SAVE_SECONDS)
                 await self._save()
@@ -131,13 +140,17 @@ class UnlistedLearner:
         self._rounds[name, look.has_files][look.project] = time.monotonic()
         self._looked[look.project] = look.stops.mark
 
-    async def _lane(self) -> None:
+    async def _lane(self, queue: OrderedDict[Target, None]) -> None:
         while True:
-            project = next((it for it in reversed(self._waiting) if it not in self._running), None)
+            while self._waiting:
+                new = self._waiting.popitem(last=False)[0]
+                self._queues[new.ecosystem][new] = None
+                self._queues[new.ecosystem].move_to_end(new)
+            project = next((it for it in reversed(queue) if it not in self._running), None)
             if not project or len(self._unsaved) + len(self._hashed) >= ENTRY_FILES:
                 await asyncio.sleep(LOOK_SECONDS)
                 continue
-            del self._waiting[project]
+            del queue[project]
             self._running.add(project)
             try:
                 await self._consider(project)
@@ -174,7 +187,8 @@ class UnlistedLearner:
         ]
         is_private = self._registries.is_private(project)
         default = self._registries.named(project.ecosystem, "")
-        if (is_private or leaf.source) and advisories and default:
+        is_public = any(self._is_public(it.id) for it in advisories)
+        if (is_private or leaf.source) and is_public and default:
             # An advisory has made the name public, so asking for it gives nothing away.
             mark = sha256(encode((project, default.registry.base, advisories))).digest()[:12]
             return _Stops(advisories, [], [default], mark, of_namesake=True)
@@ -274,8 +288,9 @@ class UnlistedLearner:
             ]
             try:
                 if denied:
-                    await upstream.witnesses.confirm_unknown(denied[0])
-            except KeelError as error:
+                    async with asyncio.timeout(WITNESS_SECONDS):
+                        await upstream.witnesses.confirm_unknown(denied[0])
+            except (KeelError, TimeoutError) as error:
                 failed |= dict.fromkeys(denied, error)
         ops = {Hashed(it): project for project, it in files.values() if it.role is FileRole.CODE}
         try:

@@ -22,6 +22,7 @@ from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.unpack import items
 from keelmirror.ecosystems.upstream import (
+    MALFORMED,
     MAX_NOTICE,
     IndexPage,
     Remote,
@@ -92,8 +93,12 @@ def _is_anothers(project: str, filename: str) -> bool:
 
 
 def read_links(body: bytes) -> list[dict[str, Any]]:
-    """Those of any HTML page, as the JSON form of an index has files. Addresses stay relative."""
-    return _Html(body.decode("utf-8-sig", "replace")).links
+    """Those of any page, as the JSON form of an index has files. Addresses stay relative."""
+    if _is_json(text := body.decode("utf-8-sig", "replace")):
+        with suppress(*MALFORMED):
+            files = (it for it in _json(text, "files")["files"] if it.get("url"))
+            return [_link("", {"href": it["url"]}) | it for it in files]
+    return _Html(text).links
 
 
 def version_url(base: str, project: str, version: str) -> None:
@@ -269,6 +274,8 @@ def _link(base: str, said: dict[str, str]) -> dict[str, Any]:
         "url": urljoin(base, url),
         "hashes": _hash(fragment),
     }
+    if egg := re.search("(?:^|&)egg=([^&]+)", fragment):  # which pip takes for its name
+        file["_egg"] = egg[1]
     for key in ("requires-python", "upload-time", "provenance", "yanked"):
         if (text := said.get(f"data-{key}")) or (key == "yanked" and text is not None):
             file[key] = text or True

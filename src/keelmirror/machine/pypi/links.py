@@ -1,19 +1,21 @@
 """A page of links, as `--find-links` names one: its host's own, less the stopped files."""
 
 import asyncio
+import re
 from contextlib import suppress
 from typing import Any
 from urllib.parse import urljoin
 
 from aiohttp import web
 
-from keelmirror.ecosystems.pypi.filenames import file_target
+from keelmirror.ecosystems.pypi.filenames import file_target, release_of
 from keelmirror.ecosystems.pypi.simple import links_page
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote, is_contradicted, plain_address
 from keelmirror.errors import KeelError
 from keelmirror.machine.registry import REVALIDATE, Exchange, NoRoute
 
+_SDIST = re.compile(r"\.(zip|t[gbxl]z|tar(\.\w+)?)$", re.I)
 _Links = list[tuple[dict[str, Any], Target | None]]  # each with the file that its name gives
 
 
@@ -76,15 +78,22 @@ async def _links(exchange: Exchange, *, needed: bool, may_be_source: bool) -> _L
     return await asyncio.to_thread(read, url, body)
 
 
-def _remote(page: str, link: dict[str, Any], file: Target) -> Remote:
-    names = file.ecosystem, file.project, file.version or "", link["filename"]
-    return Remote(*names, urljoin(page, link["url"]), link["hashes"], 0, 0, b"", None)
+def _remotes(page: str, link: dict[str, Any], file: Target | None) -> list[Remote]:
+    """An odd name counts for each project that pip could take it for."""
+    releases, name = [file] if file else [], link["filename"]
+    if stem := link.get("_egg") or (_SDIST.search(name) and name):
+        for end in re.finditer(r"-(?=v?\d+[.!-])|-\d+$|$", stem[:256]):
+            with suppress(KeelError):
+                release = release_of(stem[: end.start()], "")
+                releases += [] if file and file.project == release.project else [release]
+    rest = link["filename"], urljoin(page, link["url"]), link["hashes"], 0, 0, b"", None
+    return [Remote(it.ecosystem, it.project, it.version or "", *rest) for it in releases]
 
 
 async def _answer(exchange: Exchange, links: _Links) -> web.StreamResponse:
     """A file that only has the name of a stopped one stays, lest a namesake be taken instead."""
     url = urljoin(exchange.base, exchange.request.rel_url.raw_path)
-    files = await asyncio.to_thread(lambda: [_remote(url, it, file) for it, file in links if file])
+    files = await asyncio.to_thread(lambda: [it for link in links for it in _remotes(url, *link)])
     await exchange.note_links(files)
     entries = await exchange.stopped_entries([file for _, file in links if file])
     stopped = {it.filename: it for it in entries}
