@@ -16,7 +16,8 @@ fi
 mkdir -p lists/partial cache/archives/partial
 apt=(apt-get -qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache" -o Debug::NoLocking=1
     -o APT::Sandbox::User="$(id -un)")
-"${apt[@]}" update
+# It can wait for good on a connection that has stalled.
+timeout 300 "${apt[@]}" update || "${apt[@]}" update
 "${apt[@]}" install --download-only --reinstall --no-install-recommends --yes "$package"
 for archive in cache/archives/*.deb; do
     dpkg-deb --extract "$archive" "unpacked"

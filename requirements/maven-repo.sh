@@ -12,7 +12,8 @@ mkdir -p apt/lists/partial apt/cache/archives/partial
 : > apt/status # as on a machine that has nothing
 apt=(apt-get -qq -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt/cache"
     -o "Dir::State::status=$PWD/apt/status" -o Debug::NoLocking=1 -o APT::Sandbox::User="$(id -un)")
-"${apt[@]}" update
+# It can wait for good on a connection that has stalled.
+timeout 300 "${apt[@]}" update || "${apt[@]}" update
 "${apt[@]}" install --download-only --no-install-recommends --yes "$@"
 for archive in apt/cache/archives/*_all.deb; do
     dpkg-deb --extract "$archive" apt/unpacked

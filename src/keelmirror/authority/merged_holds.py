@@ -35,7 +35,7 @@ def _persons(
     if active(our) and active(their):
         if NEVER in (our_time, their_time):
             return our if their_time == NEVER else their
-        return [_both(our[0], their[0])]
+        return [replace(_both(our[0], their[0]), since=our[0].since * (our_time > their_time))]
     if active(our):
         return (
             _unless_overtaken(their, their_time, we_held) if _ends(theirs, their, our_time) else our
@@ -60,7 +60,7 @@ def _both(our: Hold, their: Hold) -> Hold:
     reasons = dict.fromkeys(it for hold in (their, our) for it in hold.reason.split("; "))
     proposal = max(our, their, key=lambda it: (bool(it.proposer), bool(it.ranges)))
     reason, claimed = "; ".join(reasons)[:MAX_REASON], our.claimed or their.claimed
-    return replace(proposal, reason=reason, claimed=claimed, since=our.since)
+    return replace(proposal, reason=reason, claimed=claimed)
 
 
 def _intakes(
