@@ -210,7 +210,7 @@ class View:
 
     def settings(self, group: str) -> dict[str, bytes]:
         leaves = self.leaves(settings_prefix(group))
-        return {leaf.name: leaf.value for _, leaf in leaves if isinstance(leaf, Setting)}
+        return {it.name: it.value for _, it in leaves if type(it) is Setting and it.group == group}
 
     def projects(self, start: str = "") -> Iterator[str]:
         """Each `ecosystem/project` that starts so, in order."""
