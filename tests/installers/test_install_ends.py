@@ -220,3 +220,21 @@ def test_pip_fills_another_prefix_from_an_environment_with_a_stopped_release(tri
     trial.revoke()
     result = trial.run(*py.install, "-I", "--prefix", "empty", py.name)
     assert f"installed {py.name}-0.9" in result.stdout
+
+
+@using("yarn1")
+def test_the_folder_of_modules_that_a_settings_file_names_is_judged(js):
+    js.publish(), js.manifest({js.name: "1.0.0"})
+    js.write(".yarnrc", "--modules-folder lib\n")
+    js.trial.run(*js.install)
+    js.trial.revoke()
+    assert REASON in js.trial.run(*js.install, code=3).stderr
+
+
+@pytest.mark.parametrize("call", ["uv pip install --python mine", "pip install --no-index"])
+def test_without_the_gate_an_environment_by_its_name_or_in_a_setting_is_judged(trial, call):
+    archive = Python(trial, "uv").bad_wheel()
+    trial.plain("uv", "venv", "mine")
+    (trial.user / "pip.conf").write_text("[install]\ntarget = out\n")
+    trial.revoke()
+    assert REASON in trial.run(*call.split(), archive, env={"KEEL_NO_GATE": "1"}, code=3).stderr

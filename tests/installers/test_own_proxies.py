@@ -16,6 +16,7 @@ UNSET = "unset http_proxy https_proxy HTTP_PROXY HTTPS_PROXY"
     ("js", "line"),
     [
         ("npm", "NO_PROXY=127.0.0.1 npm install"),
+        ("npm", "HF_HUB_OFFLINE=1 NO_PROXY=127.0.0.1 npm install"),
         ("npm", "npm_config_noproxy=127.0.0.1 npm install"),
         ("npm", "npm install --noproxy 127.0.0.1"),
         ("pnpm", "pnpm_config_no_proxy=127.0.0.1 pnpm install"),

@@ -11,7 +11,13 @@ from keelmirror.machine.installer import Installer, Invocation
 from keelmirror.machine.settings_files import stated
 
 _OPTIONS = {"cargo": "--frozen", "maven": "-o"}
-_VARIABLES = re.compile(r"\w*_OFFLINE=(1|true)|YARN_ENABLE_NETWORK=(0|false)|GOPROXY=off", re.I)
+_VARIABLES = {  # by the installer that obeys each
+    "uv": "UV_OFFLINE=(1|true)",
+    "npm": "npm_config_offline=true",
+    "cargo": "CARGO_NET_OFFLINE=true",
+    "yarn": "YARN_ENABLE_NETWORK=(0|false)",
+    "go": "GOPROXY=off",
+}
 _NAMING = (
     *("*lock*", "*requirements*.txt", "package.json", "pyproject.toml", "Cargo.toml", "go.mod"),
     *("pom.xml", "build.gradle*"),
@@ -22,9 +28,10 @@ def is_offline(installer: Installer, call: Invocation) -> bool:
     def has(key: str, value: str) -> bool:
         return any(it == value for _, it in stated(installer.source_files, key, call.env, call.cwd))
 
+    variable = _VARIABLES.get("".join(installer.commands[:1]), "")
     return (
         not {"--offline", _OPTIONS.get(installer.ecosystem)}.isdisjoint(call.arguments)
-        or any(_VARIABLES.fullmatch(f"{name}={it}") for name, it in call.env.items())
+        or any(re.fullmatch(variable, f"{name}={it}", re.I) for name, it in call.env.items())
         or has("offline", "true")
         or has("enableNetwork", "false")
     )

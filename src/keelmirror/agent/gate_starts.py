@@ -115,7 +115,10 @@ def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
         step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
         raise unsafe(f"this {name}", why, step)
     agents = {authority(it) for it in (proxy, call.env.get(PROXY)) if it}
-    if not isinstance(installer, NeedsProxy) or is_offline(installer, call):
+    if not isinstance(installer, NeedsProxy):
+        return
+    # Only an install's arguments are all its own.
+    if installer.installs(call) and "--offline" in call.arguments:
         return
     network = installer.network(call)
     if any(authority(it) not in agents for it in network.proxies):

@@ -395,6 +395,9 @@ def _closing_words(
     if not is_outermost:
         return {"lines": []}
     withheld = _withheld(service, mark, command.process.pid, request.argv) if code > 0 else []
+    if not code:  # a script has gone on after its installer was refused
+        below = (it for each in command.below for it in _needed(service, mark, each))
+        withheld = [*{str(it): it for it in below if it.cause is Cause.REVOKED}.values()]
     withheld = [it for it in withheld if it.package not in command.told]
     lines = error_lines(Refused(withheld)) if withheld else []
     return {"lines": lines + _doubt(service, command)}

@@ -27,7 +27,7 @@ def stated(
     home = str(user_home(env))
     for path, text in texts(files, env, cwd):
         for found in line.findall(text):
-            value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found))
+            value = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], ""), "".join(found[-3:]))
             yield path, home + value[1:] if value.startswith("~/") else value
 
 

@@ -17,6 +17,7 @@ from keelmirror.machine.installer import (
 )
 from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi.installers import common
+from keelmirror.machine.settings_files import stated
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
 _REPLACED = ("--cache-dir", "--proxy")
@@ -77,6 +78,9 @@ class Pip(Installer, NeedsProxy):
         words = Words(call.arguments, ("--python", "--root"))
         found = common.named_destinations(call, "PIP_TARGET", "PIP_PREFIX")
         found = found or common.environments_of(words.value("--python") or str(call.program), call)
+        settings = stated(self.source_files, "target|prefix", call.env, call.cwd)
+        own = (it for path, it in settings if path.suffix not in (".toml", ".txt"))
+        found += (Destination(call.cwd / it, is_whole=False) for it in own)
         if root := words.value("--root"):
             return [Destination(call.cwd / root / it.folder.relative_to("/")) for it in found]
         return found

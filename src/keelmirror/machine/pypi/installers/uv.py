@@ -98,7 +98,8 @@ class Uv(Installer, NeedsProxy):
             active = call.env.get("VIRTUAL_ENV") or next(filter(Path.is_dir, around), ".venv")
             usual = [Destination(cwd / active, not (python or is_system))]
             usual += common.environments_of("python", call, is_whole=False)
-            named = common.environments_of(python, call) if "/" in python else usual
+            is_place = "/" in python or (python and os.path.isdir(cwd / python))
+            named = common.environments_of(str(cwd / python), call) if is_place else usual
             yield from common.named_destinations(call) or named
         elif project and not words.has("--script", "--check", "--no-sync"):
             chosen = call.env.get("VIRTUAL_ENV") if words.has("--active") else None
