@@ -110,6 +110,16 @@ def test_an_offline_uv_by_its_path_is_told_why_its_cache_lacks_a_package(trial):
     assert REASON in said and "taken out of keel's cache" in said
 
 
+def test_an_offline_program_keeps_its_exit_code_once_its_project_is_repaired(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel(), py.project(py.name)
+    trial.run("uv", "sync")
+    py.publish(wheel(trial.dist, py.name, "1.1"))
+    trial.revoke()
+    trial.run("uv", "sync", "--upgrade")
+    trial.run("uv", "run", "--offline", "python", "-c", f"import {py.name}; exit(7)", code=7)
+
+
 @pytest.mark.parametrize("installer", ["pip", "poetry"])
 def test_only_the_stopped_wheel_leaves_a_cache_of_archives(trial, installer):
     py = Python(trial, installer)

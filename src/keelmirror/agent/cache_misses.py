@@ -45,11 +45,21 @@ def named_among(files: Iterable[Target], arguments: Iterable[str], folder: Path)
         paths += (found := [it for pattern in _NAMING for it in each.glob(pattern)])
         if any("lock" in it.name for it in found):
             break
+    asked, locked = _plain(" ".join(said)), ""
     for path in paths:
         with suppress(*READ_ERRORS):
             said.append(read_bytes(path).decode(errors="replace"))
+            locked += _plain(said[-1]) if "lock" in path.name else ""
     text = _plain(" ".join(said))
-    return {it for it in files if _plain(it.project.rpartition("/")[2]) in text}
+
+    def is_named(file: Target) -> bool:
+        """Not if the project has locked another version since."""
+        name, version = _plain(file.project.rpartition("/")[2]), _plain(file.version or "")[1:]
+        if name in locked:
+            return bool(re.search(rf"{name}(\w+ ){{0,5}}{version}", asked + locked))
+        return name in text
+
+    return {*filter(is_named, files)}
 
 
 def _plain(text: str) -> str:
