@@ -1,10 +1,14 @@
 """`keel admin oldest-client`."""
 
 import sys
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException
 
 import pytest
 
 from keelmirror import __version__
+from keelmirror.wire.http import RELEASE_HEADER
+from keelmirror.wire.messages import WATCH, Known, encode
 from tests.support.cluster import KEEL, eventually
 from tests.support.packages import wheel
 
@@ -41,3 +45,30 @@ def test_an_older_client_can_revoke_but_not_install(cluster, tmp_path):
 
     oldest("--off")
     eventually(lambda: older(*fetch, home="warm").returncode == 0, 120)
+
+
+def test_an_older_client_that_is_running_gets_no_more_beats(make_cluster):
+    cluster = make_cluster(mirrors=1, max_age=10)
+    address = cluster.url("mirror-0").removeprefix("http://")
+
+    def watch(link, release):
+        headers = {"Authorization": f"Bearer {cluster.token}", RELEASE_HEADER: release}
+        link.request("POST", WATCH, encode(Known.of(1, 0)), headers)
+        answer = link.getresponse()
+        assert answer.status == 200
+        return answer
+
+    def is_cut(answer):
+        try:
+            return not answer.read1()
+        except (ConnectionError, HTTPException):
+            return True
+
+    with (
+        closing(HTTPConnection(address, timeout=120)) as first,
+        closing(HTTPConnection(address, timeout=120)) as second,
+    ):
+        old, new = watch(first, "0.4.0"), watch(second, __version__)
+        cluster.keel("admin", "oldest-client", __version__, "--dir", cluster.folder)
+        eventually(lambda: is_cut(new) or is_cut(old))
+        assert not any(is_cut(new) for _ in range(3))

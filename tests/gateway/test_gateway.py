@@ -74,8 +74,9 @@ def test_it_never_calls_the_host_that_a_request_names(gateway):
             other.accept()
 
 
-def test_listings_give_the_address_that_the_caller_used(gateway):
-    page = gateway.get("/npm/small", Host="keel.example", X_Forwarded_Proto="https").json
+@pytest.mark.parametrize("schemes", ["https", "https, http", "HTTPS,https"])
+def test_listings_give_the_address_that_the_caller_used(gateway, schemes):
+    page = gateway.get("/npm/small", Host="keel.example", X_Forwarded_Proto=schemes).json
     assert page["versions"]["1.0.0"]["dist"]["tarball"] == f"https://keel.example{SMALL}"
 
 
@@ -116,6 +117,9 @@ def test_a_job_gets_in_with_an_identity_that_can_only_read(shared_cluster, publi
             assert gateway.get(SMALL, Authorization=basic("job", wrong)).status == 401
         wanted = "via gateway gw-1 at 127.0.0.1", "job:system:serviceaccount:ci:build"
         eventually(lambda: wanted in fetches(shared_cluster, "pkg:npm/small"))
+    with running_gateway(shared_cluster, "--workers", 1, home="with-a-token") as gateway:
+        assert gateway.get(SMALL, token=identity("ci:build")).status == 200
+        assert b"no mirror is shown it" in gateway.get(SMALL, token=identity("ci:x", "other")).body
 
 
 def test_a_repeated_answer_is_only_for_the_same_request(gateway, shared_cluster, tmp_path):

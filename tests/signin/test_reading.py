@@ -207,6 +207,27 @@ def test_an_issuer_that_replicas_cannot_reach_has_its_keys_in_the_rule(company):
     assert whoami(company, token) == (200, "job:system:serviceaccount:ci:x")
 
 
+def test_a_rules_keys_admit_only_that_rules_jobs(company):
+    issuer, partner = company.provider.issuer, ECKey.generate_key(auto_kid=True)
+    rule = PODS.replace("ci:*", "delivery:*").partition("keys =")[0]
+    rule += f"keys = '{json.dumps(KeySet([partner]).as_dict())}'\n"
+
+    def status(key, namespace, **more):
+        claims = {"iss": PRIVATE, "aud": READ, "sub": f"system:serviceaccount:{namespace}:x"}
+        token = jwt.encode({"alg": "ES256", "kid": key.kid}, claims | {"exp": 4e9} | more, key)
+        return whoami(company, token)[0]
+
+    try:
+        company.set_rules(PODS + rule + rule.replace(PRIVATE, issuer), RULES + READERS)
+        assert (status(PRIVATE_KEY, "ci"), status(partner, "delivery")) == (200, 200)
+        assert (status(partner, "ci"), status(PRIVATE_KEY, "delivery")) == (401, 401)
+        assert status(partner, "delivery", iss=issuer) == 200
+        assert status(partner, "ci", iss=issuer, **CLAIMS) == 401
+        assert whoami(company, identity(company))[0] == 200
+    finally:
+        company.set_rules(PODS, RULES + READERS)
+
+
 def test_mirrors_need_neither_provider_nor_authority_and_follow_new_keys(company):
     old = identity(company)
     company.provider.stop()

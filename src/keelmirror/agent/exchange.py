@@ -37,7 +37,8 @@ from keelmirror.wire.queries import MAX_SUBJECTS, UpstreamQuery
 def origin_of(request: web.Request) -> str:
     # Of an absolute URL, aiohttp's own `scheme` and `host` give neither the scheme nor the port.
     scheme = "https" if request.raw_path.startswith("https:") else request.scheme
-    if request.get(REMOTE) and request.headers.get("X-Forwarded-Proto") == "https":
+    callers = request.headers.get("X-Forwarded-Proto", "").partition(",")[0]  # each proxy adds one
+    if request.get(REMOTE) and callers.strip().lower() == "https":
         scheme = "https"  # a proxy before the gateway has ended the TLS
     host = request.headers.get("Host", request.host).replace(".:", ":").removesuffix(".")
     return f"{scheme}://{host}"

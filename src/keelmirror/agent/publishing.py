@@ -86,8 +86,10 @@ async def publisher(request: web.Request, ecosystem: str) -> AsyncIterator[Agent
     token, replicas = _token(request), await service.client.replicas()
     config = msgspec.structs.replace(service.config, token=token, authorities=replicas)
     async with Writer(config) as writer:
-        with tempfile.NamedTemporaryFile(dir=service.home, prefix="upload-") as file:
-            yield AgentPublisher(Path(file.name), ecosystem, writer, service.client)
+        # It has no name, so a process that is killed leaves nothing behind.
+        with tempfile.TemporaryFile(dir=service.home) as file:
+            path = Path(f"/proc/self/fd/{file.fileno()}")
+            yield AgentPublisher(path, ecosystem, writer, service.client)
 
 
 def _mounted() -> bytes:

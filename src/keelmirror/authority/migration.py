@@ -3,7 +3,8 @@
 Writes wait for a first pass, which changes no file's state. For format 1 it gives each hold its
 owner. For format 2 it keeps files held that are published here, which advisories now spare. Format
 1's second pass runs beside writes: it passes advisories on to the bytes, frees other files from
-revoked attachments, and conceals the audit log.
+revoked attachments, and conceals the audit log. A last pass, also beside writes, passes on to the
+bytes each revocation that awaits a second person, which 0.4.0 did not.
 """
 
 import os
@@ -16,6 +17,7 @@ from keelmirror.authority.marking import active, sweep
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.stopping import with_hold
 from keelmirror.catalog.view import FORMAT_SETTING
+from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     FORMAT,
@@ -40,6 +42,8 @@ from keelmirror.wire.writes import ENTRY_FILES
 PROGRESS = "catalog", "migration"  # the setting with the pass, and the key at which it goes on
 KEEPING = "catalog", "migration from 2"  # the key at which its pass goes on
 KEEPING_FILE = "catalog", "migration from 2, file"  # and the file, if that key's project has it
+PROPOSALS = "catalog", "migration of proposals"  # the key at which that pass goes on, or DONE
+DONE = b"done"
 OWNING, SPREADING = b"1", b"2"
 READS_PER_CHANGE = 10  # cost about the same
 SALT_BYTES = 16
@@ -54,8 +58,18 @@ def _progress(plan: Overlay) -> bytes:
     return plan.view.setting(*PROGRESS) or b""
 
 
+def has_work(plan: Overlay) -> bool:
+    return is_due(plan) or _may_have_old_proposals(plan)
+
+
 def is_due(plan: Overlay) -> bool:
     return bool(_progress(plan)) or _is_older(plan)
+
+
+def _may_have_old_proposals(plan: Overlay) -> bool:
+    """The format does not tell, since catalogs have come to format 4 without this pass."""
+    had_rule = plan.view.setting(CLUSTER_SETTINGS, SECOND_PERSON_SETTING) is not None
+    return had_rule and plan.view.setting(*PROPOSALS) != DONE and any(plan.view.held())
 
 
 def blocks_writes(plan: Overlay) -> bool:
@@ -72,6 +86,28 @@ def set_format(plan: Overlay) -> None:
 
 def advance(plan: Overlay) -> bool:
     """Do one version's worth. Returns whether more is left."""
+    if is_due(plan):
+        return _convert_format(plan) or _may_have_old_proposals(plan)
+    return _may_have_old_proposals(plan) and _spread_proposals(plan)
+
+
+def _spread_proposals(plan: Overlay) -> bool:
+    full, last = plan.files + ENTRY_FILES, b""
+    for read, (key, leaf) in enumerate(plan.view.held(plan.view.setting(*PROPOSALS) or b"")):
+        if key != last and plan.files + read // READS_PER_CHANGE >= full:
+            plan.put_setting(*PROPOSALS, key)
+            return True
+        last = key
+        if isinstance(leaf, Entry | Release | Project) and any(
+            it.proposer for it in active(leaf.holds)
+        ):
+            plan.files += 1
+            sweep(plan, Target.of(leaf))
+    plan.put_setting(*PROPOSALS, DONE)
+    return False
+
+
+def _convert_format(plan: Overlay) -> bool:
     if plan.view.format == 2 and _keep_published_held(plan):
         return True
     set_format(plan)

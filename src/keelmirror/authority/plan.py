@@ -94,7 +94,7 @@ class DeltaPlan(Overlay):
 
     def left_over(self) -> list[Step]:
         """What earlier leaders or releases have left to do."""
-        steps: list[Step] = [Migrate()] if migration.is_due(self) else []
+        steps: list[Step] = [Migrate()] if migration.has_work(self) else []
         return [*steps, *(Sweep(target, None) for target in marking.unfinished(self))]
 
     def _set(self, group: str, name: str, value: bytes) -> None:

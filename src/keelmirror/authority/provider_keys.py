@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
 
 import msgspec
 
@@ -32,15 +31,15 @@ class KeyFollower:
     def __init__(self, catalog: SignedCatalog, leading: Callable[[], Sequencer | None]) -> None:
         self._catalog, self._leading = catalog, leading
         self._found: ProviderKeys = {}
-        self._failing: dict[str, tuple[float, str]] = {}  # by issuer: since when, and why
+        self._failing: dict[str, tuple[float, str]] = {}  # by provider: since when, and why
 
     def warnings(self) -> list[str]:
         """At once if its jobs cannot read, and otherwise after `max-age`."""
         saved = read_provider_keys(self._setting(KEYS_SETTING)) if self._failing else {}
         return [
             f"it cannot read the keys of a provider: {why}"
-            for issuer, (since, why) in self._failing.items()
-            if issuer not in saved or time.monotonic() - since > self._catalog.config.max_age
+            for name, (since, why) in self._failing.items()
+            if name not in saved or time.monotonic() - since > self._catalog.config.max_age
         ]
 
     async def run(self) -> None:
@@ -54,12 +53,12 @@ class KeyFollower:
         return self._catalog.view().setting(CLUSTER_SETTINGS, name)
 
     async def _follow(self, sequencer: Sequencer, rules: bytes) -> None:
-        issuers = (policy := read_policy(rules)).read_issuers
-        tasks = [asyncio.create_task(self._keep_reading(it, policy)) for it in issuers]
+        providers = (policy := read_policy(rules)).read_providers
+        tasks = [asyncio.create_task(self._keep_reading(it, policy)) for it in providers]
         try:
             while self._leading() is sequencer and self._setting(SIGN_IN_SETTING) == rules:
                 saved = read_provider_keys(self._setting(KEYS_SETTING))
-                keys = {it: saved[it] for it in issuers if it in saved} | self._found
+                keys = {it: saved[it] for it in providers.values() if it in saved} | self._found
                 if keys != saved and not is_merging(self._catalog.view()):
                     op = Set(CLUSTER_SETTINGS, KEYS_SETTING, msgspec.json.encode(keys))
                     await sequencer.submit(WriteJob([op], who=f"node:{self._catalog.config.name}"))
@@ -70,15 +69,14 @@ class KeyFollower:
             self._found, self._failing = {}, {}
 
     async def _keep_reading(self, issuer: str, policy: SignInPolicy) -> None:
-        from keelmirror.signin.provider import Provider, public_keys  # slow to import
+        from keelmirror.signin.provider import Provider  # slow to import
 
-        given = [it.keys for it in policy.jobs if it.issuer == issuer and it.keys]
+        name = policy.read_providers[issuer]
         while True:
             try:
-                keys: list[dict[str, Any]] = [key for it in given for key in public_keys(it)]
-                self._found[issuer] = keys or await Provider(issuer, policy.ca).public_keys()
-                self._failing.pop(issuer, None)
+                self._found[name] = await Provider(issuer, policy.ca).public_keys()
+                self._failing.pop(name, None)
             except Exception as error:  # whatever it has sent, it is read again
-                since, _ = self._failing.get(issuer, (time.monotonic(), ""))
-                self._failing[issuer] = since, str(error)
+                since, _ = self._failing.get(name, (time.monotonic(), ""))
+                self._failing[name] = since, str(error)
             await asyncio.sleep(period(self._catalog.config.max_age))

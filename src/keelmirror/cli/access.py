@@ -33,7 +33,9 @@ def sign_in(file: Path | None, off: bool, **where: Any) -> None:
     policy = _checked(read_toml(file, SignInPolicy)) if file else SignInPolicy()
     with operating(offline=None, **where) as operator:
         operator.set_sign_in(policy)
-        keyless = policy.read_issuers and operator.await_provider_keys(policy.read_issuers)
+        issuers = {name: issuer for issuer, name in policy.read_providers.items()}
+        lacking = operator.await_provider_keys({*issuers}) if policy.read_issuers else ()
+        keyless = [issuers[it] for it in lacking]
     groups = count(len(policy.people.groups) if policy.people else 0, "group")
     say(f"Sign-in has {groups} of people and {count(len(policy.jobs), 'rule')} for jobs.")
     if keyless:

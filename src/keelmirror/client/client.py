@@ -172,6 +172,14 @@ class Client:
                 return True
         return False
 
+    async def setting(self, group: str, name: str) -> bytes | None:
+        """As a mirror proves it. Raises if none does."""
+        key, evidence = setting_key(group, name), self._fetcher.begin()
+        if not await self._fetcher.prove([key], evidence, Patience(self.timeout)):
+            raise KeelError(f"no mirror proves the setting {name}")
+        settings = (it for it in evidence.leaves([key]) if type(it) is Setting)
+        return next((it.value for it in settings if (it.group, it.name) == (group, name)), None)
+
     async def replicas(self) -> tuple[Peer, ...]:
         """Where writes go."""
         return self._config.authorities or await find_replicas(self._link)

@@ -22,8 +22,8 @@ _RECORDED = web.RequestKey("recorded", str)
 _DIGEST = re.compile(r'"?(?:sha256:)?([0-9a-f]{64})"?')
 
 
-def application(service: Service, reports: Reports) -> web.Application:
-    client, tokens = service.client, Tokens(service.client.link, service.config.audiences)
+def application(service: Service, reports: Reports, tokens: Tokens) -> web.Application:
+    client = service.client
     beats, cache = SharedBeats(client), ResponseCache()
     client.listeners.append(cache.follow)
     if client.head:
@@ -34,12 +34,16 @@ def application(service: Service, reports: Reports) -> web.Application:
             raise unauthorized("give your token, as a bearer token or as any user's password")
         install = installs.moment()  # nothing shows where a caller's begins, so each request is one
         head = await beats.fresh()
-        request[_READER] = await tokens.reader(token, head.record)
+        request[_READER] = await tokens.reader(token, head)
         (connection := connection_of(request)).serving()
         response: web.StreamResponse | None = cache.get(key := key_of(request), head)
         while True:
             if response is None or not client.is_fresh(head):
-                with installs.part_of(install), connection.waiting():
+                with (
+                    installs.part_of(install),
+                    connection.waiting(),
+                    tokens.open.answering(token, request),
+                ):
                     response = await routing.answer(request, own=True)
                 cache.put(key, head, response)
             if await stands_once_recorded(request, response):

@@ -19,12 +19,14 @@ from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
+from keelmirror.gateway.draining import DRAIN_SECONDS, Drain
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.server import application
+from keelmirror.gateway.tokens import Tokens
 from keelmirror.node.acceptor import Acceptor
 from keelmirror.node.connections import ConnectionTable
 
-DRAIN_SECONDS = 10  # for requests under way
+PULSE_SECONDS = 0.5
 RELOAD_SECONDS = 1
 
 
@@ -63,31 +65,37 @@ class Settings(NamedTuple):
     certificate: Certificate | None
 
 
-async def serve(settings: Settings, ready: Callable[[], None]) -> None:
-    """Until cancelled."""
+async def _keep_calling(pulse: Callable[[], None]) -> None:
+    while True:
+        pulse()
+        await asyncio.sleep(PULSE_SECONDS)
+
+
+async def serve(settings: Settings, pulse: Callable[[], None]) -> None:
+    """Until cancelled. From when it listens, it calls `pulse` for as long as its loop turns."""
     config, home, caches, host, port, certificate = settings
     installs.begin(installs.NO_INSTALL)
     async with Client(config, home) as client:
         service, reports = Service(config, client, home, Withheld(), caches), Reports(client.link)
-        app = application(service, reports)
-        runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=DRAIN_SECONDS / 2)
+        drain = Drain(app := application(service, reports, tokens := Tokens(client)))
+        runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=DRAIN_SECONDS)
         await runner.setup()
         assert runner.server
         tls = certificate.load() if certificate else None
         acceptor = Acceptor(runner.server, ConnectionTable(), tls)
         acceptor.listen(host, port, shared=True)
         chores = [keep_watching(client), client.follow_mirrors(), reports.run()]
+        chores += [tokens.keep_judging(config.max_age), _keep_calling(pulse)]
         chores += [certificate.follow(tls)] if certificate and tls else []
         tasks = list(map(asyncio.create_task, chores))
         try:
-            ready()
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
             await asyncio.gather(*ended)
         finally:
             for number in (signal.SIGTERM, signal.SIGINT):  # the first process sends one too
                 asyncio.get_running_loop().add_signal_handler(number, lambda: None)
             acceptor.close()
-            await runner.cleanup()
+            await drain.shut_down(runner)
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)

@@ -32,14 +32,13 @@ from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.process import LOG_FORMAT
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.tls import Loop
-from keelmirror.node.watchdog import WEDGED_SECONDS, watch_loop
+from keelmirror.node.watchdog import START_SECONDS, WEDGED_SECONDS, watch_loop
 from keelmirror.wire.hints import Hint
 
 log = logging.getLogger(__name__)
 
 RESTART_SECONDS = 1
 LAST_WRITE_SECONDS = 5  # for the access log, before a worker ends
-START_SECONDS = 120  # for a new worker's first answer
 RESERVE_BYTES = 4 << 30
 SWITCH_SECONDS = 0.0005
 YOUNG_OBJECTS = 20_000

@@ -17,6 +17,7 @@ from keelmirror.trust.policy import (
     KEYS_SETTING,
     LEEWAY_SECONDS,
     SIGN_IN_SETTING,
+    JobRule,
     SignInPolicy,
     read_policy,
     read_provider_keys,
@@ -56,7 +57,7 @@ class Identities:
         self._read_at: object = None  # the record of a version
         self._settings: list[bytes | None] = [None, None]
         self._policy = SignInPolicy()
-        self._keys: dict[str, list[Key]] = {}
+        self._rules: list[tuple[JobRule, list[Key]]] = []  # for reading, each with its own keys
         self._verified: dict[str, Grant] = {}
 
     def follow(self) -> None:
@@ -66,9 +67,13 @@ class Identities:
         settings = [view.setting(CLUSTER_SETTINGS, it) for it in (SIGN_IN_SETTING, KEYS_SETTING)]
         if settings != self._settings:
             self._policy, self._verified = read_policy(settings[0]), {}
-            self._keys = {
-                it: _imported(keys) for it, keys in read_provider_keys(settings[1]).items()
-            }
+            saved, providers = read_provider_keys(settings[1]), self._policy.read_providers
+            found = {it: _imported(saved.get(name, [])) for it, name in providers.items()}
+            self._rules = [
+                (it, _given(it.keys) if it.keys else found[it.issuer])
+                for it in self._policy.jobs
+                if it.reads
+            ]
         self._read_at, self._settings = view.record, settings
 
     def grant(self, token: str) -> Grant:
@@ -100,21 +105,33 @@ class Identities:
             raise Forbidden(f"the identity token is malformed: {error}") from None
         if says.iss not in self._policy.read_issuers:
             raise Forbidden(f"no rule lets the jobs of the issuer {says.iss[:200]!r} read")
-        keys = [it for it in self._keys.get(says.iss, ()) if header.kid in (None, it.kid)]
-        now = self._catalog.now()
-        if not any(_has_signed(it, header.alg, signed.encode(), signature) for it in keys):
+        rules = [(rule, own) for rule, own in self._rules if rule.issuer == says.iss]
+        keys = {id(it): it for _, own in rules for it in own if header.kid in (None, it.kid)}
+        message, now = signed.encode(), self._catalog.now()
+        signers = {at for at, it in keys.items() if _has_signed(it, header.alg, message, signature)}
+        if not signers:
             is_new = abs(now - says.iat) < NEW_KEY_PERIODS * period(self._catalog.config.max_age)
             kind = KeyMayBeNew if is_new and not keys else Forbidden
             raise kind(f"the identity token is not signed by a known key of {says.iss}")
         if says.nbf > now + LEEWAY_SECONDS:
             raise Forbidden("the identity token is not valid yet")
-        return self._policy.read_grant(claims, says.exp)
+        vouched = [rule for rule, own in rules if not signers.isdisjoint(map(id, own))]
+        return self._policy.read_grant(vouched, claims, says.exp)
 
 
 def _imported(keys: list[dict[str, Any]]) -> "list[Key]":
     from joserfc import jwk, jws  # noqa: F401 - slow to import, and `_has_signed` will need both
 
     return [jwk.import_key(it) for it in keys]
+
+
+def _given(key_set: str) -> "list[Key]":
+    from joserfc import jwk, jws  # noqa: F401 - as in `_imported`
+    from joserfc.errors import JoseError
+
+    with suppress(JoseError, ValueError, KeyError, TypeError, msgspec.DecodeError):
+        return list(jwk.KeySet.import_key_set(msgspec.json.decode(key_set)))
+    return []  # `keel admin sign-in` saves no such rule, and it must not void the others
 
 
 def _has_signed(key: "Key", name: str, message: bytes, signature: bytes) -> bool:

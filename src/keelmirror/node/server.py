@@ -21,15 +21,17 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, Damaged, Forbidden, KeelError
 from keelmirror.node import data_folder, exporter, metrics
 from keelmirror.node.acceptor import Acceptor
-from keelmirror.node.connections import ConnectionTable, connection_of, reset
+from keelmirror.node.connections import ConnectionTable, connection_of
 from keelmirror.node.identities import Identities, KeyMayBeNew
 from keelmirror.node.membership import DIALBACK_FORMAT
+from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
 from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
 from keelmirror.node.tls import Loop
 from keelmirror.node.watchdog import watch_loop
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import (
     LOGIN_SETTINGS,
     NO_TOKEN,
@@ -58,7 +60,6 @@ GRANT = web.RequestKey("grant", Grant)
 MAX_REQUEST_BYTES = 1 << 20
 REQUEST_SECONDS = 30
 FULL_BYTES = 1 << 20  # a disk with less to spare is full
-TOKEN_SECONDS = 1  # how soon an open stream ends once its token is withdrawn
 
 
 def grant_of(signed_catalog: SignedCatalog, token: str, known_id: str = "") -> Grant | None:
@@ -71,6 +72,9 @@ def grant_of(signed_catalog: SignedCatalog, token: str, known_id: str = "") -> G
     if not grant:
         grant = read_logins(view.setting(LOGIN_SETTINGS, login_slot(identity))).get(identity)
         grant = grant and opened(secrets_of(view), grant)
+        if grant and "revoke" in grant.scopes and grant.stops is None:
+            people = read_policy(view.setting(CLUSTER_SETTINGS, SIGN_IN_SETTING)).people
+            grant = people.limited(grant) if people else None
     if not grant and (
         it := read_joined(view.setting(CLUSTER_SETTINGS, JOINED_SETTING)).get(identity)
     ):
@@ -123,7 +127,7 @@ class Server:
         self._granted_at: object = None  # the record of the version at which these were valid
         self._grants: dict[str, Grant] = {}
         self._identities = Identities(signed_catalog)
-        self._open: dict[tuple[str, Grant], set[asyncio.Transport | None]] = {}
+        self._open = OpenAnswers[tuple[str, Grant]]()
         self.app = web.Application(client_max_size=MAX_REQUEST_BYTES)
         self.app.router.add_get("/healthz", self._health)
         self.route("GET", "/metrics", "read", self._metrics, always=True)
@@ -140,14 +144,18 @@ class Server:
         *,
         always: bool = False,
         catch_up: Callable[[], Awaitable[None]] | None = None,
+        first: Callable[[web.Request], Awaitable[None]] | None = None,
     ) -> None:
         """Add a route. With no scope any valid token gets in, and the handler looks at GRANT.
 
         `catch_up` runs before a token is called unknown, and raises if it may only be too new.
+        `first` runs before any token is judged, and raises if this node cannot judge one.
         """
 
         async def guarded(request: web.Request) -> web.StreamResponse:
-            if (grant := self._grant(token := bearer_token(request))) is None and catch_up:
+            if (token := bearer_token(request)) and first:
+                await first(request)
+            if (grant := self._grant(token)) is None and catch_up:
                 await catch_up()
                 grant = self._grant(token)
             if grant is None and path in messages.TELL_TIME and (identity := id_in(token)):
@@ -213,13 +221,8 @@ class Server:
         """For an answer that may take long: it is cut once its token's grant has changed."""
 
         async def watched(request: web.Request) -> web.StreamResponse:
-            key = bearer_token(request), request[GRANT]
-            transports = self._open.setdefault(key, set())
-            transports.add(transport := request.transport)
-            try:
+            with self._open.answering((bearer_token(request), request[GRANT]), request):
                 return await handler(request)
-            finally:
-                transports.discard(transport)
 
         return watched
 
@@ -229,13 +232,11 @@ class Server:
             with suppress(Damaged, lmdb.Error, OSError):  # the node's other work reports those
                 self.signed_catalog.membership.follow(self.signed_catalog.view())
                 self._identities.follow()
-                self._open = {key: it for key, it in self._open.items() if it}
-                for (token, grant), transports in self._open.items():
+                for token, grant in self._open.admitted():
                     if self.present_grant(token) != grant:
-                        for transport in filter(None, list(transports)):
-                            reset(transport)
+                        self._open.cut((token, grant))
                         self._grants.pop(token, None)
-            await asyncio.sleep(TOKEN_SECONDS)
+            await asyncio.sleep(JUDGE_SECONDS)
 
     def status(self) -> Status:
         config, beat = self.signed_catalog.config, self.signed_catalog.beat

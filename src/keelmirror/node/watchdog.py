@@ -17,6 +17,7 @@ from pathlib import Path
 log = logging.getLogger(__name__)
 
 WEDGED_SECONDS = 20
+START_SECONDS = 120  # for a new worker's first answer
 IDLE_CPU = 0.0001  # of a core; a thread that waits for one page after another uses more
 
 

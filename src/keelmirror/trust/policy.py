@@ -14,7 +14,7 @@ from keelmirror.trust.tokens import Grant, Scope
 
 SIGN_IN_SETTING = "sign-in"
 KEYS_SETTING = "provider-keys"  # ProviderKeys, as JSON. The leader writes it
-ProviderKeys = dict[str, list[dict[str, Any]]]  # JSON Web Keys, by the issuer of a rule for reading
+ProviderKeys = dict[str, list[dict[str, Any]]]  # JSON Web Keys, by the names in `read_providers`
 ALGORITHMS = [f"{kind}{bits}" for kind in ("RS", "PS", "ES") for bits in (256, 384, 512)]
 LEEWAY_SECONDS = 60
 LOGIN_KINDS = ("person:", "job:")  # how their names start, as no issued token's can
@@ -86,6 +86,20 @@ class PeopleRule(Section, frozen=True):
         account = sha256(msgspec.json.encode((self.issuer, claims.get("sub", name))))
         stops = tuple(sorted(_stoppable(rights))) if "revoke" in grant.scopes else None
         return msgspec.structs.replace(grant, account=account.hexdigest()[:32], stops=stops)
+
+    def limited(self, grant: Grant) -> Grant:
+        """A sign-in under 0.4.0 has no `stops`, and does not say which group let it revoke.
+
+        So it may stop only the names that each such group may.
+        """
+        groups = [
+            msgspec.structs.replace(grant, stops=it.names)
+            for it in self.groups.values()
+            if "revoke" in it.scopes and {*it.scopes} <= {*grant.scopes}
+        ]
+        names = {name for it in groups for name in it.stoppable}
+        common = (name for name in names if all(it.may_stop(name) for it in groups))
+        return msgspec.structs.replace(grant, stops=tuple(sorted(common)))
 
     def _are_groups_left_out(self, claims: Mapping[str, object]) -> bool:
         """For a pointer to where they are (OpenID Connect Core, 5.6.2), or for Entra's flag."""
@@ -163,8 +177,20 @@ class SignInPolicy(Section, frozen=True):
     def read_issuers(self) -> set[str]:
         return {it.issuer for it in self.jobs if it.reads}
 
-    def read_grant(self, claims: Mapping[str, object], until: float) -> Grant:
-        rules = (it for it in self.jobs if it.reads and it.issuer == claims["iss"])
+    @property
+    def read_providers(self) -> dict[str, str]:
+        """The issuers of rules without `keys`, each with the name of its keys in ProviderKeys.
+
+        If another of its rules has `keys`, an earlier release has saved those under the issuer.
+        """
+        given = {it.issuer for it in self.jobs if it.keys}
+        issuers = (it.issuer for it in self.jobs if it.reads and not it.keys)
+        return {it: f"{it} (discovered)" if it in given else it for it in issuers}
+
+    def read_grant(
+        self, rules: Iterable[JobRule], claims: Mapping[str, object], until: float
+    ) -> Grant:
+        """`rules` are those for reading whose own keys have signed the claims."""
         name = inert(f"job:{claims['sub']}")[:MAX_NAME]
         if not any(it.matches(claims) and it.names_owner for it in rules):
             raise Forbidden(f"no rule lets {name} read with this token's audience and claims")

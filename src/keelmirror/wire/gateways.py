@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-READER = "/v1/reader"  # GET, with a caller's token; its name as text, if it may read
+READER = "/v1/reader"  # GET, with a caller's token and ?version=; its name as text, if it may read
 SERVED = "/v1/served"  # Report; no body
 
 MAX_CALLERS = 100

@@ -1,17 +1,21 @@
 """Taking gateways' reports of their callers into the access log."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
 from keelmirror.mirror.access.log import AccessLog
 from keelmirror.node.server import GRANT, Server, read_message
+from keelmirror.trust.tokens import Grant
 from keelmirror.wire.gateways import READER, SERVED, Report
 
 _DIGEST_BYTES = 32
 
 
-def add_gateway_routes(server: Server, access_log: AccessLog) -> None:
+def add_gateway_routes(
+    server: Server, access_log: AccessLog, require_current: Callable[[web.Request], Awaitable[None]]
+) -> None:
     async def reader(request: web.Request) -> web.Response:
         return web.Response(text=request[GRANT].name)
 
@@ -22,10 +26,10 @@ def add_gateway_routes(server: Server, access_log: AccessLog) -> None:
         via = f"via gateway {report.gateway[:80]} at {request.remote}"
         for caller, digests in report.served:
             grant = server.present_grant(caller.token)
-            token = grant.name if grant else f"{caller.name} (says {request[GRANT].name})"
-            access_log.add(f"{caller.machine[:100]} {via}".lstrip(), caller.address, token, digests)
+            grant = grant or Grant(f"{caller.name} (says {request[GRANT].name})", ())
+            access_log.record(caller.machine[:100], caller.address, grant, digests, via)
             await asyncio.sleep(0)
         return web.Response()
 
-    server.route("GET", READER, "read", reader)
+    server.route("GET", READER, "read", reader, first=require_current)
     server.route("POST", SERVED, "read", served)

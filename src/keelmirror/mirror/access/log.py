@@ -21,6 +21,7 @@ from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.segments import AccessRecord, RecordBatch
 from keelmirror.node.metrics import UNRECORDED, UNWRITTEN
 from keelmirror.node.server import GRANT
+from keelmirror.trust.tokens import Grant
 from keelmirror.wire.incidents import MACHINE_HEADER
 
 log = logging.getLogger(__name__)
@@ -34,8 +35,13 @@ Noted = tuple[float, str, str, str, bytes]  # when, machine, address, token, dig
 
 
 class AccessLog:
-    def __init__(self, config: NodeConfig, now: Callable[[], float] = time.time) -> None:
-        self._now = now
+    def __init__(
+        self,
+        config: NodeConfig,
+        now: Callable[[], float] = time.time,
+        count_use: Callable[[str, str], None] = lambda machine, token: None,
+    ) -> None:
+        self._now, self._count_use = now, count_use
         self.folder, self._budget = segments.folder_of(config), config.trail_bytes
         self.gaps: list[Gap] | None = None  # known once the mirror has caught up
         self._flushing = asyncio.Lock()
@@ -45,7 +51,15 @@ class AccessLog:
 
     def note(self, request: web.Request, machine: str, digests: Iterable[bytes]) -> None:
         """Call it before sending. The digests may come one by one, or already joined."""
-        self.add(machine, request.remote or "", request[GRANT].name, b"".join(digests))
+        self.record(machine, request.remote or "", request[GRANT], b"".join(digests))
+
+    def record(
+        self, machine: str, address: str, grant: Grant, joined: bytes, via: str = ""
+    ) -> None:
+        """Every download comes here, so that `keel who` and the use of tokens agree."""
+        if joined:
+            self._count_use(machine or address, grant.counted_as)
+            self.add(f"{machine} {via}".lstrip() if via else machine, address, grant.name, joined)
 
     def add(self, machine: str, address: str, token: str, joined: bytes) -> None:
         if not joined:

@@ -24,6 +24,7 @@ from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.announcing import serve_announce
 from keelmirror.mirror.serve.answering import Answerer
+from keelmirror.mirror.serve.freshness import Freshness
 from keelmirror.mirror.serve.pushing import Heads, Pusher
 from keelmirror.mirror.serve.relay import Relay
 from keelmirror.node.audit_log import serve_log
@@ -83,12 +84,13 @@ class Front:
         heads, admission = Heads(signed_catalog), Admission()
         self._admission = admission
         service = BlobService(guarded, MirrorSupply(fills, guarded.store, ranks, caller))
-        access_log = self.access_log = AccessLog(signed_catalog.config, signed_catalog.now)
         service.on_get = self._note_get
         census = self._census = CensusTaker(Path(signed_catalog.config.dir, "census"), Census)
         tokens = self._tokens = CensusTaker(
             Path(signed_catalog.config.dir, "token-census"), TokenCensus
         )
+        access_log = AccessLog(signed_catalog.config, signed_catalog.now, tokens.note)
+        self.access_log = access_log
         self._answerer = Answerer(
             guarded,
             service,
@@ -129,10 +131,11 @@ class Front:
             always=True,
         )
         server.route("POST", incidents.LOG, "audit", partial(serve_log, signed_catalog))
-        service.add_routes(server, "read", guard=admission.guard)
+        freshness = Freshness(signed_catalog, lambda: self.resumed)
+        service.add_routes(server, "read", guard=lambda it: admission.guard(freshness.guard(it)))
         server.route("GET", CENSUS, "read", census.serve, always=True)
         server.route("GET", TOKEN_CENSUS, "audit", tokens.serve, always=True)
-        add_gateway_routes(server, access_log)
+        add_gateway_routes(server, access_log, freshness.require_version)
         add_tuf_routes(server)
 
     def announce(self, beat: Beat) -> None:

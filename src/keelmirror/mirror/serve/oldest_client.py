@@ -17,10 +17,17 @@ _UNSAID = "0.4.0"  # the last release that did not send the header
 
 def require_release(signed_catalog: SignedCatalog, request: web.Request, said: str = "") -> None:
     """Without beats such a client cannot install from its cache either."""
-    if setting := signed_catalog.view().setting(CLUSTER_SETTINGS, OLDEST_CLIENT_SETTING):
-        release = request.headers.get(RELEASE_HEADER, said or _UNSAID)[:40]
-        if refusal := _refusal(bytes(setting), release):
-            raise web.HTTPUpgradeRequired(text=refusal)
+    if refusal := release_refusal(signed_catalog, release_of(request, said)):
+        raise web.HTTPUpgradeRequired(text=refusal)
+
+
+def release_of(request: web.Request, said: str = "") -> str:
+    return request.headers.get(RELEASE_HEADER, said or _UNSAID)[:40]
+
+
+def release_refusal(signed_catalog: SignedCatalog, release: str) -> str:
+    setting = signed_catalog.view().setting(CLUSTER_SETTINGS, OLDEST_CLIENT_SETTING)
+    return _refusal(bytes(setting), release) if setting else ""
 
 
 @lru_cache(64)

@@ -2,10 +2,11 @@
 
 import asyncio
 from contextlib import suppress
+from functools import cache, partial
 
 from aiohttp import web
 
-from keelmirror.mirror.serve.oldest_client import require_release
+from keelmirror.mirror.serve.oldest_client import release_of, release_refusal, require_release
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.connections import long_answer, reset
 from keelmirror.node.metrics import WATCHERS
@@ -52,6 +53,7 @@ class Pusher:
     def __init__(self, signed_catalog: SignedCatalog, heads: Heads) -> None:
         self._signed_catalog, self._heads = signed_catalog, heads
         self._streams: dict[BodyWriter, Beat] = {}  # with the last beat that each was sent
+        self._releases: dict[BodyWriter, str] = {}
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         known = await read_message(request, Known)
@@ -64,12 +66,12 @@ class Pusher:
         response = await start_stream(request)
         body_writer, beat = BodyWriter(request, response), await self._signed_catalog.beat_at()
         body_writer.put([self._heads.frame(beat, known, pushed=True)])
-        self._streams[body_writer] = beat
+        self._streams[body_writer], self._releases[body_writer] = beat, release_of(request)
         try:
             with WATCHERS.track_inprogress():
                 await asyncio.Event().wait()  # until the connection goes
         finally:
-            del self._streams[body_writer]
+            del self._streams[body_writer], self._releases[body_writer]
         return response
 
     async def run(self) -> None:
@@ -103,11 +105,15 @@ class Pusher:
 
     async def _push(self, beat: Beat) -> None:
         updates: dict[int, list[bytes]] = {}
+        refusal = cache(partial(release_refusal, self._signed_catalog))
         for count, (body_writer, last) in enumerate(list(self._streams.items()), 1):
             if count % STREAMS_PER_SLICE == 0:
                 await give_way(OTHERS_SECONDS)
             says = last.says
             if says.index >= beat.says.index or body_writer not in self._streams:
+                continue
+            if refusal(self._releases[body_writer]):  # it is told why when it asks again
+                reset(body_writer.transport)
                 continue
             if says.index not in updates:
                 known = Known(says.keys, says.version, PUSHED_RECORD_BYTES)
