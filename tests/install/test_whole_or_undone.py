@@ -32,6 +32,15 @@ def hook(event, paths):
 sys.addaudithook(hook)
 main()
 """
+NAMES_WHAT_IT_SYNCS = """
+import os
+from keelmirror.cli import main
+def fsync(fd):
+    if "/project/" in os.readlink(f"/proc/self/fd/{fd}"):
+        os.write(2, b"%d " % os.fstat(fd).st_ino)
+os.fsync = fsync
+main()
+"""
 # Overwrites the stored file that has some text, once the install has come to a certain step.
 DAMAGES_THE_STORE = """
 import glob, os, sys
@@ -196,3 +205,16 @@ def test_damage_to_a_wheel_that_was_just_unpacked_reaches_no_tree(it):
     assert "changed during the install" in said and not it.venv.exists()
     it.keel("install", "--no-agent")
     assert (it.site / "settings.py").read_text() == "CHECKS = 1"
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_a_new_environment_is_repaired_after_a_power_cut(it, installer):
+    it.publish(wheel(it.dist, it.name))
+    (it.lock if installer == "uv" else it.require)(f"{it.name}==1.0")
+    synced = it.plain(sys.executable, "-c", NAMES_WHAT_IT_SYNCS, *QUICKLY).stderr.split()
+    for path in it.venv.rglob("*"):
+        if path.is_file() and not path.is_symlink() and str(path.stat().st_ino) not in synced:
+            path.write_text("")
+    assert "Verified" in it.keel(*QUICKLY).stdout
+    script = f". .venv/bin/activate && python -c 'import {it.name}; {it.name}.main()'"
+    assert it.plain("sh", "-c", script).stdout == f"{it.name} 1.0\n"

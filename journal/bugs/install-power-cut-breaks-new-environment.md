@@ -1,0 +1,8 @@
+# install-power-cut-breaks-new-environment
+
+- **Found by:** an independent tester.
+- **How it showed:** After a power cut, the next install of requirements refused the new `.venv`.
+- **Cause:** Its `pyvenv.cfg` was not synced.
+- **Fix:** The environment's own files are synced before they go into place.
+- **Cost:** One sync for each of those few files. The time was not measured.
+- **Test:** tests/install/test_whole_or_undone.py::test_a_new_environment_is_repaired_after_a_power_cut
