@@ -10,7 +10,7 @@ and no independent tester had used them. Testers then showed 247 bugs in 666948e
 Its journal has three fixes of bugs that 666948e4 has too. Each is taken over by itself, with its test:
 
 - [run-archive-read-first-goes-unvetted](bugs/run-archive-read-first-goes-unvetted.md)
-- `check-skips-unlisted-of-default-registry`
-- `gateway-sends-file-stopped-during-report`
+- [check-skips-unlisted-of-default-registry](bugs/check-skips-unlisted-of-default-registry.md)
+- [gateway-sends-file-stopped-during-report](bugs/gateway-sends-file-stopped-during-report.md)
 
 Its README knows one more bug, `restrict-mirror-denies-a-reader`, which needs restricted names and so does not show here.

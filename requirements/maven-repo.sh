@@ -2,7 +2,9 @@
 # maven-repo.sh FOLDER PACKAGE... puts at FOLDER/repository the Maven repository that some of
 # Debian's packages make up, with all that they depend on. It needs no root.
 set -euo pipefail
-rm -rf "$1" && mkdir -p "$1" && cd "$1"
+rm -rf "$1"
+mkdir -p "$1"
+cd "$1"
 shift
 if ! command -v apt-get > /dev/null; then
     echo "Some tests need Debian's Java packages, and so apt-get." >&2

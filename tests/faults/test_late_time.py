@@ -13,6 +13,8 @@ from tests.support.load import client_of, install
 
 async def test_a_fresh_machine_waits_for_replicas_that_restart(start, lockfile):
     cluster, _ = await start(mirrors=1, signers=0, max_age=600)
+    async with client_of(cluster, timeout=120) as client:
+        await install(client, lockfile[:1])  # so that the mirror has the bytes
     cluster.kill("authority-0")
     async with client_of(cluster, timeout=120) as client:
         installing = asyncio.create_task(install(client, lockfile[:1]))
