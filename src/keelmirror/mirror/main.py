@@ -108,6 +108,7 @@ class Mirror:
         )
         self._gaps = GapRecorder(config, catalog_writer.now)
         self._marker, self._told_feeder = BeatMarker(config), ""
+        self._earlier_index = noted.beat.says.index if (noted := self._marker.read()) else 0
 
     def audit(self) -> None:
         self._doubt.set()
@@ -234,6 +235,7 @@ class Mirror:
 
     def _on_beat(self, beat: Beat) -> None:
         known = self._catalog_writer.beat
+        self._ranks.may_be_echo = beat.says.index <= self._earlier_index
         if self._front.serving and not (known and known.says.index >= beat.says.index):
             self._marker.write(beat, self._catalog_writer.bound)
         self._front.announce(beat)

@@ -62,6 +62,7 @@ class Owners:
         self._config = config
         self._setting: bytes | None = None
         self.feeder = ""  # the peer that brought the newest beat, while cut off
+        self.may_be_echo = False  # it had that beat before its start, so the peer may follow it
         self._measured: dict[str, float] = {}
         self._arrange(config.mirrors)
 

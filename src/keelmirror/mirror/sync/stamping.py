@@ -101,7 +101,8 @@ class Stamper:
             return direct.result()
         self._cut_off = True
         ranked = sorted(self._ranks.peers, key=self._failures.__getitem__)
-        peers = {self._ranks.feeder, *ranked[:others]} - {""}
+        feeder = "" if self._ranks.may_be_echo and not others else self._ranks.feeder
+        peers = {feeder, *ranked[:others]} - {""}
         relays = [self._tasks.start(self._from_peer(url, nonce)) for url in peers]
         for call in asyncio.as_completed([direct, *relays]):
             if answer := await call:
