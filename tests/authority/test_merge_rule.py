@@ -15,6 +15,7 @@ from keelmirror.authority.plan import DeltaPlan
 from keelmirror.authority.steps import Objection, StopStep
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX, SECOND_PERSON_SETTING
 from keelmirror.ecosystems.targets import parse_target
+from keelmirror.mirror.sync.unmerged import lacking_writes
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.trust.tokens import LOGIN_SETTINGS, Grant, login_slot
 from keelmirror.verify.leaves import (
@@ -303,3 +304,18 @@ def test_a_release_is_remembered_past_a_wider_hold(first):
     for target in version, "pkg:pypi/a":
         first.write(hold(target), release(target), now=NOW + 2)
     assert [it.of("a", "1") for it in both_ways(first, second)] == [[ALLOWED]] * 2
+
+
+@pytest.mark.parametrize("was_revoked", [False, True])
+def test_no_earlier_release_or_revocation_gets_a_version_past_one_of_all(first, was_revoked):
+    first.write(add("a", "1"), *[revoke("pkg:pypi/a@1")] * was_revoked)
+    earlier = [] if was_revoked else [hold("pkg:pypi/a@2"), release("pkg:pypi/a@2")]
+    (second := first.copy("second")).write(add("a", "2"), *earlier, now=NOW + 1)
+    first.write(Stop("revoke", "pkg:pypi/a@1", "malware", all_versions=True), now=NOW + 2)
+    assert [it.of("a", "12") for it in both_ways(first, second)] == [[REVOKED, HELD]] * 2
+
+
+def test_a_node_that_is_not_merged_names_a_hold_that_was_renewed(first):
+    first.write(add("a", "1"), hold("pkg:pypi/a"), release("pkg:pypi/a@1"))
+    (node := first.copy("node")).write(hold("pkg:pypi/a"))
+    assert [*lacking_writes(node.catalog.view(), first.catalog.view())] == ["hold pkg:pypi/a"]

@@ -198,7 +198,8 @@ def test_a_folder_that_its_owner_has_made_read_only_stays_so(host):
 def test_it_makes_room_for_a_download_of_a_home_on_its_disk(host):
     with closing(SmallDisk(folder := host.folder / "disk", 32)) as disk:
         SharedFolder(disk.path / "shared").__exit__()
-        for number in range(28):
+        (disk.path / "others").write_bytes(bytes(18 * CHUNK))
+        for number in range(10):
             (disk.path / "shared" / INNER / f"{number:064x}").write_bytes(bytes(CHUNK))
         env = host.env | {"KEEL_SHARED_CACHE": str(folder / "shared"), "TMPDIR": str(folder)}
         host.cluster.prefixes[home := folder / "home"] = disk.prefix

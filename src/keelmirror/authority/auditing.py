@@ -76,12 +76,7 @@ class AuditLog:
             amended = [
                 it for it in amended if type(it[1]) is not Entry or is_stopped(it[1]) == stops
             ]
-        if (
-            type(step) is StopStep
-            and step.op.all_versions
-            and step.op.action == "revoke"
-            and amended
-        ):
+        if type(step) is StopStep and step.op.all_versions and step.op.action == "revoke":
             self._plan.put_setting(ALL_VERSIONS, str(step.target.whole), b"%d" % self._plan.now)
         if type(step) is Add:
             for key, leaf in amended if step.claim else ():

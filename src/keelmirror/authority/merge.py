@@ -123,7 +123,7 @@ class Merge:
                 published = Unshared.of(publisher, revoker).published if dates else {}
                 for name, date in dates.items():
                     for key, file in Overlay(publisher).files_of(parse_target(name)):
-                        if published.get(key, LATEST) <= int(date) and not revoker.at(key):
+                        if published.get(key, LATEST) <= int(date):
                             yield Edit(partial(_hold_unseen, key, file, self._merged))
 
     def _sources(self) -> Iterator[Edit]:
@@ -214,6 +214,7 @@ class Merge:
         for key, their in self._files:
             held = self._theirs_did.held_at(key, their)
             yield Edit(partial(_keep_held, key, their, held, ours_did, self._merged))
+        yield from self._unseen_versions()  # again, since an older release may have come meanwhile
 
     def _audit_log(self) -> Iterator[Edit]:
         for key in reversed(self._theirs_did.lines):

@@ -39,7 +39,7 @@ def lacking_writes(old: View, new: View) -> Iterator[str]:
         name = Target(digest=leaf.digest) if isinstance(leaf, HeldBytes) else Target.of(leaf)
         for hold in (it for it in _persons(leaf) if it.status is HoldStatus.ACTIVE):
             records = (it for other in there for it in _persons(other))
-            if not any(it.status is hold.status or it.since > hold.since for it in records):
+            if not any(it == hold or it.since > hold.since for it in records):
                 yield f"hold {name}"
         if type(leaf) is Entry and _is_published(old, key, leaf):
             is_listed = any(type(it) is Entry and _is_published(new, key, it) for it in there)
