@@ -153,3 +153,14 @@ def test_a_command_that_stays_global_is_judged_by_the_global_folder(js, words):
     trial.run(*js.add, *words.split(), url, code=3)
     assert list(home.glob(f"**/node_modules/{good}"))
     assert not list(home.glob(f"**/node_modules/{js.name}/package.json"))
+
+
+@using("npm")
+def test_a_proxy_option_refuses_neither_an_install_nor_a_tool(js):
+    trial, proxy = js.trial, ("--proxy", "http://127.0.0.1:1")
+    trial.run(*js.add, tool := publish_tool(js, js.name), *proxy)
+    for switch in ("--no", "--no-install", "--prefer-offline"):
+        assert "ran in" in trial.run("npx", switch, tool, *proxy).stdout
+    cleared = "env", "-i", f"HOME={trial.user}", f"PATH={trial.env['PATH']}", "npx", "--no-install"
+    assert "ran in" in trial.run(*cleared, "--offline", tool).stdout
+    assert "lost keel's" in trial.run(*cleared, "--offline", "--yes", tool, code=3).stderr

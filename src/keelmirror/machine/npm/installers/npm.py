@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 from keelmirror.machine.command_line import Words
@@ -33,6 +34,10 @@ _WRITING = ("publish", "unpublish", "deprecate", "undeprecate", "dist-tag", "dis
 _AT_THE_AGENT = (*_WRITING, "whoami", "ping")
 _PROXIES = "https_proxy", "HTTPS_PROXY", "npm_config_https_proxy"
 _ADDRESS = re.compile(r"https://(\d+(?:\.\d+){3}|\[[0-9a-f:]+\])")
+_PROXY_OPTIONS = "--proxy", "--https-proxy"
+# npx takes no value after these. After `--no` it does, and so goes on reading options.
+_SWITCHES = "--no-install", "--prefer-offline", "--prefer-online", "--ignore-scripts"
+_MAY_CONSENT = re.compile(r"-[a-z]*y.*|--y.*|false")
 _FOR_PNPM = "npm_config_store_dir", "npm_config_package_import_method"  # npm would warn of them
 
 
@@ -106,6 +111,17 @@ class NpmCli(JsInstaller, NeedsProxy):
         }
         return spelled_once(env, {f"npm_config_{name}": it for name, it in ours.items()}) | corepack
 
+    def own_part(self, call: Invocation) -> Invocation:
+        if call.name.startswith(self.runners):
+            call = call._replace(arguments=[it for it in call.arguments if it not in _SWITCHES])
+        return super().own_part(call)
+
+    def may_download(self, call: Invocation) -> bool:
+        first = takewhile(lambda it: it.startswith("-"), call.arguments)
+        if call.name.startswith(self.runners) and {"--no", "--no-install"}.intersection(first):
+            return any(map(_MAY_CONSENT.fullmatch, call.arguments))
+        return super().may_download(call)
+
     def network(self, call: Invocation) -> Network:
         usual, own = usual_network(call.env), partial(given, self.own_part(call), "npm_config_")
         proxies = own("https-proxy") + own("proxy")
@@ -130,6 +146,8 @@ class NpmCli(JsInstaller, NeedsProxy):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan = super().plan(call, access, cache)
+        if plan.arguments:  # an install's, which are all its own
+            plan.arguments = Words(plan.arguments, _PROXY_OPTIONS).rewritten(_PROXY_OPTIONS)
         plan.env |= dict.fromkeys(_FOR_PNPM)
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         if self.verb(call) in _AT_THE_AGENT:
