@@ -51,3 +51,13 @@ def test_a_python_installer(trial, installer, first):
     }
     line = lines.get(installer, f"{BIN}/{installer} pip install {py.name}")
     assert trial.run("sh", "-c", f"{first}; {line}", code=None).returncode and not py.has()
+
+
+@pytest.mark.parametrize("js", ["yarn4"], indirect=True)
+@pytest.mark.parametrize("first", ["export YARN_HTTP_PROXY=", "unset YARN_HTTP_PROXY"])
+def test_yarn_with_plug_n_play(js, first):
+    npm_tarball(js.trial.dist, js.name)
+    js.manifest({js.name: "1.0.0"})
+    js.write(".yarnrc.yml", "nodeLinker: pnp\n")
+    assert "proxy" in past_the_shim(js, f"{first}; yarn install", code=3).stderr
+    assert not [*js.project.glob(".yarn/cache/*.zip")]

@@ -22,6 +22,7 @@ from keelmirror.machine.installer import (
     kept_name,
     spellings,
 )
+from keelmirror.machine.network import NeedsProxy, Network
 from keelmirror.machine.npm.installed import read_project_cache
 from keelmirror.machine.npm.installers.certificates import bundle_for
 from keelmirror.machine.npm.installers.common import JsInstaller
@@ -32,11 +33,12 @@ from keelmirror.machine.toolchain import AgentServices
 _GLOBAL_FOLDER = "YARN_GLOBAL__FOLDER"
 _GLOBAL_CACHE = "YARN_ENABLE_GLOBAL_CACHE"
 _USERS_CHOICE = kept_name(_GLOBAL_CACHE)
+_PROXIES = "YARN_HTTP_PROXY", "YARN_HTTPS_PROXY"
 _PRODUCTION = "--production", "--prod"
 _CERTIFICATES = {"httpsCaFilePath": "YARN_HTTPS_CA_FILE_PATH", "caFilePath": "YARN_CA_FILE_PATH"}
 
 
-class Yarn(JsInstaller):
+class Yarn(JsInstaller, NeedsProxy):
     commands, also_named = ("yarn", "yarnpkg"), ("yarn-berry", "yarn-sources", "corepack")
     fetching = ("install", "add", "focus")
     without_library = {"YARN_CACHE_FOLDER": NOWHERE}
@@ -105,7 +107,7 @@ class Yarn(JsInstaller):
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         cwd = Path(env.get("PWD") or "/")
-        changes: Changes = dict.fromkeys(("YARN_HTTP_PROXY", "YARN_HTTPS_PROXY"), access.url)
+        changes: Changes = dict.fromkeys(_PROXIES, access.url)
         # Each replaces all that Yarn trusts, and a Yarn that does not know it fails.
         named = (it for key, it in _CERTIFICATES.items() if _setting(env, cwd, it, key))
         changes |= {it: bundle_for(env, access) for it in named}
@@ -115,6 +117,12 @@ class Yarn(JsInstaller):
             own = env.get(_USERS_CHOICE, env.get(_GLOBAL_CACHE, ""))
             changes |= {_GLOBAL_CACHE: "false" if is_pnp else own or None, _USERS_CHOICE: own}
         return changes
+
+    def network(self, call: Invocation) -> Network:
+        """A tool such as tox passes on only the usual variables, which only Yarn 1 obeys."""
+        unset = [""] if "KEEL_PROXY" in call.env or _has_newer_lockfile(call.cwd) else []
+        values = ([call.env[it] for it in spellings(call.env, name)] for name in _PROXIES)
+        return Network([it for each in values for it in each or unset])
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, setting = super().plan(call, access, cache), partial(_setting, call.env, call.cwd)
@@ -135,6 +143,16 @@ class Yarn(JsInstaller):
         return plan
 
 
+def _has_newer_lockfile(cwd: Path) -> bool:
+    with suppress(*READ_ERRORS):
+        return not _is_classic(NpmProject(cwd).root / "yarn.lock")
+    return False
+
+
+def _is_classic(lockfile: Path) -> bool:
+    return b"\n__metadata:" not in lockfile.read_bytes()
+
+
 def _is_production(call: Invocation) -> bool:
     if (words := Words(call.arguments, ())).has(*_PRODUCTION):
         return "false" not in (words.value(*_PRODUCTION), *words.plain)
@@ -142,7 +160,7 @@ def _is_production(call: Invocation) -> bool:
 
 
 async def _hide_development(agent: AgentServices, *, plan: Plan, call: Invocation) -> list[Holding]:
-    classic = [it for it in plan.locked if b"\n__metadata:" not in it.path.read_bytes()]
+    classic = [it for it in plan.locked if _is_classic(it.path)]
     if await agent.stopped(classic):
         own, script = call.env.get("NODE_OPTIONS", ""), Path(__file__).with_name("without_dev.cjs")
         option = f"--require {json.dumps(str(script), ensure_ascii=False)}"
