@@ -52,6 +52,19 @@ def test_a_folder_of_modules_is_judged_under_any_name(js, how):
 
 
 @using("bun")
+def test_a_tool_that_is_started_through_a_linked_folder_of_modules_is_judged(js):
+    js.publish(files={"cli.js": "#!/usr/bin/env node\n"}, fields={"bin": {"tool": "cli.js"}})
+    js.write("web/package.json", {"name": "web", "dependencies": {js.name: "1.0.0"}})
+    (volume := js.trial.folder / "volume").mkdir()
+    (js.project / "web/node_modules").symlink_to(volume)
+    js.trial.run(*js.install, cwd=js.project / "web")
+    starts = ["web/node_modules/.bin/tool"], ["node", f"web/node_modules/{js.name}/cli.js"]
+    assert not any(is_denied(js.trial, *it) for it in starts)
+    js.trial.revoke()
+    assert all(is_denied(js.trial, *it) for it in starts)
+
+
+@using("bun")
 def test_a_lockfile_that_names_a_fork_frees_only_that_fork(js):
     js.publish()
     js.trial.run(*js.add, js.name)

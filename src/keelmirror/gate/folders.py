@@ -113,6 +113,17 @@ class Folders:
             return [*others, (marks.OTHER_MODULES, link)]
         return keys
 
+    def note_links_in(self, call: bytes, pid: int) -> None:
+        """A program that is started through a project's link may never read in that project."""
+        for word in os.fsdecode(call).split("\0"):
+            project, found, _ = word.partition(f"{marks.MODULES}/")
+            project = os.path.join(f"/proc/{pid}/cwd", project) if found else ""
+            try:
+                if project and os.path.islink(f"{project}/{marks.MODULES}"):
+                    self._note_link(f"{os.path.realpath(project)}/{marks.MODULES}")
+            except (FileNotFoundError, ProcessLookupError):  # it has been killed
+                return
+
     def _note_link(self, link: str) -> None:
         """A program reads or starts in a project before it follows that project's link."""
         real = os.path.realpath(link) if os.path.islink(link) else link

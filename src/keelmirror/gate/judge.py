@@ -115,7 +115,8 @@ class GateJudge:
             running = {*os.listdir("/proc")}
             self._started = {at: it for at, it in [*self._started.items()] if str(at) in running}
         self._started[pid] = (now := time.time_ns()), False
-        if not (call := call_of_installer(program, command_line(pid))):
+        self._folders.note_links_in(line := command_line(pid), pid)
+        if not (call := call_of_installer(program, line)):
             return True
         command = self._command(pid)
         facts = {"by": pid, "launched": self._has_launcher(pid), "proxy": command.proxy}
