@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import sys
+from hashlib import sha256
 
 import pytest
 
@@ -114,6 +115,17 @@ def test_plug_n_play_loads_a_fork_and_no_stopped_tarball(js, source):
     js.trial.run(*js.install)
     js.trial.revoke()
     assert is_denied(js.trial, "yarn", *loading(js)) == (source != "fork")
+
+
+@using("yarn4")
+def test_plug_n_play_loads_no_tarball_that_is_stopped_by_its_digest(js):
+    tarball = shutil.copy(npm_tarball(js.trial.user, js.name), js.project / "local.tgz")
+    js.write(".yarnrc.yml", "nodeLinker: pnp\n")
+    js.manifest({js.name: "file:./local.tgz"})
+    js.trial.run(*js.install)
+    assert not is_denied(js.trial, "yarn", *loading(js))
+    js.trial.cluster.revoke(f"sha256:{sha256(tarball.read_bytes()).hexdigest()}", reason=REASON)
+    assert is_denied(js.trial, "yarn", *loading(js))
 
 
 @using("npm11")

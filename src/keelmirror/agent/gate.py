@@ -38,6 +38,7 @@ from keelmirror.gate.line import HEAD, SOCKET, encoded
 from keelmirror.gate.marks import DAEMON
 from keelmirror.machine.installer import Destination, unsafe
 from keelmirror.machine.maven.stopped_poms import without_its_pom
+from keelmirror.machine.npm.unpacked import repacked_in
 from keelmirror.machine.opened import stated_by, way_out_of
 from keelmirror.machine.pypi import wheel_digests
 from keelmirror.machine.unpacked import Content, Unpacked, Unreadable, Unsettled, unpacked_in
@@ -511,6 +512,7 @@ def _running_in(pid: int) -> Path | None:
 
 def _pins(path: Path, digest: bytes, is_new: bool, cwd: Path | None = None) -> tuple[Pin, ...]:
     stated = stated_by(path, is_new, cwd)
+    stated += tuple(Pin(None, (it,), local=True) for it in repacked_in(path, cwd)) if cwd else ()
     return stated if any(digest in it.digests for it in stated) else (Pin(None, (digest,)), *stated)
 
 

@@ -5,7 +5,9 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
+from hashlib import file_digest
 from pathlib import Path
+from urllib.parse import unquote
 
 from keelmirror.ecosystems.npm.document import parse_json, text_map
 from keelmirror.ecosystems.pins import (
@@ -14,6 +16,9 @@ from keelmirror.ecosystems.pins import (
     Holding,
     Pin,
     by_identity,
+    digest_of,
+    file_reader,
+    open_regular,
     read_bytes,
 )
 from keelmirror.ecosystems.targets import Target
@@ -36,6 +41,11 @@ _SOURCE_SPEC = re.compile(
     r"git[+:@]|(github|gitlab|bitbucket):|file:(?!.*\.(tgz|tar))|[\w.-]+/[\w.#-]+$"
 )
 _IN_BUNS_CACHE = re.compile(r"/((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)(@@[^/]*)?@@@\d+$")
+_VENDORED_FOR_YARN = re.compile(
+    r'^  resolution: "@?[^@"]++@file:([^#"]++)#[^"]*hash=(\w++)&locator=[^"]*workspace%3A([^"&]++)"'
+    r"(?:\n  .*)*?\n  checksum: (?:\w+/)?(\w++)",
+    re.M,
+)
 _NEEDS = ("dependencies", "devDependencies", "optionalDependencies", "overrides", "resolutions")
 
 
@@ -96,6 +106,30 @@ def unpacked_below(modules: Path, since: int) -> Iterator[Unpacked | Unsettled |
             yield from readable(folder, unpacked_in(folder, since, modules))
             if (changed := _changed_at(str(folder))) >= since > _noted_at(modules):
                 yield Unsettled(str(folder), changed)
+
+
+def repacked_in(path: Path, cwd: Path) -> Iterator[bytes]:
+    """The digests of the local tarballs from which Yarn has made a zip, if they are still there.
+    Its lockfile has the zip's checksum, and the start of the tarball's.
+    """
+    for folder in {*path.parents, cwd, *cwd.parents} if "-file-" in path.name else ():
+        with suppress(*READ_ERRORS):
+            for name, start, member, checksum in _vendored_in(folder / "yarn.lock"):
+                tarball = folder / unquote(member) / unquote(name)
+                with suppress(*READ_ERRORS):
+                    if checksum == _sha512(path) and _sha512(tarball).startswith(start):
+                        yield digest_of(tarball)
+
+
+@file_reader
+def _vendored_in(lockfile: str) -> list[tuple[str, str, str, str]]:
+    return _VENDORED_FOR_YARN.findall(lockfile.replace("\r\n", "\n"))
+
+
+@by_identity
+def _sha512(path: Path) -> str:
+    with open_regular(path) as file:
+        return file_digest(file, "sha512").hexdigest()
 
 
 def _is_in_project(folder: str) -> bool:
