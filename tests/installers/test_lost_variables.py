@@ -109,3 +109,25 @@ def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
     if parent != "waits":
         command = [*parent.split(), f"{line}; echo $?"]
     assert trial.run(*command).stdout.splitlines()[-1] == "0" and py.has("good")
+
+
+def test_whatever_may_fetch_a_python_package_on_its_way_is_refused(trial):
+    (py := Python(trial, "pip")).project()
+    py.write("outer.txt", "-r inner.txt\n"), py.write("inner.txt", f"-f {py.index()}\n")
+    py.write("local.txt", f"-i {py.index()}\n{wheel(trial.dist, 'good')}  # {py.index()}\n")
+    bare = "env", "-i", f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}"
+    pip = *bare, py.python, "-m", "pip", "install", "--no-index", "-r"
+    for words in ("remove a", "version --bump major", "build", "lock", "venv --seed"):
+        assert "lost keel's" in trial.run(*bare, BIN / "uv", *words.split(), code=3).stderr
+    assert "lost keel's" in trial.run(*pip, "outer.txt", code=3).stderr
+    trial.run(*bare, BIN / "uv", "version", "--short")
+    trial.run(*pip, "local.txt")
+
+
+def test_bun_runs_a_file_only_where_it_would_install_nothing(trial):
+    (js := javascript(trial, "bun")).write("main.js", "")
+    bun = "env", "-i", f"HOME={trial.user}", *by_path(js)
+    assert "lost keel's" in trial.run(*bun, "main.js", code=3).stderr
+    trial.run(*bun, "--no-install", "main.js")
+    (js.project / "node_modules").mkdir()
+    trial.run(*bun, "main.js")

@@ -96,6 +96,8 @@ class Start:
         installer, call = self.installer, self.call._replace(program=self._program)
         if not (installer and self._is_seen and (self.installs or installer.may_download(call))):
             return None
+        if not (self.installs or installer.verb(call) in installer.downloading):
+            return None  # it fetches only on the way, and its exit code is its own
         places = list[Destination]()
         with suppress(*READ_ERRORS):  # which the installer will report in its own words
             places = [it for it in destinations_of(service, installer, call) if it.is_whole]

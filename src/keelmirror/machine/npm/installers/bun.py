@@ -1,5 +1,6 @@
 """Bun and bunx."""
 
+import os
 import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -67,6 +68,16 @@ class Bun(JsInstaller):
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         home = Path(call.env.get("BUN_INSTALL") or user_home(call.env) / ".bun")
         return [Path(call.env.get("BUN_INSTALL_GLOBAL_DIR") or home / "install/global")]
+
+    def may_download(self, call: Invocation) -> bool:
+        """It installs what a file imports, if no node_modules is above that."""
+        words = (it for it, _ in self.plain_words(call) if it != "run")
+        file = Path(os.path.realpath(call.cwd / next(words, "")))
+        return super().may_download(call) or (
+            os.path.isfile(file)
+            and "--no-install" not in call.arguments
+            and not any(os.path.isdir(it / "node_modules") for it in file.parents)
+        )
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         """It runs scripts in its own process."""

@@ -1,6 +1,7 @@
 """What the modules of pip, uv and Poetry share."""
 
 import os
+import re
 import shutil
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
@@ -8,7 +9,7 @@ from itertools import chain, pairwise
 from pathlib import Path
 
 from keelmirror.config import user_home
-from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, read_bytes
 from keelmirror.ecosystems.pypi.filenames import best_file, file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.command_line import Words
@@ -17,6 +18,9 @@ from keelmirror.machine.pypi.holdings import environment, sites_of
 from keelmirror.machine.pypi.requirements import CONSTRAINTS, INCLUDES, WantedPackages
 from keelmirror.machine.toolchain import AgentServices
 
+_LISTS = (*INCLUDES, *CONSTRAINTS)
+_UNUSED = re.compile(r"(?<!\S)(#.*|(-i|--(extra-)?index-url)[ =]*\S+)")  # with --no-index
+_REMOTE = re.compile(r"(?<!file)://")
 _FEW = 5
 _FLAGS = ("-U", "--upgrade", "-q", "--quiet", "--no-cache-dir")  # the usual ones
 
@@ -50,7 +54,20 @@ def likely_environment(call: Invocation) -> Path:
 
 
 def has_no_index(call: Invocation) -> bool:
-    return "--no-index" in call.arguments and not any("://" in it for it in call.arguments)
+    """And no address of a file or of a page of links, which that option leaves in use."""
+    if "--no-index" not in call.arguments or any("://" in it for it in call.arguments):
+        return False
+    said = [call.env.get(f"{it}_FIND_LINKS", "") for it in ("PIP", "UV")]
+    lists, seen = [call.cwd / it for it in named_lists(call)], set[str]()
+    for path in lists:
+        if str(path).startswith("/dev/") or (real := os.path.realpath(path)) in seen:
+            continue
+        seen.add(real)
+        with suppress(*READ_ERRORS):  # which the installer will report in its own words
+            text = read_bytes(path).decode(errors="replace") if path.is_file() else ""
+            said += (words := _UNUSED.sub("", text).split())
+            lists += (path.parent / it for it in Words(words, _LISTS).values(*_LISTS))
+    return not any(map(_REMOTE.search, said))
 
 
 def named_destinations(call: Invocation, *variables: str) -> list[Destination]:
@@ -94,9 +111,8 @@ def upgrade_away(
 
 def named_lists(call: Invocation) -> list[str]:
     """The requirement and constraint files that pip or uv is given."""
-    options = (*INCLUDES, *CONSTRAINTS)
     variables = (call.env.get(it, "") for it in ("PIP_CONSTRAINT", "UV_CONSTRAINT"))
-    return [*Words(call.arguments, options).values(*options), *" ".join(variables).split()]
+    return [*Words(call.arguments, _LISTS).values(*_LISTS), *" ".join(variables).split()]
 
 
 def to_prefetch(wanted: Iterable[Holding], installed: Iterable[Holding]) -> list[Target]:

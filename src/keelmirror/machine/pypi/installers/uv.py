@@ -28,6 +28,7 @@ from keelmirror.machine.pypi.requirements import WantedPackages
 _REPLACED = ("--cache-dir", "--cert", "--link-mode")
 _VALUED = (*_REPLACED, "--config-file", "--directory", "--project")
 _IDLE = ("uninstall", "show", "init", "venv", "help", "cache")  # they download no package
+_RESOLVING = frozenset(("remove", "version", "build", "lock", "export", "tree", "compile"))
 _PATIENT = "600"  # seconds
 
 
@@ -79,7 +80,18 @@ class Uv(Installer, NeedsProxy):
 
     def may_download(self, call: Invocation) -> bool:
         is_idle = "--no-sync" in call.arguments or common.has_no_index(call)
-        return super().may_download(call) and not is_idle
+        return (super().may_download(call) or self._resolves(call)) and not is_idle
+
+    def _resolves(self, call: Invocation) -> bool:
+        """Whether it syncs or builds on the way to something else. To resolve, it may build."""
+        words, verb = self._read(call)[1], self.verb(call)
+        if words.has("--offline", "--frozen", "-h", "--help") or words.plain[:2] == ["pip", "tree"]:
+            return False
+        if verb == "venv":
+            return words.has("--seed")
+        if words.plain[:1] == ["version"]:
+            return words.has("--bump") or any(it not in ("text", "json") for it in words.plain[1:])
+        return not _RESOLVING.isdisjoint([verb] if verb else words.plain[:2])
 
     def network(self, call: Invocation) -> Network:
         return usual_network(call.env)
