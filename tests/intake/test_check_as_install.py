@@ -157,3 +157,31 @@ def test_a_fetch_that_is_ended_leaves_nothing_behind(it, number):
         assert sorted(path.name for path in it.project.iterdir()) in ([], whole)
     it.keel(*words)
     assert sorted(path.name for path in it.project.iterdir()) == whole
+
+
+SCRIPT = '# /// script\n# dependencies = ["{pin}"]\n# [[tool.uv.index]]\n# url = "{url}"\n# ///\n'
+PIP_CONF = "[global]\nindex-url = {url}\n"
+
+
+@pytest.mark.parametrize("is_public", [False, True])
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"web/requirements.txt": "-r ../common/index\n{pin}\n", "common/index": "-i {url}\n"},
+        {"web/requirements.txt": "-i {url}\n-r ../a/base.txt\n", "a/base.txt": "{pin}\n"},
+        {
+            "web/requirements.txt": "-c ../a/index.txt\n-r ../b/base.txt\n",
+            "a/index.txt": "-i {url}\n",
+            "b/base.txt": "{pin}\n",
+        },
+        {"web/requirements.txt": "{pin}\n", ".venv/pip.conf": PIP_CONF},
+        {"requirements.txt": "{pin}\n", ".env311/pip.conf": PIP_CONF},
+        {"job.py": SCRIPT},
+    ],
+)
+def test_a_pin_goes_upstream_only_if_its_index_is_public(site, it, files, is_public):
+    url = "https://pypi.org/simple" if is_public else f"{it.serve(it.dist)}/simple"
+    for path, text in files.items():
+        it.write(path, text.format(pin=f"{it.name}==1.0", url=url))
+    it.keel("check", ".")
+    assert any(it.name in path for path in site.upstream.hits) == is_public

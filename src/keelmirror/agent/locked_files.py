@@ -5,6 +5,7 @@ be a file of the catalog, or if its bytes are at hand. Any other hash leaves the
 Only an entry without a hash is just named as skipped.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from urllib.parse import unquote
@@ -101,6 +102,8 @@ class LockedFiles:
                     private.add(holding.path.resolve().parent)
         # One list may name the index for another, which it includes or is installed with.
         around = private.union(*(it.parents for it in private))
+        has_required = any(pin.required for it in found for pin in it.pins)
+        chained = self._chained_to_other_indexes() if has_required else set()
         return [
             it
             for it in found
@@ -108,8 +111,24 @@ class LockedFiles:
             or (
                 (path := it.path.resolve()).parent not in around
                 and private.isdisjoint(path.parents)
+                and path not in chained
             )
         ]
+
+    def _chained_to_other_indexes(self) -> set[Path]:
+        """An index holds for a whole chain of includes, whichever of its files names it."""
+        neighbors = defaultdict[Path, set[Path]](set)
+        for including, included in self._survey.includes:
+            neighbors[including].add(included)
+            neighbors[included].add(including)
+        sources = SUPPORT["pypi"].finder().sources
+        pending = [it for it in neighbors if not self._is_public("pypi", sources(it))]
+        reached = set(pending)
+        while pending:
+            more = neighbors[pending.pop()] - reached
+            reached |= more
+            pending += more
+        return reached
 
     async def _files_of(self, pins: Mapping[Pin, Target]) -> dict[Pin, list[Entry]]:
         """Those of each release, or else of the versions that differ from it by a local label."""

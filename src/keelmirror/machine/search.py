@@ -37,6 +37,7 @@ class SearchResult(NamedTuple):
     unread: list[Unread]
     skipped: list[Skipped]
     files: list[Holding]  # with `hashing`, the digests of the other files outside of packages
+    includes: list[tuple[Path, Path]]  # the real paths of a file and of one that it names
 
 
 def search(paths: Sequence[Path], *, hashing: bool = False) -> SearchResult:
@@ -100,6 +101,7 @@ class _Search:
         self._unread: dict[Unread, None] = {}
         self._skipped: dict[Skipped, None] = {}
         self._references: list[Reference] = []
+        self._includes: list[tuple[Path, Path]] = []
         self._files: set[tuple[str, str, Reader]] = set()
         self._archives: dict[str, _Archive] = {}
         self._folders: set[tuple[int, int, bool]] = set()
@@ -181,7 +183,9 @@ class _Search:
                 self._note_archive(archive, found)
         holdings = list(self._holdings.values())
         files = list(self._other_files(holdings))
-        return SearchResult(holdings, list(self._unread), list(self._skipped), files)
+        return SearchResult(
+            holdings, list(self._unread), list(self._skipped), files, self._includes
+        )
 
     def _other_files(self, holdings: list[Holding]) -> Iterator[Holding]:
         """Any file may have been published, and so stopped, as it is."""
@@ -232,7 +236,7 @@ class _Search:
                 self._note([archive.fault(cause_of(error))])
             inner = _Search(self._hashing, _Unpacked(root, allowance, depth))
             inner._walk(_Folder(str(root), root.name, is_package or archive.in_package), root)
-            holdings, unread, skipped, files = inner.finish()
+            holdings, unread, skipped, files, _ = inner.finish()
         self._hashed += (contents.holding_of(path, it.pins) for it in files)
         notes: list[Unread | Skipped] = [*unread, *skipped]
         for note in notes:
@@ -298,7 +302,7 @@ class _Search:
     def _read(self, path: Path, read: Reader, is_data: bool = False) -> bool:
         """Reads a file, and all that it leads to. False if it has nothing that the reader knows."""
         reading = list(guarded(path, read, is_data)) if self._is_new(path, read) else None
-        self._note(reading or ())
+        self._note_file(path, reading or [])
         while self._references:
             path, following = self._references.pop()
             if self._within and not Path(os.path.realpath(path)).is_relative_to(self._within.root):
@@ -306,8 +310,16 @@ class _Search:
             elif following is None:
                 self._add_archive(_Archive(path, "named"))
             elif self._is_new(path, following):
-                self._note(guarded(path, following))
+                self._note_file(path, list(guarded(path, following)))
         return reading != []
+
+    def _note_file(self, path: Path, reading: list[Holding | Unread | Skipped | Reference]) -> None:
+        self._note(reading)
+        self._includes += (
+            (Path(os.path.realpath(path)), Path(os.path.realpath(it.path)))
+            for it in reading
+            if isinstance(it, Reference) and it.read
+        )
 
     def _is_new(self, path: Path, read: Reader) -> bool:
         # What a file names depends on the folder that it is reached in.

@@ -3,9 +3,11 @@
 import os
 import re
 from contextlib import suppress
+from glob import glob
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
+from keelmirror.machine.pypi.projects import script_block
 from keelmirror.machine.pypi.requirements import decode
 from keelmirror.machine.settings_files import texts
 
@@ -15,6 +17,8 @@ _FILES = (
     *("$PIP_CONFIG_FILE", "$UV_CONFIG_FILE", "pip.conf", "uv.toml", "pdm.toml"),
     *("pyproject.toml", "Pipfile", "requirements.txt"),
 )
+# Of the environments that a list may be installed in.
+_ENVIRONMENT_FILES = (".venv/pip.conf", "venv/pip.conf", "$VIRTUAL_ENV/pip.conf")
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
 _URL = re.compile(r"""https?://[^\s"',]+""")
 # An option or a setting with its further lines, or the `url` of a table of sources.
@@ -29,7 +33,11 @@ def indexes(site: Path) -> list[str]:
     """PyPI, and all that the settings around a folder or a list of requirements name."""
     files = [text for _, text in texts(_FILES, os.environ, site.absolute())]
     with suppress(*READ_ERRORS):
-        files.append(decode(read_bytes(site)))
+        own = decode(read_bytes(site))
+        files += (own, script_block(own))
+        beside = glob("*/pip.conf", root_dir=site.parent, include_hidden=True)
+        names = (*_ENVIRONMENT_FILES, *beside)
+        files += (text for _, text in texts(names, os.environ, site.absolute()))
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
     named += (it for name, it in os.environ.items() if _VARIABLE.fullmatch(name))
     return ["https://pypi.org/simple", *(url for it in named for url in _URL.findall(it))]

@@ -28,10 +28,16 @@ def as_pyproject(name: str, document: Table) -> Table:
     return {"tool": {tool: document}} if tool in ("uv", "hatch") else document
 
 
+def script_block(text: str) -> str:
+    """The TOML of a script's inline metadata. Empty if it has none."""
+    block = _SCRIPT.search(text.replace("\r\n", "\n"))
+    return re.sub(r"(?m)^# ?", "", block[1]) if block else ""
+
+
 def of_script(text: str) -> Table | None:
-    if not (block := _SCRIPT.search(text.replace("\r\n", "\n"))):
+    if not (block := script_block(text)):
         return None
-    metadata = parse_toml(re.sub(r"(?m)^# ?", "", block[1]))
+    metadata = parse_toml(block)
     return {"project": metadata, "tool": metadata.get("tool", {})}
 
 
