@@ -293,3 +293,15 @@ def test_what_a_script_has_made_with_an_omitted_tool_stays(site, app):
     for options in ([], ["--omit", "dev"], []):
         app.keel("install", *options)
         assert (package / "../.generated").is_dir()
+
+
+@both_pnpms
+def test_what_a_failed_script_has_half_made_is_not_put_back(site, app):
+    stub = "mkdir -p ../.client && echo stub > ../.client/state"
+    rest = '! rm "$INIT_CWD/fail-once" && echo whole > ../.client/state'
+    package = with_script(site, app, f"{stub} && {rest}")
+    app.plain("pnpm", "install", "--frozen-lockfile")
+    (app.project / "fail-once").touch()
+    app.keel("install", code=1)
+    app.keel("install")
+    assert (package.resolve().parent / ".client/state").read_text() == "whole\n"

@@ -260,22 +260,27 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
 def _run_commands(
     report: Report, env: dict[str, str], locks: list[int], may_repeat: bool
 ) -> list[str]:
-    """If one fails and it `may_repeat`, gives the paths that may have been in its way."""
+    """If one fails and it `may_repeat`, gives the paths that may have been in its way.
+
+    Not those that it has changed: they would be put back half made, over a good run's output.
+    """
     import pickle
     import shlex
 
     from keelmirror.cli.report import Failure, note
     from keelmirror.errors import Refused
+    from keelmirror.machine.npm.layout.generated import snapshot
 
     for command, (at_end, in_the_way) in zip(report["commands"], report["endings"], strict=True):
         argv, reason, own, folder = command
+        before = {it: snapshot(it) for it in in_the_way if may_repeat}
         try:
             code = _run(argv, reason, env | own, folder, locks)
         finally:
             if step := pickle.loads(at_end):
                 step()
-        if code == 1 and may_repeat and in_the_way:
-            return list(in_the_way)
+        if code == 1 and (unchanged := [it for it in before if snapshot(it) == before[it]]):
+            return unchanged
         if code:
             message = f"`{shlex.join(argv)}` failed"
             if stops := "postponed_for" in report and pickle.loads(report["postponed_for"]):

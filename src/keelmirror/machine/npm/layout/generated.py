@@ -101,6 +101,14 @@ def _put_back(path: str, *, is_scripts: bool) -> None:
     os.rename(saved, path)
 
 
+def snapshot(path: str) -> object:
+    """Equal to a later one only if the entry is known to hold the same."""
+    try:
+        return _content(path)
+    except OSError:
+        return object()
+
+
 def _content(path: str) -> object:
     if os.path.islink(path):
         return os.readlink(path)
