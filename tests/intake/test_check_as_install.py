@@ -185,3 +185,14 @@ def test_a_pin_goes_upstream_only_if_its_index_is_public(site, it, files, is_pub
         it.write(path, text.format(pin=f"{it.name}==1.0", url=url))
     it.keel("check", ".")
     assert any(it.name in path for path in site.upstream.hits) == is_public
+
+
+def test_a_file_too_large_to_be_published_is_named_as_skipped(it):
+    it.require("")
+    with (disk := it.project / "disk.raw").open("wb") as file:
+        file.truncate((16 << 30) + 1)
+    try:
+        (skipped,) = it.keel("check", ".", "--json").json["skipped"]
+    finally:
+        disk.unlink()
+    assert skipped["path"] == "disk.raw" and "over 16 GiB" in skipped["cause"]

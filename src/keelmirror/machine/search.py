@@ -25,11 +25,13 @@ from keelmirror.machine import SUPPORT, contents, sbom
 from keelmirror.machine.finder import START
 from keelmirror.machine.known import may_be_lockfile, other_lockfile
 from keelmirror.machine.scratch import MAX_DEPTH, Allowance, OverLimit, unpack
+from keelmirror.wire.writes import MAX_FILE_BYTES
 
 _KERNEL = ("/proc", "/sys")  # /dev has folders of ordinary files too
 _VERSION_CONTROL = (".git", ".hg", ".svn")
 _TEMPLATE = re.compile(rb"\{\{|\{%|<%")
 _THREADS = 4
+_TOO_LARGE = f"it is over {MAX_FILE_BYTES >> 30} GiB, the most that can be published"
 
 
 class SearchResult(NamedTuple):
@@ -189,7 +191,11 @@ class _Search:
 
     def _other_files(self, holdings: list[Holding]) -> Iterator[Holding]:
         """Any file may have been published, and so stopped, as it is."""
+        read = {it.path for it in holdings}
         for path in self._to_hash:
+            if path not in read and _is_too_large(path):
+                self._skip(path, _TOO_LARGE)
+                continue
             for each in guarded(path, contents.read_plain):
                 if isinstance(each, Holding):
                     self._hashed.append(each)
@@ -345,6 +351,13 @@ class _Search:
 
     def _skip(self, path: Path | str, cause: str) -> None:
         self._skipped[Skipped(Path(path), cause)] = None
+
+
+def _is_too_large(path: Path) -> bool:
+    try:
+        return path.stat().st_size > MAX_FILE_BYTES
+    except OSError:  # which reading it reports
+        return False
 
 
 def _is_kernels(real: Path) -> bool:
