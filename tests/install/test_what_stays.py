@@ -80,3 +80,18 @@ def test_a_revoked_package_that_a_member_would_load_does_not_pass(site, tmp_path
         said = app.keel("install", "--ignore-scripts", code=3).stderr
         assert victim in said and f"delete {left}" in said
         assert json.loads((left / "package.json").read_text())["name"] == app.name
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_an_earlier_pythons_folder_counts_only_if_it_is_still_searched(it, is_linked):
+    it.publish(bad := wheel(it.dist, it.name, "1.0.0"), wheel(it.dist, f"{it.name}other"))
+    it.plain(sys.executable, "-m", "venv", "--without-pip", it.venv)
+    with zipfile.ZipFile(bad) as archive:
+        archive.extractall(earlier := it.venv / "lib/python3.6/site-packages")
+    if is_linked:
+        it.site.rmdir()
+        it.site.symlink_to(earlier)
+    it.revoke()
+    it.require(f"{it.name}other==1.0")
+    it.keel("install", code=3 if is_linked else 0)
+    it.keel("check", it.venv, code=3)

@@ -73,10 +73,26 @@ def held_in(root: Path, without: Collection[str]) -> list[Holding]:
     """The packages in all of an environment's site folders, but for some projects."""
     found = []
     for site in sites_of(root):
+        if _is_of_another_python(root, site):
+            continue
         holding = environment(site, "pin another version of {name}, or uninstall it")
         if pins := [it for it in holding.pins if it.release and it.release.project not in without]:
             found.append(holding._replace(pins=tuple(pins)))
     return found
+
+
+def _is_of_another_python(root: Path, site: Path) -> bool:
+    """As an upgrade leaves one. Only if pyvenv.cfg and the link to Python agree on the version."""
+    python = os.path.basename(os.path.realpath(root / "bin/python"))
+    names = {python, site.parent.name}
+    if len(names) == 1 or not all(re.fullmatch(r"python\d\.\d+", it) for it in names):
+        return False
+    # A link may make it the current one's too.
+    if any(it.resolve() == site for it in root.glob(f"lib*/{python}/*-packages")):
+        return False
+    settings = read_settings(root) or {}
+    version = settings.get("version") or settings.get("version_info", "")
+    return f"python{version}.".startswith(f"{python}.")
 
 
 def interpreter_in(request: InstallRequest, root: Path) -> Interpreter | None:
