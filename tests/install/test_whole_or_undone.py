@@ -41,6 +41,16 @@ def fsync(fd):
 os.fsync = fsync
 main()
 """
+# Each staged source gets the same date, as when two installs fall in one second.
+IN_THE_SAME_SECOND = """
+import os, sys
+from keelmirror.cli import main
+def hook(event, paths):
+    if event == "os.rename" and str(paths[0]).endswith(".py"):
+        os.utime(paths[0], (1e9, 1e9))
+sys.addaudithook(hook)
+main()
+"""
 # Overwrites the stored file that has some text, once the install has come to a certain step.
 DAMAGES_THE_STORE = """
 import glob, os, sys
@@ -218,3 +228,18 @@ def test_a_new_environment_is_repaired_after_a_power_cut(it, installer):
     assert "Verified" in it.keel(*QUICKLY).stdout
     script = f". .venv/bin/activate && python -c 'import {it.name}; {it.name}.main()'"
     assert it.plain("sh", "-c", script).stdout == f"{it.name} 1.0\n"
+
+
+@pytest.mark.parametrize("bytecode", ["--compile", "--no-compile"])
+def test_old_bytecode_that_python_would_still_run_undoes_the_upgrade(it, bytecode):
+    two_releases(it)
+    os.utime(it.site / "one.py", (1e9, 1e9))
+    it.plain(it.venv / "bin/python", "-Ec", "import one")
+    give_away(cache := it.site / "__pycache__")
+    install = (*AS_A_USER, sys.executable, "-c", IN_THE_SAME_SECOND, "install", "--no-agent")
+    assert f"remove {cache}" in it.plain(*install, bytecode, code=1).stderr
+    assert it.installed() == [f"{it.name}-1.0.0"]
+    cache.chmod(0o755)
+    shutil.rmtree(cache)
+    it.plain(*install, bytecode)
+    assert it.python("import one") == "2.0.0"

@@ -145,6 +145,11 @@ class Staging:
         for path in changes.remove:
             renames.discard(f"{self._base}/{_inside(path)}")
         renames.merge(self._tree, self._base)
+        if stale := renames.stale_bytecode():
+            raise KeelError(
+                f"{stale} cannot be replaced, and Python would run it in place of the new code"
+                f"\nnext: remove {stale.parent}, or make it writable"
+            )
         for path in changes.markers:
             if path.endswith(".dist-info"):
                 renames.discard(f"{self._base}/{path.removesuffix('.dist-info')}{GOING}")

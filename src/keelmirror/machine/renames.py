@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import stat
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -20,6 +21,8 @@ class Renames:
     def __init__(self, trash: str) -> None:
         self._trash = trash
         self._undoing: list[Callable[[], object]] = []
+        self._earlier: dict[str, str] = {}  # where what was at a path is kept
+        self._kept_caches: set[Path] = set()  # each __pycache__ that could not be changed
 
     def undo(self) -> None:
         """It stops at an error, so the tree is always as it was after one of the steps."""
@@ -34,10 +37,29 @@ class Renames:
         """Unless it is gone. Another user's bytecode stays, as under pip."""
         try:
             if os.path.lexists(path):
-                self.move(path, self._in_trash(), is_going=True)
+                self.move(path, saved := self._in_trash(), is_going=True)
+                self._earlier[path] = saved
         except PermissionError:
             if not _is_cached_bytecode(path):
                 raise
+            self._keep_bytecode(Path(path))
+
+    def _keep_bytecode(self, path: Path) -> None:
+        self._kept_caches.add(path if path.name == "__pycache__" else path.parent)
+
+    def stale_bytecode(self) -> Path | None:
+        """A file that had to stay, and that has the date and size of a source that has changed."""
+        for compiled in (it for cache in self._kept_caches for it in cache.glob("*.pyc")):
+            source = compiled.parent.with_name(f"{compiled.name.partition('.')[0]}.py")
+            if not (earlier := self._earlier.get(str(source))):
+                continue
+            with suppress(OSError):
+                status = source.stat()
+                stated = struct.pack("<II", int(status.st_mtime) % 2**32, status.st_size % 2**32)
+                is_used = compiled.read_bytes()[4:16] == bytes(4) + stated
+                if is_used and source.read_bytes() != Path(earlier).read_bytes():
+                    return compiled
+        return None
 
     def move(self, source: str, to: str, *, is_going: bool = False) -> None:
         """Nothing is at `to`. A folder takes one rename, unless it is in a lower layer of an image
@@ -83,6 +105,7 @@ class Renames:
         except PermissionError:
             if not _is_cached_bytecode(to):
                 raise
+            self._keep_bytecode(Path(to))
 
     def _replace(self, source: str, to: str) -> None:
         """In one step if it can, since a package that stays may have that file too."""
@@ -93,8 +116,9 @@ class Renames:
             self._undoing.append(partial(os.rename, saved, to))
             os.rename(source, to)
         except OSError:
-            self.move(to, self._in_trash())
+            self.move(to, saved := self._in_trash())
             self.move(source, to)
+        self._earlier[to] = saved
 
 
 def is_folder(path: str) -> bool:
