@@ -234,11 +234,11 @@ def test_a_held_image_says_whose_hold_it_is(agent, repository):
         decide(agent, "release", held)
 
 
-def test_a_scanners_package_url_names_its_image(agent, repository):
-    pushed = repository.push(image())
-    url = f"pkg:oci/app@{pushed.digest.replace(':', '%3A')}?arch=amd64&repository_url=a.test%2Fapp"
-    agent.revoke(url)
-    assert not repository.served(pushed)
+def test_a_scanners_package_url_with_a_layers_digest_revokes_no_image(agent, repository):
+    pushed = repository.push(image(base := layer()))
+    url = f"pkg:oci/app@{base.digest}?repository_url=a.test%2Fapp"
+    assert agent.cluster.keel("revoke", url, "--reason", "why", "--yes", code=None).returncode
+    assert repository.served(pushed)
 
 
 def test_bytes_that_everybody_shares_spread_no_stop(agent, repository, tmp_path):

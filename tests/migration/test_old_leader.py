@@ -1,11 +1,12 @@
 """A leader of 0.4.0 takes every stop as it is meant, and an earlier one is refused."""
 
 import copy
+from functools import partial
 
 import pytest
 
 from keelmirror.errors import TOO_OLD
-from keelmirror.wire.writes import Stop
+from keelmirror.wire.writes import PROMPT_SECONDS, Stop
 from tests.migration.upgrading import answer, assert_states, events, old_cluster
 from tests.support.authority import publish, upload, write
 from tests.support.cluster import eventually
@@ -77,9 +78,10 @@ def test_a_command_of_0_4_0_that_waits_undoes_nothing_under_this_leader(make_clu
     old.program = previous
     publish(cluster, [upload("ours")])
     write(cluster, Stop("hold", project, "odd"))
-    said = waiting(old, ["release", project], lambda: write(cluster, Stop("hold", project, "bad")))
+    late = partial(waiting, old, after=PROMPT_SECONDS)  # 0.4.0 takes a sooner write for earlier
+    said = late(["release", project], lambda: write(cluster, Stop("hold", project, "bad")))
     assert said.returncode == 3
     words = "revoke", project, "--all-versions", *WHY
-    said = waiting(old, words, lambda: publish(cluster, [upload("ours", "2.0")]))
+    said = late(words, lambda: publish(cluster, [upload("ours", "2.0")]))
     assert said.returncode == 1 and "run this again" in said.stderr
     assert_states(cluster, {OURS: "held", f"{project}@2.0": "held"})

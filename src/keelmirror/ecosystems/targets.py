@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Sequence
-from urllib.parse import parse_qsl, quote, unquote
+from urllib.parse import quote, unquote
 
 from msgspec.structs import replace
 
@@ -31,7 +31,6 @@ _PURL = re.compile(
     r"pkg:/*(?P<type>[^/]+)/(?P<name>@?[^@?#]+)(@(?P<version>[^?#]*))?(\?(?P<qualifiers>[^#]*))?",
     re.IGNORECASE,
 )
-_OF_IMAGES = {"repository_url", "tag", "arch"}  # the standard qualifiers
 
 
 class Target(Question, frozen=True):
@@ -203,17 +202,6 @@ def parse_target(text: str) -> Target:
         raise UsageError(f"cannot read the target {text[:300]!r}: {error}") from None
 
 
-def _standard_image(kind: str, version: str | None, qualifiers: dict[str, str]) -> Target:
-    """Its name is only a repository's last part, and its URL may be any gateway's."""
-    if digest := _DIGEST.fullmatch(version or ""):
-        return Target(digest=bytes.fromhex(digest[1]))
-    url, tag = qualifiers.get("repository_url"), version or qualifiers.get("tag")
-    if not (url and tag):
-        raise KeelError("an image needs its digest, or else a repository_url and a tag")
-    ecosystem(kind).check_tag(tag)
-    return Target(kind, ecosystem(kind).normalize(url.split("://")[-1]), tag)
-
-
 def _from_purl(purl: re.Match[str]) -> Target:
     kind = ecosystem(purl["type"].lower())
     project = kind.normalize(unquote(purl["name"]).strip())
@@ -222,10 +210,7 @@ def _from_purl(purl: re.Match[str]) -> Target:
         # An empty version is refused: `name@$UNSET` must not come to mean the whole project.
         version = unquote(purl["version"]).strip()
         kind.check_version(version)
-    qualifiers = purl["qualifiers"] or ""
-    if kind.by_digest and {*(named := dict(parse_qsl(qualifiers)))} & _OF_IMAGES:
-        return _standard_image(kind.name, version, named)
-    for qualifier in filter(None, qualifiers.split("&")):
+    for qualifier in filter(None, (purl["qualifiers"] or "").split("&")):
         key, _, value = qualifier.partition("=")
         if key.lower() != "file_name":
             raise KeelError(f"the only qualifier is file_name, not {key[:80]!r}")
