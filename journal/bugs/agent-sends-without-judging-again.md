@@ -8,3 +8,4 @@
   the agent before each chunk too. A gateway whose catalog changed during a report makes a small answer anew. Metadata is judged again after it has been read.
 - **Cost:** Not measured. The check asks nothing of a mirror while the catalog is unchanged.
 - **Test:** tests/agent/test_last_decision.py
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -7,3 +7,4 @@
   answer makes a version look later, it asks again. Replicas of earlier releases give no ages, and are read as before.
 - **Cost:** Not measured.
 - **Test:** tests/stops/test_seen.py, whose helper no longer lets a second pass before the later decision
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -8,3 +8,4 @@
   format.
 - **Cost:** A publish of over 2,000 files goes through the log twice. Not measured.
 - **Test:** tests/authority/test_whole_publishes.py::test_the_next_leader_finishes_a_publish_that_never_comes_back
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** The one that has changed wins. If both have, they are joined, with the proposal. See [the rule](../one-rule-for-merges.md).
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_revocation_that_awaits_a_second_person_still_does
+- **Attempt to break:** An independent tester only read it.

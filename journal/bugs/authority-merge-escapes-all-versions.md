@@ -6,3 +6,4 @@
 - **Fix:** It notes its time for the project. A merge holds and lists each version that only the other history had published by then. It does not revoke them, since nobody was shown those.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_version_that_a_revocation_of_all_could_not_see_is_held
+- **Attempt to break:** An independent tester found `authority-merge-still-escapes-all-versions`.

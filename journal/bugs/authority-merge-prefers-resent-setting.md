@@ -6,3 +6,4 @@
 - **Fix:** A setting and its date are merged in one step, by the date.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_resent_setting_keeps_its_first_date
+- **Attempt to break:** An independent tester only read it.

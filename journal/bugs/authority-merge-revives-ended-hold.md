@@ -6,3 +6,4 @@
 - **Fix:** It erases only exemptions. A release passes over an ended hold that is older than the wider one.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_release_is_remembered_past_a_wider_hold
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** A merge that changes it ends them too.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_rules_for_signing_in_that_a_merge_brings_end_the_earlier_sign_ins
+- **Attempt to break:** An independent tester only read it.

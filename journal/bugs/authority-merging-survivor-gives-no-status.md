@@ -6,3 +6,4 @@
 - **Fix:** `Links.describe` takes its own number too.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_waiting.py
+- **Attempt to break:** None yet.

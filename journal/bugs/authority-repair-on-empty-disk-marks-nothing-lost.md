@@ -6,3 +6,4 @@
 - **Fix:** A restore and a merge set a flag in the catalog first. Whoever leads marks all that it lacks, and then clears the flag.
 - **Cost:** None known; not measured.
 - **Test:** tests/cluster/test_lost_bytes.py::test_a_repair_on_an_empty_disk_marks_what_is_lost
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

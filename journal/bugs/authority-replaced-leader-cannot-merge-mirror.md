@@ -6,3 +6,4 @@
 - **Fix:** The leader copies the catalog with the token that the mirror showed in its offer, at that mirror's listed address.
 - **Cost:** None known; not measured.
 - **Test:** tests/cluster/test_unmerged_nodes.py::test_a_mirror_that_does_not_know_the_leaders_token_is_merged
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** A merge marks them before it adds any. It also sets a flag, by which any later leader marks the rest.
 - **Cost:** None known; not measured.
 - **Test:** tests/cluster/test_lost_bytes.py::test_a_merge_that_a_crash_breaks_off_marks_what_is_lost
+- **Attempt to break:** An independent tester only read it.

@@ -7,3 +7,4 @@
   address. TLS runs from end to end, and the relay sees only the token's reading form.
 - **Cost:** Not measured.
 - **Test:** tests/faults/test_hindered_writes.py::test_an_operator_who_cannot_reach_the_leader_revokes_through_a_follower
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It makes the home. Any other exception now leaves its traceback in the log.
 - **Cost:** None.
 - **Test:** tests/bench/test_outcomes.py
+- **Attempt to break:** None yet.

@@ -6,3 +6,4 @@
 - **Fix:** It must also be named as one, and hold no environment. Otherwise it is searched as a folder.
 - **Cost:** More archives are unpacked.
 - **Test:** tests/intake/test_check_as_install.py::test_an_environment_in_an_unpacked_sdist_is_searched_in_an_archive_too
+- **Attempt to break:** An independent tester found `check-passes-release-bundle-with-pkg-info`.

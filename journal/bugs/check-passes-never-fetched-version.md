@@ -6,3 +6,4 @@
 - **Fix:** Both make the check incomplete. See [the design](../what-the-check-clears.md).
 - **Cost:** An installed private package that no setting marks as such needs `--allow-unknown-files`.
 - **Test:** tests/intake/test_check_as_install.py::test_an_installed_wheel_that_upstream_lacks_is_not_called_clean
+- **Attempt to break:** An independent tester tried it, and it held.

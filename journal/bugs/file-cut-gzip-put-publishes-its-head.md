@@ -6,3 +6,4 @@
 - **Fix:** An upload with a `Content-Encoding` gets 415.
 - **Cost:** Whole compressed bodies are refused too.
 - **Test:** tests/generic/test_plain_files.py::test_only_a_whole_body_is_published
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** An image's URL is read as `keel revoke` reads it, and its digest is always asked about.
 - **Cost:** None.
 - **Test:** tests/intake/test_check_as_install.py::test_an_image_in_a_list_is_judged_by_its_digest
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

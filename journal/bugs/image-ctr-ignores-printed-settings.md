@@ -6,3 +6,4 @@
 - **Fix:** `keel setup` writes wrappers named `runc` and `ctr`, for the front of the `PATH`. The tests now run `ctr` with no option of keel's.
 - **Cost:** not measured
 - **Test:** tests/containers/test_runtimes.py::test_a_revoked_image_is_neither_pulled_from_upstream_nor_started
+- **Attempt to break:** An independent tester tried it, and it held.

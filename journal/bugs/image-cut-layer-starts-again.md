@@ -6,3 +6,4 @@
 - **Fix:** It asks for the rest, and a cut after progress counts as no failure.
 - **Cost:** not measured
 - **Test:** tests/images/test_pull_through.py::test_a_layer_that_keeps_being_cut_is_resumed
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** It ends before its `expires_in`, and after any refusal.
 - **Cost:** not measured
 - **Test:** tests/images/test_pull_through.py::test_a_token_is_renewed_however_upstream_refuses_it
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

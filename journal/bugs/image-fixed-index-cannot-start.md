@@ -6,3 +6,4 @@
 - **Fix:** An index stops only what was pulled through it, and not if that was also pulled through an allowed one.
 - **Cost:** not measured
 - **Test:** tests/containers/test_runtimes.py::test_a_spared_platform_starts_once_a_fixed_index_has_it
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** A stop has intake list every manifest within the image, whatever its state, and admit none. If that fails, the command exits 6.
 - **Cost:** One request to upstream for each platform that nobody has pulled.
 - **Test:** tests/images/test_pull_through.py::test_a_revocation_reaches_the_platforms_of_an_unpulled_index
+- **Attempt to break:** An independent tester only read it.

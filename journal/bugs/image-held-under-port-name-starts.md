@@ -6,3 +6,4 @@
 - **Fix:** Pulls and starts share `with_port`.
 - **Cost:** not measured
 - **Test:** tests/containers/test_runtimes.py::test_a_hold_reaches_an_image_whose_upstreams_port_is_in_its_path
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** `sure_refusals` needs a beat with every saved write. Only a push's `HEAD` of a blob does without.
 - **Cost:** not measured
 - **Test:** tests/images/test_pushes_under_way.py::test_nothing_is_called_unknown_while_the_catalog_may_be_old
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

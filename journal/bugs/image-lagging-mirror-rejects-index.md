@@ -6,3 +6,4 @@
 - **Fix:** It asks `sure_refusals`, and so gets 412.
 - **Cost:** not measured
 - **Test:** tests/images/test_pushes_under_way.py::test_nothing_is_called_unknown_while_the_catalog_may_be_old
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** Marking has a budget, and leaves the rest as sweeps. A blob's search for a live user starts at the manifest that was just stopped. The tester's case takes 1.5 s.
 - **Cost:** See [stops of images](../stops-of-images.md).
 - **Test:** tests/images/test_rules.py::test_a_stop_of_many_builds_is_sliced_and_takes_linear_work
+- **Attempt to break:** An independent tester tried it, and it held.

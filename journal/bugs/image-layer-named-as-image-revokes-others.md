@@ -6,3 +6,4 @@
 - **Fix:** A layer is known from any repository. A digest that is not known to be a manifest is only held.
 - **Cost:** While upstream is down, revoking an unpulled image for good takes `sha256:`.
 - **Test:** tests/images/test_pull_through.py::test_a_digest_that_is_not_known_to_be_an_image_is_not_revoked
+- **Attempt to break:** An independent tester found `image-standard-purl-loses-repository`.

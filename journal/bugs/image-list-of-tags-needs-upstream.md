@@ -6,3 +6,4 @@
 - **Fix:** The tags that have been pulled stand in for it.
 - **Cost:** not measured
 - **Test:** tests/images/test_pull_through.py::test_a_404_for_every_path_removes_no_tag
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** What is marked as lost gets 404 at once, and is not mounted.
 - **Cost:** not measured
 - **Test:** tests/images/test_pushes_under_way.py::test_an_image_that_a_restore_has_lost_is_asked_for_again
+- **Attempt to break:** None yet.

@@ -6,3 +6,4 @@
 - **Fix:** A `containers.conf` makes keel's wrapper the runtime. The hook follows Buildah's bind mounts to the store. An unlisted image stops with one whose layers it starts with.
 - **Cost:** not measured
 - **Test:** tests/containers/test_runtimes.py::test_a_revoked_image_runs_in_no_build_no_mount_and_nothing_built_on_it
+- **Attempt to break:** An independent tester found `image-outage-build-runs-revoked-base`, `image-other-mounts-run-revoked`, `image-revoked-child-stops-its-base`.

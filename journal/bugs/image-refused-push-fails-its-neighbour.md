@@ -6,3 +6,4 @@
 - **Fix:** Only stopped ones are. The others stay for pushes, and are kept from readers.
 - **Cost:** not measured
 - **Test:** tests/images/test_pushes_under_way.py::test_a_refused_push_takes_no_layer_from_another
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

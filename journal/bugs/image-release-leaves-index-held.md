@@ -6,3 +6,4 @@
 - **Fix:** Marking passes an exemption down, to an upstream's blobs too.
 - **Cost:** not measured
 - **Test:** tests/images/test_stops.py::test_an_index_can_be_released_within_a_held_repository
+- **Attempt to break:** An independent tester tried it, and it held.

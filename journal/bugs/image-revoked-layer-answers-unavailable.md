@@ -8,3 +8,4 @@
   ([design](../sharing-work-in-rounds.md)).
 - **Cost:** A request fails if intake's catalog stays behind the client's for 20 s.
 - **Test:** tests/images/test_pull_through.py::test_a_revoked_image_does_not_come_again_and_nor_do_its_platforms
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** The search has revoked indexes too, and holds on bytes are stored on the platforms.
 - **Cost:** not measured
 - **Test:** tests/images/test_stops.py::test_revoking_one_platform_ends_no_hold_on_the_other
+- **Attempt to break:** An independent tester found `image-hold-stops-at-revoked-inner-index`.

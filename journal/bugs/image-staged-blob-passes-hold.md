@@ -6,3 +6,4 @@
 - **Fix:** It is served only if it is unlisted. A push's `HEAD` still finds it.
 - **Cost:** not measured
 - **Test:** tests/images/test_pushes_under_way.py::test_an_unfinished_push_gives_readers_no_held_layer
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** That fix is undone, since the bug that it caused was the worse. The URL is rejected again, which is a known issue. A sound fix must keep the repository, although the URL may have any gateway's host.
 - **Cost:** None known; not measured.
 - **Test:** tests/images/test_stops.py::test_a_scanners_package_url_with_a_layers_digest_revokes_no_image
+- **Attempt to break:** None yet.

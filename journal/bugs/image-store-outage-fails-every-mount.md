@@ -6,3 +6,4 @@
 - **Fix:** The agent gets them from a mirror.
 - **Cost:** not measured
 - **Test:** tests/origin/test_image_mounts.py
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

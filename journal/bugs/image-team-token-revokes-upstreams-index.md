@@ -6,3 +6,4 @@
 - **Fix:** They are compared with every image that the planned write changes.
 - **Cost:** not measured
 - **Test:** tests/images/test_pull_through.py::test_a_teams_token_revokes_no_upstreams_index_through_a_layer
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

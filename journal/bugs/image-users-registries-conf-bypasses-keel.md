@@ -6,3 +6,4 @@
 - **Fix:** `keel setup` links the drop-in for whoever runs it, and writes a `profile.sh` that does so for others at their login.
 - **Cost:** not measured
 - **Test:** tests/containers/test_runtimes.py::test_a_user_with_a_registries_conf_gets_the_drop_in
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** They use `variants_below`, as a revocation does.
 - **Cost:** not measured
 - **Test:** tests/images/test_stops.py::test_who_names_the_machine_that_pulled_only_a_platform
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It is the lowest layer of the settings. If `npm` is a wrapper script, that of the npm beside Node counts.
 - **Cost:** One more file is read.
 - **Test:** tests/install/test_as_the_installer.py::test_the_settings_that_are_built_into_npm_count
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** What cannot be deleted is renamed, and each later install tries again.
 - **Cost:** Such files stay in a hidden folder until their owner deletes them.
 - **Test:** tests/install/test_whole_or_undone.py::test_another_users_bytecode_holds_up_no_install
+- **Attempt to break:** An independent tester tried it, and it held.

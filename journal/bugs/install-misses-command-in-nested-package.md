@@ -6,3 +6,4 @@
 - **Fix:** Such an install goes to npm.
 - **Cost:** Such projects lose keel's own install.
 - **Test:** tests/install/test_as_the_installer.py::test_a_command_that_is_a_nested_packages_file_is_linked
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

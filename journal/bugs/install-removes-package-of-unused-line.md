@@ -6,3 +6,4 @@
 - **Fix:** The marker is evaluated first.
 - **Cost:** None.
 - **Test:** tests/install/test_as_the_installer.py::test_a_place_for_another_platform_changes_nothing
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

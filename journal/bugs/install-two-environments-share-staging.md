@@ -6,3 +6,4 @@
 - **Fix:** The folder has the root's exact name, and the commit checks that it is still the one that was made.
 - **Cost:** None.
 - **Test:** tests/install/test_whole_or_undone.py::test_staged_files_are_not_lost_unnoticed
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** An index counts as refused until its comparison has succeeded. [Design](../whose-name-it-is.md).
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_confusion.py::test_an_index_that_was_not_compared_during_an_outage_is_not_passed_over`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** The range stays, and a change of source ends the sparing. [Design](../keeping-an-advisory-whole.md).
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_project_that_moves_to_the_default_upstream_is_spared_no_more`
+- **Attempt to break:** An independent tester found `intake-removed-malware-passes-for-own`.

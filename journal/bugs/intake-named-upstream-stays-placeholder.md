@@ -6,3 +6,4 @@
 - **Fix:** Only `KEEL_PLACEHOLDERS` makes a placeholder. The marks in the catalog are no longer written or read. [Design](../whose-name-it-is.md).
 - **Cost:** Machines with an empty default registry must set the variable.
 - **Test:** `tests/intake/test_vendors.py::test_a_named_upstream_that_is_the_default_index_is_no_placeholder`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

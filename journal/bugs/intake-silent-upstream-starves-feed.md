@@ -6,3 +6,4 @@
 - **Fix:** Each source has turns of its own, and each upstream its own room for downloads.
 - **Cost:** Up to 64 connections for each source.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_silent_upstream_delays_no_feed_and_no_other_upstream`
+- **Attempt to break:** An independent tester found `stop-silent-upstream-starves-hashing`.

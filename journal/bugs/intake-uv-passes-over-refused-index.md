@@ -6,3 +6,4 @@
 - **Fix:** A listing waits for the comparisons under way, and an installer that already has another listing is ended. [Design](../whose-name-it-is.md).
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_confusion.py::test_what_a_stranger_has_in_common_with_an_index_lifts_no_guard`
+- **Attempt to break:** An independent tester tried it, and it held.

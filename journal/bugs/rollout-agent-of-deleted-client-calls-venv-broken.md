@@ -6,3 +6,4 @@
 - **Fix:** An install runs only in an agent of its own installation, and otherwise in its own process.
 - **Cost:** It is then as slow as with `--no-agent`.
 - **Test:** tests/agent/test_installations.py::test_keel_install_works_beside_the_agent_of_a_deleted_keel
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** A path through that link is left as it is.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_project_is_judged_where_a_sandbox_has_mounted_it
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** An install ends by judging the trees of all its workspace's members. See [three defences](../three-defences.md).
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_an_install_that_keeps_a_stopped_package_in_a_workspace_fails
+- **Attempt to break:** An independent tester found `run-sandboxed-install-keeps-revoked`.

@@ -6,3 +6,4 @@
 - **Fix:** The agent draws one pause, and after it tells every gate that was waiting.
 - **Cost:** Gates with long pauses ask again more often than they did; not measured.
 - **Test:** tests/gate/test_busy_catalog.py
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It must be younger than the program that reads it, or than an install above that. The gate notes each exec, since a shell's last command keeps the shell's own start time.
 - **Cost:** A fork that keeps a stopped name and version is refused if one step packs it and another installs it.
 - **Test:** tests/installers/test_failing_closed.py::test_an_archive_that_a_script_has_just_copied_counts_as_its_release
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** The gate works out the proxy and the exemptions that each of the others would use, and refuses its start if they lead past the agent. pnpm by name gets keel's as arguments.
 - **Cost:** Such an install of listed packages is refused too, until it is started by name.
 - **Test:** tests/installers/test_own_proxies.py
+- **Attempt to break:** An independent tester found `run-unrelated-offline-variable-installs-unlisted`, `run-yarn-without-proxy-installs-unlisted`, `run-tools-proxy-option-is-refused`.

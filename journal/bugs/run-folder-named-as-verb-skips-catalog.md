@@ -6,3 +6,4 @@
 - **Fix:** The values of known options are passed over. A verb for accounts counts only as the first word that cannot be an option's value.
 - **Cost:** Such a verb right after an unknown switch goes through the proxy.
 - **Test:** tests/installers/test_install_ends.py::test_no_options_value_is_taken_for_a_verb, and the test before it
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** Each package is read by itself, and is read, absent or unreadable. An unreadable one is denied, unless its folder's name says which release it is.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_dist_info_that_cannot_be_entered_frees_nothing, and the test after it
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** What a user has written there is never discarded, and the same home in each other set of caches links to it. Moving it to the user's own home could fail, or meet a file of that name.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_eviction.py::test_settings_that_are_saved_in_gradles_home_outlast_a_stop
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

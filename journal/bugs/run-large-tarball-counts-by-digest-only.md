@@ -6,3 +6,4 @@
 - **Fix:** A large tarball is read too if its name or its first member is like a package's.
 - **Cost:** Any large `NAME-VERSION.tar.gz` is decompressed once more. Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_large_sdist_counts_as_its_release
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

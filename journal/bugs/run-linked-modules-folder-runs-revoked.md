@@ -6,3 +6,4 @@
 - **Fix:** The gate notes such a link in each folder above a program's files and working folder. An install's end reads the tree through the link.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_folder_of_modules_is_judged_under_any_name
+- **Attempt to break:** An independent tester found `run-linked-modules-tool-runs-revoked`.

@@ -6,3 +6,4 @@
 - **Fix:** It also notes the links in the paths on each program's command line, before that program runs.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_tool_that_is_started_through_a_linked_folder_of_modules_is_judged
+- **Attempt to break:** None yet.

@@ -6,3 +6,4 @@
 - **Fix:** Each installer names its destinations from its options and settings. The same code serves with the gate and without.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_without_the_gate_an_install_is_judged_where_its_options_have_sent_it
+- **Attempt to break:** An independent tester found `run-no-gate-misses-named-environment`.

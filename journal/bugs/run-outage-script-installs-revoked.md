@@ -6,3 +6,4 @@
 - **Fix:** Every install does.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_a_running_script_installs_nothing_from_a_cache_in_an_outage
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** The host is asked whenever no setting names an index above that address.
 - **Cost:** One request for such a listing.
 - **Test:** `tests/intake/test_confusion.py::test_a_page_in_a_folder_with_the_name_of_a_published_project_is_read`
+- **Attempt to break:** An independent tester tried it, and it held.

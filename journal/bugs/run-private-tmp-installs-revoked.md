@@ -6,3 +6,4 @@
 - **Fix:** The agent compares its view of each folder with the gate's. If they differ, the gate's own stand-in answers from then on. An agent for each mount namespace would have left one behind for every job, so only a job without the gate gets its own.
 - **Cost:** Such a job starts a second process. Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_folder_that_the_agent_cannot_see_is_judged
+- **Attempt to break:** An independent tester tried it, and it held.

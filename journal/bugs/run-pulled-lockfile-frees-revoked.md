@@ -6,3 +6,4 @@
 - **Fix:** The package must have Bun's `.bun-tag` for a commit, or equal the source folder.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_lockfile_that_names_a_fork_frees_only_that_fork
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

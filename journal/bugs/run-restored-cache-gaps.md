@@ -6,3 +6,4 @@
 - **Fix:** Downloads there are vetted as in a script's own cache.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_yarn_takes_nothing_unlisted_from_what_is_restored_into_the_general_cache
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** `lib64` and `dist-packages` count too, and those paths are mapped into the target.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_stopped_wheels_own_program_does_not_run
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

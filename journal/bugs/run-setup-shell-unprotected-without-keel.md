@@ -6,3 +6,4 @@
 - **Fix:** The start-up line has a fallback that needs no file: a closed proxy, caches that cannot be made, and a setting on which each installer fails. It applies only if keel fails and prints nothing.
 - **Cost:** The line is long. Earlier lines stay as they are until `keel setup` runs again.
 - **Test:** tests/installers/test_setup.py::test_a_shell_installs_nothing_once_keel_itself_has_gone
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** For an install that names another destination, only that is judged.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_pip_fills_another_prefix_from_an_environment_with_a_stopped_release
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** Only an allowed package spares a file.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_two_stopped_versions_do_not_excuse_the_file_that_both_list
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

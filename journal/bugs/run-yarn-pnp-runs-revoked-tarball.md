@@ -6,3 +6,4 @@
 - **Fix:** Its name has the hash of its locator. It is a source only if a lockfile has a folder or a commit with that hash.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_plug_n_play_loads_a_fork_and_no_stopped_tarball
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** A wheel or an sdist is stopped with the release that its own metadata names, as an npm tarball is.
 - **Cost:** A second pass over an archive whose metadata disagrees with its name.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_python_archive_is_stopped_with_the_release_that_its_metadata_names`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

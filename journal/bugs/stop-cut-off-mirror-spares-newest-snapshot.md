@@ -7,3 +7,4 @@
   snapshot are refused then. Having the leader expand the snapshot would need no mirror, but would change the write's format.
 - **Cost:** While no mirror reaches the replicas, `keel who` and `keel release` need the builds' own names.
 - **Test:** tests/faults/test_hindered_writes.py::test_a_snapshots_stop_says_that_a_cut_off_mirror_may_hide_builds
+- **Attempt to break:** None yet.

@@ -6,3 +6,4 @@
 - **Fix:** It is noted for imports too, and when a client has to read the archive itself.
 - **Cost:** None.
 - **Test:** `tests/intake/test_whole_advisories.py::test_an_imported_copy_is_stopped_with_the_release_that_it_names`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** The authority goes by intake's announcements in its catalog.
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_configuration_from_before_the_upstream_stops_its_releases`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

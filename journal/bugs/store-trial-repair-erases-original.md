@@ -6,3 +6,4 @@
 - **Fix:** It is refused while the original answers, and [otherwise erases nothing](store-trial-restore-same-addresses-erases-original.md).
 - **Cost:** None known; not measured.
 - **Test:** tests/origin/test_trial_restore.py::test_nor_may_a_repair_with_a_backup, and the test after it
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** They count as one, with a warning, unless both have `many-regions`.
 - **Cost:** Whoever uses one address for several regions must set that.
 - **Test:** tests/origin/test_one_server.py
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.
