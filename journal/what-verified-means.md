@@ -9,7 +9,7 @@ neither the check nor the gate saw it.
 ## The rules
 
 1. Whatever a tree holds afterwards, and keel has not laid, is judged. If no installer is to run, that happens before the tree changes. Otherwise it
-   happens after the installer, which may replace the stopped package. The system's site folders are no part of the tree.
+   happens after the installer, which may replace the stopped package. Other folders count where the environment's Python searches them.
 2. A change is a series of renames, which an error undoes. After a kill, all code still has a record that names its release.
 3. Outside of packages, only what the plan, a receipt or the installer's records account for is deleted.
 4. An installer gets only a lockfile that it can read, and gets the whole install where keel would have to predict it.

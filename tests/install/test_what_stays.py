@@ -1,15 +1,18 @@
 """`keel install` succeeds only if nothing that the tree holds afterwards is stopped."""
 
 import json
+import os
 import sys
 import tarfile
 import zipfile
+from pathlib import Path
 
 import pytest
 
 from tests.support.js_projects import edited, running_site
 from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.python_projects import SITE, PythonProject
+from tests.support.pythons import sha256
 
 
 @pytest.fixture(scope="module")
@@ -95,3 +98,69 @@ def test_an_earlier_pythons_folder_counts_only_if_it_is_still_searched(it, is_li
     it.require(f"{it.name}other==1.0")
     it.keel("install", code=3 if is_linked else 0)
     it.keel("check", it.venv, code=3)
+
+
+def with_environment(it):
+    it.publish(other := wheel(it.dist, f"{it.name}other"))
+    it.require(f"{it.name}other==1.0 --hash=sha256:{sha256(other)}")
+    it.keel("install")
+
+
+def unpack(path, folder):
+    with zipfile.ZipFile(path) as archive:
+        archive.extractall(folder)
+
+
+@pytest.mark.parametrize("way", ["path", "addsitedir", "system", "egg", "egg elsewhere"])
+def test_a_revoked_package_anywhere_on_the_import_path_does_not_pass(it, way):
+    with_environment(it)
+    it.publish(bad := wheel(it.dist, it.name, "1.0.0"), wheel(it.dist, it.name, "2.0.0"))
+    base, egg = it.dist / "base", f"{it.name}-1.0.0-py3.11.egg"
+    folder = {"egg": it.site / egg, "egg elsewhere": base / egg}.get(way, base / SITE)
+    unpack(bad, folder)
+    if way == "system":
+        (base / "bin").mkdir()
+        for entry in Path(os.__file__).parent.iterdir():
+            if entry.name != "site-packages":
+                (folder.parent / entry.name).symlink_to(entry)
+        it.write(".venv/pyvenv.cfg", f"home = {base}/bin\ninclude-system-site-packages = true\n")
+    else:
+        line = f"import site; site.addsitedir('{folder}')" if way == "addsitedir" else folder
+        (it.site / "more.pth").write_text(f"{line}\n")
+    it.python(f"import {it.name}")
+    it.keel("install")
+    it.revoke()
+    assert it.victim in it.keel("install", code=3).stderr
+    assert it.victim in it.keel("check", ".", code=3).stderr
+    if way in ("path", "addsitedir"):  # the environment's own release hides it
+        it.require(f"{it.name}==2.0.0")
+        it.keel("install")
+        it.keel("check", ".")
+
+
+@pytest.mark.parametrize("options", [[], ["--no-agent"]])
+@pytest.mark.parametrize("goes_to_pip", [False, True])
+def test_an_unlisted_wheel_that_is_revoked_by_its_digest_does_not_pass(
+    site, it, options, goes_to_pip
+):
+    with_environment(it)
+    file = site.upstream.add_python(it.name, "1.0.0")
+    unpack(wheel(it.dist, it.name, "1.0.0"), it.site)
+    site.cluster.revoke(f"sha256:{file['hashes']['sha256']}")
+    if goes_to_pip:
+        it.require(f"{it.name}other")
+    assert it.victim in it.keel("install", *options, code=3).stderr
+
+
+@pytest.mark.parametrize("where", ["variable", "include"])
+def test_the_name_of_a_private_package_that_stays_does_not_go_upstream(site, it, where):
+    with_environment(it)
+    unpack(wheel(it.dist, private := f"{it.name}private"), it.site)
+    index = f"{it.serve(it.dist)}/simple"
+    if where == "variable":
+        it.env["PIP_EXTRA_INDEX_URL"] = index
+    else:
+        it.write("lists/index.txt", f"--extra-index-url {index}\n")
+        it.require("-r lists/index.txt", (it.project / "requirements.txt").read_text())
+    assert private in it.keel("install").stderr
+    assert not any(private in path for path in site.upstream.hits)

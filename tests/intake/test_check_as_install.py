@@ -10,7 +10,7 @@ from hashlib import sha256
 
 import pytest
 
-from tests.support.packages import sdist, tar_bytes, wheel
+from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel
 from tests.support.python_projects import LINUX, SITE, PythonProject
 
 GETS_A_SIGNAL = """
@@ -75,7 +75,8 @@ def test_no_requirement_goes_upstream_if_a_list_nearby_names_another_index(site,
     it.write("lists/base.txt", f"{it.name}==1.0\n")
     with (it.project / where).open("a") as file:
         file.write(f"--extra-index-url {it.serve(it.dist)}/simple\nother==1.0\n")
-    it.keel("check", ".")
+    assert it.name in it.keel("check", ".", code=1).stderr
+    it.keel("check", ".", "--allow-unknown-files")
     assert not any(it.name in path for path in site.upstream.hits)
 
 
@@ -183,7 +184,8 @@ def test_a_pin_goes_upstream_only_if_its_index_is_public(site, it, files, is_pub
     url = "https://pypi.org/simple" if is_public else f"{it.serve(it.dist)}/simple"
     for path, text in files.items():
         it.write(path, text.format(pin=f"{it.name}==1.0", url=url))
-    it.keel("check", ".")
+    it.keel("check", ".", code=0 if is_public else 1)
+    it.keel("check", ".", "--allow-unknown-files")
     assert any(it.name in path for path in site.upstream.hits) == is_public
 
 
@@ -196,3 +198,85 @@ def test_a_file_too_large_to_be_published_is_named_as_skipped(it):
     finally:
         disk.unlink()
     assert skipped["path"] == "disk.raw" and "over 16 GiB" in skipped["cause"]
+
+
+def test_an_sdist_does_not_excuse_a_revoked_wheel_and_stays_installable(site, it):
+    it.publish(bad := wheel(it.dist, it.name, tag=f"py3-none-{LINUX}"), sdist(it.dist, it.name))
+    it.require(f"{it.name}==1.0")
+    site.cluster.revoke(f"sha256:{sha256(bad.read_bytes()).hexdigest()}")
+    it.keel("check", ".", code=3)
+    it.keel("install")
+
+
+@pytest.mark.parametrize("filename", ["app-1.0.tar.gz", "backup-2027.tar.gz"])
+@pytest.mark.parametrize("place", ["vendor", SITE, f"backend/.venv/{SITE}", "wheels"])
+def test_packages_in_an_archive_that_looks_like_an_sdist_are_found(it, filename, place):
+    it.publish(path := wheel(it.dist, it.name, "1.0.0"))
+    with zipfile.ZipFile(path) as archive:
+        files = {f"app-1.0/{place}/{name}": archive.read(name) for name in archive.namelist()}
+    if place == "wheels":
+        files = {f"app-1.0/wheels/{path.name}": path.read_bytes()}
+    files["app-1.0/PKG-INFO"] = "Name: app\nVersion: 1.0\n"
+    (it.project / filename).write_bytes(tar_bytes(files))
+    it.keel("check", filename)
+    it.revoke()
+    it.keel("check", filename, code=3)
+
+
+def test_a_plain_file_among_installed_packages_is_found(site, it):
+    places = ["node_modules", "node_modules/.bin", "node_modules/.cache/a", f".venv/{SITE}/tools"]
+    (it.dist / "tool").write_text(url := f"pkg:generic/{it.name}@1.0")
+    site.cluster.keel("publish", it.dist / "tool", "--as", url)
+    for place in places:
+        it.write(f"{place}/tool", url)
+    it.keel("check", ".")
+    site.cluster.revoke(url)
+    said = it.keel("check", ".", code=3).stderr
+    assert all(f"{place}/tool has" in said for place in places), said
+
+
+def lay_unrecorded(it):
+    it.write(
+        f"node_modules/{it.name}/package.json", json.dumps({"name": it.name, "version": "1.0.0"})
+    )
+
+
+@pytest.mark.parametrize("has_notes", [False, True])
+def test_revoked_bytes_in_a_tree_without_hashes_are_found(site, it, has_notes):
+    data = npm_tarball(it.dist, it.name).read_bytes()
+    url = site.upstream.add_npm(it.name, data=data)["dist"]["tarball"]
+    lay_unrecorded(it)
+    if has_notes:
+        notes = {"lockfileEntries": {f"{it.name}@^1": url}}
+        it.write("node_modules/.yarn-integrity", json.dumps(notes))
+    site.cluster.revoke(f"sha256:{sha256(data).hexdigest()}")
+    it.keel("check", "node_modules", code=3)
+
+
+def test_an_unrecorded_package_that_upstream_lacks_is_not_called_clean(it):
+    lay_unrecorded(it)
+    assert it.name in it.keel("check", "node_modules", code=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("path", "text"),
+    [
+        (".npmrc", "registry=URL"),
+        (".yarnrc.yml", "npmRegistryServer: URL"),
+        ("bunfig.toml", '[install]\nregistry = "URL"'),
+        (
+            "node_modules/.yarn-integrity",
+            '{"lockfileEntries": {"NAME@1": "URL/NAME/-/NAME-1.0.0.tgz"}}',
+        ),
+        (
+            "yarn.lock",
+            '# yarn lockfile v1\nNAME@1:\n  version "1.0.0"\n'
+            '  resolved "URL/NAME/-/NAME-1.0.0.tgz"\n',
+        ),
+    ],
+)
+def test_an_unrecorded_package_of_another_registry_does_not_go_upstream(site, it, path, text):
+    lay_unrecorded(it)
+    it.write(path, text.replace("NAME", it.name).replace("URL", it.serve(it.dist)))
+    assert it.name in it.keel("check", "node_modules").stdout
+    assert not any(it.name in path for path in site.upstream.hits)

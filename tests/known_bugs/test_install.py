@@ -1,13 +1,10 @@
 """Open bugs of `keel install` and `keel check`."""
 
-import tarfile
-
 import pytest
 
 from tests.install.test_what_stays import it, site
 from tests.support.known_bugs import expect_fixed
-from tests.support.packages import npm_tarball, wheel
-from tests.support.pythons import sha256
+from tests.support.packages import wheel
 
 __all__ = ["it", "site"]
 
@@ -21,14 +18,3 @@ def test_a_revoked_version_that_pip_needs_after_trying_another_gives_exit_3(it):
     result = it.keel("install", code=None)
     assert result.returncode and it.victim in result.stderr
     expect_fixed(result.returncode == 3, result.output)
-
-
-@pytest.mark.known_bug("check-passes-unrecorded-node-modules")
-def test_revoked_bytes_in_a_tree_without_hashes_are_not_called_clean(site, it):
-    site.upstream.add_npm(it.name, data=(tarball := npm_tarball(it.dist, it.name)).read_bytes())
-    with tarfile.open(tarball) as archive:
-        archive.extractall(modules := it.project / "node_modules", filter="data")
-    (modules / "package").rename(modules / it.name)
-    site.cluster.revoke(f"sha256:{sha256(tarball)}")
-    result = it.keel("check", modules, code=None)
-    expect_fixed(result.returncode != 0, result.output)

@@ -5,8 +5,9 @@ be a file of the catalog, or if its bytes are at hand. Any other hash leaves the
 Only an entry without a hash is just named as skipped.
 """
 
+import os
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -34,19 +35,29 @@ _BY_NAME = "{:,} of its packages, such as {}, are no known files, and were judge
 class LockedFiles:
     """Each method adds to a survey what it learns, and what it could not."""
 
-    def __init__(self, client: Client, survey: SearchResult) -> None:
-        self._client, self._survey = client, survey
+    def __init__(
+        self, client: Client, survey: SearchResult, env: Mapping[str, str] = os.environ
+    ) -> None:
+        self._client, self._survey, self._env = client, survey, env
         self._registries: list[tuple[str, str]] | None = None  # ecosystems and places
 
-    async def resolve(self) -> None:
-        """Finds the files of the installed and required releases that state no hash."""
-        public = await self._public_part()
-        releases = {pin: pin.release for it in public for pin in it.pins if pin.release}
-        causes = await self._list_projects(releases)
+    async def resolve(self, beside: Sequence[Path] = ()) -> None:
+        """Finds the files of the installed and required releases that state no hash.
+
+        The indexes that the paths `beside` name count for all of them.
+        """
+        unhashed = [
+            it._replace(pins=pins)
+            for it in self._survey.holdings
+            if (pins := tuple(filter(_is_unresolved, it.pins)))
+        ]
+        releases = {pin: pin.release for it in unhashed for pin in it.pins if pin.release}
+        public = {pin for it in await self._public_part(beside) for pin in it.pins}
+        causes = await self._list_projects({pin: releases[pin] for pin in public})
         lacking = await self._fetch(releases)
         files = await self._files_of(releases)
         upstreams = {name for name, _ in self._registries or ()}
-        for holding in public:
+        for holding in unhashed:
             unknown = []
             for pin in holding.pins:
                 release = releases[pin]
@@ -56,8 +67,8 @@ class LockedFiles:
                 if pin in lacking or (release in causes and not files[pin]):
                     cause = f"{cause.format(release)}, so its SHA-256 was not checked"
                     self._unread(holding.path, cause)
-                elif pin.installed and not files[pin] and release.ecosystem in upstreams:
-                    unknown.append(release)
+                elif not files[pin] and release.ecosystem in upstreams:
+                    unknown += [release] * (pin.installed or pin not in public)
             if unknown:
                 cause = _BY_NAME.format(len(set(unknown)), unknown[0])
                 self._survey.skipped.append(Uncompared(holding.path, cause))
@@ -84,7 +95,7 @@ class LockedFiles:
                     if error.cause not in (Cause.UNLISTED, Cause.REVOKED):
                         raise
 
-    async def _public_part(self) -> list[Holding]:
+    async def _public_part(self, beside: Sequence[Path]) -> list[Holding]:
         """Those of them that come from an upstream, by their installers' settings."""
         found, private = [], set[Path]()
         for holding in self._survey.holdings:
@@ -93,10 +104,11 @@ class LockedFiles:
             is_list = holding.path.suffix in (".txt", ".in") or any(it.required for it in pins)
             for name in names | ({"pypi"} if is_list else set()):
                 await self._learn_registries()
-                urls = SUPPORT[name].finder().sources(holding.path)
+                sources = SUPPORT[name].finder().sources
+                urls = [url for it in (holding.path, *beside) for url in sources(it, self._env)]
                 if urls and self._is_public(name, urls):
                     own = (it for it in pins if it.release and it.release.ecosystem == name)
-                    exact = tuple(it for it in own if it.release and it.release.version)
+                    exact = tuple(filter(_is_unresolved, own))
                     found.append(holding._replace(pins=exact))
                 elif is_list:
                     private.add(holding.path.resolve().parent)
@@ -122,7 +134,7 @@ class LockedFiles:
             neighbors[including].add(included)
             neighbors[included].add(including)
         sources = SUPPORT["pypi"].finder().sources
-        pending = [it for it in neighbors if not self._is_public("pypi", sources(it))]
+        pending = [it for it in neighbors if not self._is_public("pypi", sources(it, self._env))]
         reached = set(pending)
         while pending:
             more = neighbors[pending.pop()] - reached
@@ -173,7 +185,8 @@ class LockedFiles:
             for pin in filter(pins.__contains__, holding.pins):
                 release, sibling = pins[pin], siblings.get(pin)
                 is_public = self._is_public(release.ecosystem, pin.urls)
-                is_tied = sibling or (pin in same and (same[pin] if pin.integrity else is_public))
+                is_listed_one = same.get(pin) if pin.integrity else is_public or pin.installed
+                is_tied = sibling or (pin in same and is_listed_one)
                 more += filter(None, [sibling])
                 if is_tied and (sibling or pin) not in lacking:
                     continue
@@ -185,7 +198,9 @@ class LockedFiles:
                 elif is_public and same.get(pin) is False:
                     self._unread(holding.path, _OTHER_HASH.format(release))
                 else:
-                    by_name.setdefault(Uncompared if pin.integrity else Skipped, []).append(release)
+                    is_upstreams = is_public and release.ecosystem in dict(self._registries or ())
+                    has_bytes = pin.integrity or (pin.installed and is_upstreams)
+                    by_name.setdefault(Uncompared if has_bytes else Skipped, []).append(release)
             holdings[at] = holding._replace(pins=(*holding.pins, *more))
             for kind, releases in by_name.items():
                 cause = _BY_NAME.format(len(set(releases)), releases[0])
@@ -283,17 +298,27 @@ class LockedFiles:
         }
 
 
+def _is_unresolved(pin: Pin) -> bool:
+    is_exact = pin.release and pin.release.version and (pin.installed or pin.required)
+    return bool(is_exact) and not (pin.digests or pin.unhashed)
+
+
 def _needed(pin: Pin, files: list[Entry]) -> list[Pin]:
-    """The first of a requirement's stopped files for which no allowed one can stand in."""
+    """The first of a requirement's stopped files for which no allowed one can stand in.
+
+    An sdist stands in for no wheel, since its build may fail or be forbidden.
+    """
     files = [it for it in files if not pin.digests or it.digest in pin.digests]
     allowed = [wheel_tags(it.filename) for it in files if not is_stopped(it)]
-    if any(not tags or "py3-none-any" in tags for tags in allowed):  # an sdist has no tags
+    if any("py3-none-any" in tags for tags in allowed):
         return []
     for entry in filter(is_stopped, files):
         is_judged = (pin.digests or not allowed) and pin.release and pin.release.names(entry)
         if not is_judged and wheel_tags(entry.filename) not in allowed:
             digests = (entry.digest,) if entry.digest else ()
-            return [Pin(Target.of(entry).release, digests, (entry.filename,))]
+            return [
+                Pin(Target.of(entry).release, digests, (entry.filename,), required=bool(allowed))
+            ]
     return []
 
 

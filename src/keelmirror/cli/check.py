@@ -15,7 +15,8 @@ from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
 from keelmirror.ecosystems.pins import Holding, Skipped, Uncompared, Unread
-from keelmirror.errors import Cause, Refused, UsageError
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refusal, Refused, UsageError
 from keelmirror.install.known_stops import known_stops
 from keelmirror.machine.search import SearchResult, search
 
@@ -129,10 +130,12 @@ def check(
 
 async def _remember(client: Client, holdings: list[Holding], found: list[Found]) -> None:
     """Not an archive, which may only claim a release's name. Only a hold can have ended."""
-    known, judge, stopped = known_stops(home_path()), Judge(client), {}
+    known, judge, stopped = known_stops(home_path()), Judge(client), dict[Target, Refusal]()
     with suppress(Refused):  # the findings stand
         for each in found:
-            if each.pin.release and not (each.pin.local or await judge.has_choice(each.pin)):
+            if each.pin.required and each.pin.filenames:  # its release has allowed files too
+                stopped |= {Target(digest=it): each.refusal for it in each.pin.digests}
+            elif each.pin.release and not (each.pin.local or await judge.has_choice(each.pin)):
                 stopped[each.pin.release] = each.refusal
     held = {key for key, it in known.among(holdings).items() if it.state == "held"}
     known.update(stopped, held - {it.pin.release.release for it in found if it.pin.release})

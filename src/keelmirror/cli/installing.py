@@ -82,7 +82,9 @@ def _install(options: Options) -> int:
             report = _lay_and_complete(options, env, held)
             if report.get("handed_over"):
                 ended = {"only": report["handed_over"], "environments": report["environments"]}
-                _lay_trees(options | ended | {"has_ended": True}, env, held)
+                last = _lay_trees(options | ended | {"has_ended": True}, env, held)
+                for line in last["warnings"]:
+                    print(line, file=sys.stderr)
             leaves_agent &= not (report["commands"] or "locks" in report)
             if not report["postponed"]:
                 break
@@ -159,7 +161,7 @@ def _in_agent(
         if show and answer["progress"]:
             show(*answer["progress"])
         answer = agent.hear()
-    is_report = "environments" in answer  # an older agent has judged too little
+    is_report = "warnings" in answer  # an older agent has judged too little
     if is_report and answer["commands"]:
         from keelmirror.install.locks import TreeLocks
 
@@ -222,6 +224,11 @@ def _here(
 
             await move_names_of(*arguments)
 
+        async def list_installed(*arguments: Any) -> list[str]:
+            from keelmirror.agent import unlisted
+
+            return await unlisted.list_installed(*arguments)
+
         begun = client.begin()
         if ahead:
             begun = await client.ask_ahead(begun, await asyncio.to_thread(ahead.prefixes))
@@ -232,7 +239,7 @@ def _here(
         request = planning.request_of(options, os.getcwd(), env, home)
         held.append(locks := TreeLocks(env))
         installed = await pipeline.install(
-            client, request, locks, require_clear, show, begun, None, move_names
+            client, request, locks, require_clear, show, begun, None, move_names, list_installed
         )
         messages.finish_unless_commands(installed)
         if not options.get("no_agent"):

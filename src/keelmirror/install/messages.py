@@ -35,6 +35,7 @@ def report_of(
     notes = [f"left out {it}: it is optional, and unlisted" for it in absent]
     notes += () if earlier else passed_over(request)
     notes += (line for tree in trees for line in tree.changes.warnings)
+    notes += installed.warnings
     notes += (
         f"kept {it} as its build left it, since no script is to run: its files are not verified"
         for it in _unverified(installed)
@@ -43,6 +44,7 @@ def report_of(
     completed = [tree.layout.ecosystem for tree in trees if tree.changes.commands]
     report: dict[str, Any] = {
         "notes": [inert(f"keel: {line}") for line in notes],
+        "warnings": [inert(f"keel: {line}") for line in installed.warnings],
         "commands": [
             (list(it.argv), it.reason, dict(it.env), str(it.folder or request.folder))
             for it in commands

@@ -42,6 +42,8 @@ ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, 
 RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
 # Gets lockfiles, whose names it moves to the upstreams that they mean.
 MoveNames = Callable[[Client, InstallRequest, Sequence[Path]], Awaitable[None]]
+# Has the catalog list installed packages that it lacks, and gives warnings where it cannot.
+ListInstalled = Callable[[Client, InstallRequest, Sequence[Holding]], Awaitable[list[str]]]
 
 PROGRESS_SECONDS = 0.2
 _LOCK_SECONDS = 0.1
@@ -56,6 +58,7 @@ class Installed(NamedTuple):
     absent: frozenset[str] = frozenset()  # optional releases that the catalog lacks
     postponed: tuple[str, ...] = ()  # the ecosystems to install once `instead` has succeeded
     postponed_for: Sequence[Refusal] = ()  # the stops for which its scripts do without those
+    warnings: Sequence[str] = ()
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -73,23 +76,39 @@ async def install(
     begun: Beginning | None = None,
     spares: Spares | None = None,
     move_names: MoveNames | None = None,
+    list_installed: ListInstalled | None = None,
 ) -> Installed:
     """Whatever it raises before the verdict, such as Refused, the trees are as they were.
 
     It takes the `locks`, which the caller releases when the commands have run.
     """
     begun, earlier = begun or client.begin(), Installed([], [])
+    warnings: list[str] = []
+
+    async def judge_staying(holdings: Sequence[Holding]) -> None:
+        if list_installed:
+            warnings.extend(await list_installed(client, request, holdings))
+        await require_clear(holdings)
+
     if request.has_ended:
         await begun.located
         for name in request.only:
             if holdings := await in_thread(SUPPORT[name].left_installed, request):
-                await require_clear(holdings)
-        return earlier
+                await judge_staying(holdings)
+        return earlier._replace(warnings=warnings)
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
     while True:
         try:
             done = await _attempt(
-                client, request, locks, require_clear, show, begun, spares, move_names
+                client,
+                request,
+                locks,
+                require_clear,
+                judge_staying,
+                show,
+                begun,
+                spares,
+                move_names,
             )
         except Refused as refused:
             _remember(refused, request.home)
@@ -108,7 +127,7 @@ async def install(
             request, spares = request._replace(is_home_full=True), None
             continue
         if not done.absent:
-            return done.counting(earlier)._replace(absent=request.absent)
+            return done.counting(earlier)._replace(absent=request.absent, warnings=warnings)
         request = request._replace(absent=request.absent | done.absent)
         earlier = done.counting(earlier)
 
@@ -118,6 +137,7 @@ async def _attempt(
     request: InstallRequest,
     locks: TreeLocks,
     require_clear: RequireClear,
+    judge_staying: RequireClear,
     show: ShowProgress | None,
     begun: Beginning,
     spares: Spares | None,
@@ -175,7 +195,7 @@ async def _attempt(
             allowed = (it.target for tree in trees for it in tree.archives)
             known_stops(request.home).update({}, cleared=allowed)
             if holdings := [it for tree in trees for it in tree.layout.staying()]:
-                await require_clear(holdings)
+                await judge_staying(holdings)
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)

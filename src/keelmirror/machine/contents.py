@@ -86,6 +86,8 @@ def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Co
     if own or inside or known != "content":
         pins = [it._replace(digests=(digest_of(path),), local=True) for it in own or [Pin(None)]]
     found = Contents((*pins, *inside), note)
+    if is_data and any(reader.may_be_bundle for reader in readers):
+        return found._replace(unpack_as="package")
     if is_data or not tops:
         return found
     # A layer with app/package.json states a release too, so that alone makes no package.

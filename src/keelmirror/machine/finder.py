@@ -20,6 +20,8 @@ class InstallFolder(NamedTuple):
     # Its entries that are installed packages, or None for all. Lockfiles in those are only data.
     packages: Collection[str] | None = None
     covered: Collection[str] = ()  # its entries that need no search
+    loose: Collection[str] = ()  # its entries that belong to no package, whose files are hashed
+    elsewhere: Reader | None = None  # for the packages of the machine's other folders that it uses
 
 
 class ListEntry(NamedTuple):
@@ -48,6 +50,7 @@ class ArchiveReader(ABC):
         self.inside: list[Pin] = []
         self.is_package = False  # by its name or its layout
         self.rest_is_data = False  # no package inside it gets installed as such
+        self.may_be_bundle = False  # it has packages all the same, which a search is to find
 
     @abstractmethod
     def add(self, name: str, read: Callable[[], bytes]) -> None: ...
@@ -94,7 +97,7 @@ class Finder(ABC):
         """What an entry of a CycloneDX or SPDX list stands for, whose URL names this release."""
         return [Pin(release)]
 
-    def sources(self, path: Path) -> Sequence[str]:
+    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
         """The registries that the packages installed here came from, if anything says so."""
         return ()
 

@@ -1,5 +1,6 @@
 """Finding and reading everything that holds packages, in the paths given to `keel check`."""
 
+import errno
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
@@ -65,6 +66,7 @@ class _Folder(NamedTuple):
     name: str
     # In an installed package, lists of requirements and broken packages are only its data.
     in_package: bool
+    is_loose: bool = False  # it lies among installed packages, and belongs to none
 
 
 class _Archive(NamedTuple):
@@ -196,6 +198,9 @@ class _Search:
             if path not in read and _is_too_large(path):
                 self._skip(path, _TOO_LARGE)
                 continue
+            if os.path.exists(path) and not os.access(path, os.R_OK):
+                self._skip(path, os.strerror(errno.EACCES))
+                continue
             for each in guarded(path, contents.read_plain):
                 if isinstance(each, Holding):
                     self._hashed.append(each)
@@ -269,9 +274,12 @@ class _Search:
     def _visit(self, folder: _Folder, entries: list[os.DirEntry[str]], root: Path) -> list[_Folder]:
         """Reads what is in a folder, and gives the folders in it."""
         path, names = Path(folder.path), {entry.name for entry in entries}
-        covered, packages = set[str](), set[str]()
+        covered, packages, loose = set[str](), set[str](), set[str]()
         for found in filter(None, (it.folder(path, folder.name, names) for it in self._finders)):
             covered.update(found.covered)
+            loose.update(found.loose)
+            if found.elsewhere and not (self._within or folder.in_package):
+                self._note(guarded(path, found.elsewhere))
             packages.update(names if found.packages is None else found.packages)
             reading = guarded(path, found.read, folder.in_package) if found.read else ()
             # Most nested ones have been read with the outermost.
@@ -282,8 +290,11 @@ class _Search:
             name, in_package = entry.name.lower(), folder.in_package or entry.name in packages
             if entry.name in covered or name in _VERSION_CONTROL or entry.path in _KERNEL:
                 continue
+            is_loose = entry.name in loose or (folder.is_loose and entry.name not in packages)
+            if is_loose and in_package and self._hashing and _has_bytes(entry):
+                self._to_hash.append(Path(entry.path))
             if entry.is_dir(follow_symlinks=False):
-                below.append(_Folder(entry.path, entry.name, in_package))
+                below.append(_Folder(entry.path, entry.name, in_package, is_loose))
             elif entry.is_symlink() and os.path.isdir(entry.path):
                 self._links.append((entry.path, root))
             elif name.startswith("._"):
@@ -351,6 +362,13 @@ class _Search:
 
     def _skip(self, path: Path | str, cause: str) -> None:
         self._skipped[Skipped(Path(path), cause)] = None
+
+
+def _has_bytes(entry: os.DirEntry[str]) -> bool:
+    try:
+        return entry.is_file() and entry.stat().st_size > 0
+    except OSError:  # it was deleted meanwhile, or is a link that leads nowhere
+        return False
 
 
 def _is_too_large(path: Path) -> bool:

@@ -1,7 +1,7 @@
 """The places on a machine that hold crates."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from keelmirror.ecosystems.cargo.manifests import (
@@ -98,7 +98,7 @@ class CargoFinder(Finder):
             return InstallFolder(_read_unpacked, None, (MANIFEST, holdings.LOCKFILE))
         return None
 
-    def sources(self, path: Path) -> Sequence[str]:
+    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
         """Cargo names a registry's folder after its host, and records what it installs."""
         if path.name != ".crates.toml":
             return [f"https://{path.absolute().parent.name.rpartition('-')[0] or 'unknown'}"]

@@ -28,6 +28,7 @@ from keelmirror.machine.known import unknown
 from keelmirror.machine.npm import checking, holdings
 from keelmirror.machine.npm.installed import (
     CACHED,
+    STORES,
     files_under,
     read_package,
     stated_release,
@@ -108,7 +109,8 @@ class NpmFinder(Finder):
 
     def folder(self, path: Path, name: str, entries: set[str]) -> InstallFolder | None:
         if name == "node_modules" or (entries & MARKS and "package.json" not in entries):
-            return InstallFolder(self._node_modules)
+            loose = {it for it in entries if it[0] == "." or os.path.isfile(path / it)}
+            return InstallFolder(self._node_modules, loose=loose.difference(STORES))
         if {"index-v5", "content-v2"} <= entries or (name == "_cacache" and "index-v5" in entries):
             return InstallFolder(npm_cache, (), _HASHED)
         if "package.json" in entries and _BUNS.search(str(path)):

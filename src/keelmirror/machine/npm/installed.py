@@ -20,7 +20,7 @@ from keelmirror.errors import KeelError
 from keelmirror.machine.npm.records import InstallRecords
 
 # Where pnpm, Yarn and Bun keep the real folders that the links at the top lead to.
-_STORES = (".pnpm", ".store", ".bun")
+STORES = (".pnpm", ".store", ".bun")
 CACHED = re.compile(r"(.+)-npm-(\d+\.\d+\.\d.*)-[0-9a-f]{10}-\w+\.zip")
 _VERSION_START = re.compile(r"-\d+\.\d+\.\d")
 
@@ -85,7 +85,7 @@ def _walk(
         packages = []
         try:
             for entry in _children(modules := pending.pop(), seen):
-                if entry.name in _STORES:
+                if entry.name in STORES:
                     for each in _children(entry.path, seen):
                         pending += [each.path, f"{each.path}/node_modules"]
                 elif entry.name.startswith("@"):

@@ -1,9 +1,12 @@
 """What `keel check` reads of a folder that an installer has filled, such as node_modules."""
 
 import os
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from keelmirror.ecosystems.npm.document import text_map
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     UNKNOWN_REGISTRY,
@@ -13,12 +16,17 @@ from keelmirror.ecosystems.pins import (
     Skipped,
     Unread,
     cause_of,
+    guarded,
     read_bytes,
 )
+from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.known import unknown
+from keelmirror.machine.npm.checking import LOCKFILES
 from keelmirror.machine.npm.installed import installed_releases, stated_release
 from keelmirror.machine.npm.lockfiles import Lock, read_package_lock, read_pnpm_lock
+from keelmirror.machine.npm.origins import registries_of_all
 from keelmirror.machine.npm.project import settings
+from keelmirror.machine.npm.specs import release_in_url
 
 # By these an installer marks such a folder, whatever its settings call it.
 MARKS = frozenset((".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"))
@@ -53,9 +61,34 @@ def read_modules(folder: Path, seen: set[tuple[int, int]]) -> Reading:
                 )
                 others = (it for it in pins.get(pin.release, ()) if it != Pin(pin.release))
                 pins[pin.release] = [*others, located]
+    recorded = {pin.release for lock in locks for pin in (*lock.pins, *lock.others)}
+    if unrecorded := [it for it in pins if it and it not in recorded]:
+        pins |= {it.release: [it] for it in _with_origins(folder, unrecorded, bool(locks))}
     yield from (Unread(folder, cause) for cause in faults)
     distinct = dict.fromkeys(pin for each in pins.values() for pin in each)
     yield Holding(folder, tuple(distinct), f"delete {folder}, and install again")
+
+
+def _with_origins(folder: Path, releases: list[Target], has_record: bool) -> Iterator[Pin]:
+    """Where packages without a recorded hash are from: by Yarn's notes, a lockfile or the settings.
+
+    One that the notes and lockfiles leave out may be bundled or from git, and so be private.
+    """
+    project, noted = Path(os.path.abspath(folder)).parent, defaultdict[Target | None, set[str]](set)
+    for url in text_map(settings(folder / ".yarn-integrity").get("lockfileEntries")).values():
+        noted[release_in_url(url)].add(url)
+    for kind, read in LOCKFILES.items():
+        if os.path.isfile(project / kind):
+            has_record = True
+            for found in guarded(project / kind, read):
+                for pin in found.pins if isinstance(found, Holding) else ():
+                    noted[pin.release].update(pin.urls)
+    known = [] if has_record or noted else registries_of_all(project)
+    for release in releases:
+        scope = release.project.rpartition("/")[0]
+        named = {it.get(scope) or it.get("", "") for it in known}
+        urls = noted.get(release, named or {UNKNOWN_REGISTRY})
+        yield Pin(release, urls=tuple(sorted(urls - {""})), installed=True, unhashed=True)
 
 
 def _hidden(folder: Path, seen: set[tuple[int, int]]) -> list[Pin]:

@@ -31,8 +31,17 @@ Registries = dict[str, str]
 def registries(lockfile: Path, kind: str) -> Registries:
     """By the settings of the project, the user and the system, as this installer reads them."""
     is_yarns = kind == "yarn.lock" and is_yaml(as_node_decodes(read_bytes(lockfile)))
-    home, project = Path(os.path.expanduser("~")), Path(os.path.abspath(lockfile.parent))
-    found = dict(_BUILT_IN)
+    return _registries(Path(os.path.abspath(lockfile.parent)), kind, is_yarns)
+
+
+def registries_of_all(project: Path) -> list[Registries]:
+    """Those of each installer, for a project that does not say which it uses."""
+    kinds = "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "bun.lock"
+    return [_registries(project, "yarn.lock", True), *(_registries(project, it) for it in kinds)]
+
+
+def _registries(project: Path, kind: str, is_yarns: bool = False) -> Registries:
+    home, found = Path(os.path.expanduser("~")), dict(_BUILT_IN)
     for each in _of_yarn(home, project) if is_yarns else _of_others(kind, home, project):
         found |= {scope: _expanded(url) for scope, url in each.items()}
     return found

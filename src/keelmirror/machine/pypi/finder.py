@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from configparser import ConfigParser
 from configparser import Error as ConfigError
 from contextlib import suppress
@@ -44,6 +44,7 @@ _SYSTEM_VERSION = re.compile(r"^(?:many|musl)?(linux|macosx)[\d_]*(_[a-z])")
 _INSTALLED = (".dist-info", ".egg-info", ".egg", GOING, COMING)
 _SITES = ("site-packages", "dist-packages")
 _ENVIRONMENT = re.compile(r"^[^/]++/([^/]++/pyvenv\.cfg$|node_modules/|\.?venv/)")
+_BUNDLED = re.compile(r"\.dist-info/|/node_modules/|-packages/|-\d[^/]{0,99}\.egg")
 
 
 class _Archive(ArchiveReader):
@@ -62,6 +63,7 @@ class _Archive(ArchiveReader):
         self._tops.add(top)
         self._has_environment |= bool(_ENVIRONMENT.search(name))
         self._has_packages |= ".dist-info/" in name or "/node_modules/" in name
+        self.may_be_bundle |= not self._is_wheel and bool(_BUNDLED.search(name))
         own = "" if self._is_wheel else below or top  # pip needs no top folder
         self._builds |= own in ("setup.py", "pyproject.toml")
         is_metadata = name.endswith(".dist-info/METADATA")
@@ -92,7 +94,11 @@ class _Archive(ArchiveReader):
         self.is_package = self._builds or bool(claims)
         # A layer or a backup may hold an unpacked sdist, into which packages have been installed.
         is_sdist = bool(self._stated) and len(self._tops) == 1
-        is_sdist = is_sdist and (bool(self._named) or self._is_named_inside())
+        is_named = any(self._named and it.project == self._named.project for it in self._stated)
+        is_sdist = is_sdist and (is_named or self._is_named_inside())
+        projects = {it.project for it in self._stated}
+        others = (it for it in self.inside if it.release and it.release.project not in projects)
+        self.may_be_bundle |= is_sdist and any(others)
         self.rest_is_data = self._is_wheel or (is_sdist and not self._has_environment)
         return False
 
@@ -150,7 +156,8 @@ class PyPIFinder(Finder):
         infos = [it for it in entries if it.lower().endswith(_INSTALLED) and it[:2] != "._"]
         in_python = path.absolute().parent.name.lower().startswith(("py", "lib"))
         if name in _SITES and (infos or in_python):
-            return InstallFolder(partial(_site, names=infos))
+            loose = entries - _recorded_names(path, infos) - {"__pycache__"}
+            return InstallFolder(partial(_site, names=infos), loose=loose, elsewhere=_elsewhere)
         # A source tree has NAME.egg-info, without a version.
         infos = [
             it for it in infos if it.endswith(".dist-info") or holdings.INSTALLED.fullmatch(it)
@@ -170,8 +177,8 @@ class PyPIFinder(Finder):
         renamed = [it for it in entries if _may_be_renamed(pin.tags, wheel_tags(it.filename))]
         return wheels or (sdists + renamed if sdists else entries)
 
-    def sources(self, path: Path) -> Sequence[str]:
-        return indexes(path)
+    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
+        return indexes(path, env)
 
     def may_become(self, listed: str, installed: str) -> bool:
         """A build may add a local label, and a wheel may have one in its file's name alone."""
@@ -233,6 +240,11 @@ def _site(folder: Path, names: Sequence[str]) -> Reading:
         "run `keel install` again, which was cut short" if is_cut_short else "uninstall {name}"
     )
     yield Holding(folder, tuple(pins), way_out)
+
+
+def _elsewhere(site: Path) -> Reading:
+    own = {it.release.project for it in holdings.environment(site).pins if it.release}
+    return holdings.elsewhere(site, own)
 
 
 def _recorded_names(folder: Path, infos: list[str]) -> set[str]:

@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from html import unescape
 from pathlib import Path
@@ -24,6 +24,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.machine import SUPPORT
 from keelmirror.machine.layout import COMING, GOING
+from keelmirror.machine.pypi.import_path import added_folders
 from keelmirror.machine.pypi.lockfiles import digests_in
 from keelmirror.machine.pypi.requirements import ARCHIVES, local_path
 
@@ -48,10 +49,26 @@ def environment(site: Path, way_out: str = "uninstall {name}") -> Holding:
     pins: list[Pin] = []
     with suppress(FileNotFoundError, NotADirectoryError), os.scandir(site) as entries:
         for entry in entries:
-            if entry.name.endswith("-info"):
+            if entry.name.endswith(("-info", ".egg")):
                 with suppress(FileNotFoundError):
                     pins += installed(Path(entry.path))
     return Holding(site, tuple(pins), way_out)
+
+
+def elsewhere(site: Path, own: Collection[str]) -> Iterator[Holding]:
+    """What its Python imports from other folders. Its `own` projects hide their namesakes there,
+    but for eggs, which setuptools may put first.
+    """
+    hidden = set(own)
+    for folder in added_folders(site):
+        if folder.suffix == ".egg":
+            pins = installed(folder)
+        else:
+            found = environment(folder).pins if os.access(folder, os.R_OK | os.X_OK) else ()
+            pins = tuple(it for it in found if it.release and it.release.project not in hidden)
+            hidden.update(it.release.project for it in pins if it.release)
+        if pins:
+            yield Holding(folder, pins, "uninstall {name} there, or pin another version of it")
 
 
 @by_identity

@@ -1,7 +1,7 @@
 """Which indexes the packages of an environment may have come from. Their own files do not say."""
 
-import os
 import re
+from collections.abc import Mapping
 from contextlib import suppress
 from glob import glob
 from pathlib import Path
@@ -29,15 +29,15 @@ _NAMING = re.compile(
 )
 
 
-def indexes(site: Path) -> list[str]:
+def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
     """PyPI, and all that the settings around a folder or a list of requirements name."""
-    files = [text for _, text in texts(_FILES, os.environ, site.absolute())]
+    files = [text for _, text in texts(_FILES, env, site.absolute())]
     with suppress(*READ_ERRORS):
         own = decode(read_bytes(site))
         files += (own, script_block(own))
         beside = glob("*/pip.conf", root_dir=site.parent, include_hidden=True)
         names = (*_ENVIRONMENT_FILES, *beside)
-        files += (text for _, text in texts(names, os.environ, site.absolute()))
+        files += (text for _, text in texts(names, env, site.absolute()))
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
-    named += (it for name, it in os.environ.items() if _VARIABLE.fullmatch(name))
+    named += (it for name, it in env.items() if _VARIABLE.fullmatch(name))
     return ["https://pypi.org/simple", *(url for it in named for url in _URL.findall(it))]

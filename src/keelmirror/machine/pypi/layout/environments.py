@@ -12,7 +12,8 @@ from typing import NamedTuple
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.machine.layout import STAGING, InstallRequest, StagedTree
-from keelmirror.machine.pypi.holdings import environment, sites_of
+from keelmirror.machine.pypi.holdings import elsewhere, environment, sites_of
+from keelmirror.machine.pypi.import_path import read_settings
 from keelmirror.machine.pypi.layout.interpreters import (
     Interpreter,
     NeedsInstaller,
@@ -53,14 +54,6 @@ class Distribution(NamedTuple):
         return {os.path.normpath(f"{site}/{it}") if it[:1] != "/" else it for it in rows}
 
 
-def read_settings(root: Path) -> dict[str, str] | None:
-    """Those of pyvenv.cfg. None unless the folder is a virtual environment."""
-    with suppress(FileNotFoundError, NotADirectoryError):
-        lines = (it.partition("=") for it in (root / "pyvenv.cfg").read_text().splitlines())
-        return {key.strip().lower(): value.strip() for key, _, value in lines}
-    return None
-
-
 def is_vacant(root: Path) -> bool:
     """Whether an environment can be made there without the loss of anything."""
     if not root.is_dir():
@@ -69,16 +62,16 @@ def is_vacant(root: Path) -> bool:
     return all(not it.is_symlink() and is_vacant(it) for it in inner)
 
 
-def held_in(root: Path, without: Collection[str]) -> list[Holding]:
-    """The packages in all of an environment's site folders, but for some projects."""
-    found = []
-    for site in sites_of(root):
-        if _is_of_another_python(root, site):
-            continue
+def held_in(root: Path, laid: Collection[str], going: Collection[str] = ()) -> list[Holding]:
+    """The packages that an environment's Python can import, but for those of some projects."""
+    sites = [it for it in sites_of(root) if not _is_of_another_python(root, it)]
+    found, own, without = [], set(laid), {*laid, *going}
+    for site in sites:
         holding = environment(site, "pin another version of {name}, or uninstall it")
         if pins := [it for it in holding.pins if it.release and it.release.project not in without]:
             found.append(holding._replace(pins=tuple(pins)))
-    return found
+            own.update(it.release.project for it in pins if it.release)
+    return found + [it for site in sites for it in elsewhere(site, own)]
 
 
 def _is_of_another_python(root: Path, site: Path) -> bool:

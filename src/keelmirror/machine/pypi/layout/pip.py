@@ -12,6 +12,7 @@ from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.machine.layout import InstallRequest, Layout, LockedArchive
+from keelmirror.machine.pypi.import_path import read_settings
 from keelmirror.machine.pypi.layout import interpreters
 from keelmirror.machine.pypi.layout.environments import (
     PROMPT,
@@ -19,7 +20,6 @@ from keelmirror.machine.pypi.layout.environments import (
     held_in,
     interpreter_in,
     is_vacant,
-    read_settings,
 )
 from keelmirror.machine.pypi.layout.interpreters import Interpreter, NeedsInstaller
 from keelmirror.machine.pypi.layout.markers import allows, holds

@@ -237,7 +237,7 @@ class PythonLayout(Layout):
             else:
                 commands = self.fallback.because(reason, verified)[-1:]
         if not (commands or environment.is_new):  # an installer may yet replace the others
-            self._staying = held_in(self.root, {*verified, *(it.name for it in old)})
+            self._staying = held_in(self.root, verified, [it.name for it in old])
         markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
         return TreeChanges(
             remove=remove,

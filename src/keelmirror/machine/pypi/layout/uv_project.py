@@ -8,12 +8,12 @@ from pathlib import Path
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.documents import Table
 from keelmirror.machine.layout import InstallRequest, find_program
+from keelmirror.machine.pypi.import_path import read_settings
 from keelmirror.machine.pypi.layout import interpreters
 from keelmirror.machine.pypi.layout.environments import (
     PROMPT,
     VirtualEnvironment,
     interpreter_in,
-    read_settings,
 )
 from keelmirror.machine.pypi.layout.interpreters import Interpreter, NeedsInstaller
 from keelmirror.machine.pypi.layout.markers import allows, normal_name
