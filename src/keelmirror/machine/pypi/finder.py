@@ -224,7 +224,9 @@ def _site(folder: Path, names: Sequence[str]) -> Reading:
     for path in (folder / name for name in sorted(names)):
         try:
             if path.name.startswith("~"):
-                yield Skipped(path, "an interrupted pip left it, under a name that nothing imports")
+                pins += (found := holdings.misnamed(path))
+                if not found:
+                    yield Skipped(path, "an interrupted pip left it, and nothing imports its code")
             elif holdings.INSTALLED.fullmatch(path.name):
                 pins += (found := holdings.installed(path))
                 if not found:

@@ -51,7 +51,7 @@ def environment(site: Path, way_out: str = "uninstall {name}") -> Holding:
         for entry in entries:
             if entry.name.endswith(("-info", ".egg")):
                 with suppress(FileNotFoundError):
-                    pins += installed(Path(entry.path))
+                    pins += installed(info := Path(entry.path)) or misnamed(info)
     return Holding(site, tuple(pins), way_out)
 
 
@@ -104,6 +104,31 @@ def installed(info: Path) -> tuple[Pin, ...]:
             return pin, pin._replace(digests=linked)
     is_other = fetched and fetched.release.prefix != release.prefix
     return (pin, pin._replace(release=fetched.release)) if fetched and is_other else (pin,)
+
+
+def misnamed(info: Path) -> tuple[Pin, ...]:
+    """The package of a record whose name does not say which it is, while it has code there.
+
+    pip renames a record to `~ame` before the code, and an .egg-info need not name its version.
+    """
+    site = info.parent
+    with suppress(*READ_ERRORS):
+        if info.name.startswith("~") and info.suffix == ".dist-info":
+            release = stated_release(read_bytes(info / "METADATA"))
+            record = read_bytes(info / "RECORD").decode(errors="surrogateescape")
+            modules = re.findall(r"(?m)^([^,\n]+\.(?:py|so)),", record)
+            others = (it.release for other in site.glob("[!~]*-info") for it in installed(other))
+            is_replaced = any(it and it.project == release.project for it in others)
+            if not is_replaced and any(os.path.exists(site / it) for it in modules):
+                return (Pin(release, installed=True),)
+        elif info.suffix == ".egg-info" and site.name.endswith("-packages"):
+            metadata = read_bytes(info / "PKG-INFO" if info.is_dir() else info)
+            return (
+                ()
+                if INSTALLED.fullmatch(info.name)
+                else (Pin(stated_release(metadata), installed=True),)
+            )
+    return ()
 
 
 def stated_release(metadata: bytes) -> Target:
