@@ -38,7 +38,7 @@ async def serve_file(
     with interim_answers(request):
         delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
-    service.withheld.served(target.whole)
+    service.withheld.served(target)
     await (check := delivery.final_check).confirm()
     if _may_be_cached(request, target):
         await service.caches[entry.ecosystem].note([entry], [*check.carriers])
@@ -87,12 +87,13 @@ async def _chunks(
 
 async def serve_metadata(exchange: Exchange, service: Service, file: Target) -> web.StreamResponse:
     metadata = await read_metadata(exchange, service, file)
+    service.withheld.read(metadata)
     return web.Response(body=metadata, headers=_headers(exchange.request, file))
 
 
 async def read_metadata(exchange: Exchange, service: Service, file: Target) -> bytes:
     """What an installer resolves by, under the same checks as the file."""
-    service.withheld.served(file.whole)
+    service.withheld.served(file)
     await exchange.require(file)
 
     async def read(leaves: list[Leaf]) -> bytes | None:

@@ -22,6 +22,7 @@ from keelmirror.agent.commands import Command
 from keelmirror.agent.gate_verdicts import OFFLINE
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.leftovers import left_anywhere, require_clear
+from keelmirror.agent.missed import was_missed
 from keelmirror.agent.mount_views import sees_as
 from keelmirror.agent.preparing import Preparer
 from keelmirror.agent.service import Service
@@ -420,7 +421,9 @@ def _needed(service: Service, mark: int, command: Command) -> list[Refusal]:
     locked = {str(pin.release): it for it in holdings for pin in it.pins}
     asked = (it for it in refused if it.state in ("revoked", "held", "stale"))
     found = []
-    missed = (it for it in left_out if it.package in locked or _was_missed(it, service, command))
+    missed = (
+        it for it in left_out if it.package in locked or was_missed(it, service.withheld, command)
+    )
     for refusal in (*asked, *missed):
         if (lock := locked.get(refusal.package.split("?")[0])) and refusal.cause is Cause.REVOKED:
             step = lock.way_out.replace("{name}", parse_target(refusal.package).project)
@@ -428,21 +431,6 @@ def _needed(service: Service, mark: int, command: Command) -> list[Refusal]:
             refusal = refusal._replace(reason=reason, next_step=step or refusal.next_step)
         found += [] if refusal.cause is Cause.UNLISTED else [refusal]
     return found
-
-
-def _was_missed(left_out: Refusal, service: Service, command: Command) -> bool:
-    """Whether an installer has failed for want of a stopped release that a listing left out.
-
-    pip goes from a listing straight to a file, so it has if it took no other of that project.
-    """
-    if left_out.cause is not Cause.REVOKED or not left_out.package.startswith("pkg:pypi/"):
-        return False
-    release = parse_target(left_out.package)
-    pins = (pin.release for it in (command.plan.locked if command.plan else ()) for pin in it.pins)
-    if pinned := {it.prefix for it in pins if it and it.version and it.whole == release.whole}:
-        return release.prefix in pinned
-    is_pip = command.installs and command.call and command.call.name.startswith("pip")
-    return bool(is_pip) and not service.withheld.was_served(release.whole, command.process.pid)
 
 
 def _ways_out(command: Command, denied: list[str]) -> list[str]:

@@ -1,6 +1,7 @@
 """A short memory of what the agent kept from installers, which themselves only say "not found"."""
 
-from collections import OrderedDict
+import re
+from collections import OrderedDict, deque
 from collections.abc import Iterable, Sequence
 
 from keelmirror.agent.callers import CALLER
@@ -12,6 +13,8 @@ from keelmirror.wire.wants import MIN_AGE
 
 REMEMBERED = 2000
 _SERVED = "served"
+_REQUIRED = re.compile(rb"(?mi)^Requires-Dist:[ \t]*+([^;\r\n]{1,200})")
+_MOST_REQUIRED = 500  # of one file
 
 Pids = frozenset[int]  # a caller and its ancestors
 _Note = Refusal | list[Refusal] | list[Entry]  # a list is of what a listing has left out
@@ -24,6 +27,7 @@ class Withheld:
         self.mark = 0  # rises with each note
         self._notes: OrderedDict[tuple[Pids, object], tuple[int, _Note]]
         self._notes = OrderedDict()
+        self._required = deque[tuple[Pids, bytes]](maxlen=REMEMBERED)
 
     def refused(self, refusal: Refusal, pids: Pids = frozenset()) -> None:
         self._note((refusal.package, refusal.cause), refusal, pids)
@@ -37,13 +41,24 @@ class Withheld:
         if (caller := CALLER.get()) and any(it.standing is State.HELD for it in entries):
             caller.held_back = True
 
-    def served(self, project: Target) -> None:
-        """The caller has found a file of it to its liking, whatever the listing has left out."""
-        if (caller := CALLER.get()) and (caller.pids, project) in self._notes:
-            self._note((project, _SERVED), list[Entry]())
+    def served(self, file: Target) -> None:
+        """The caller has found a file to its liking, whatever the listing has left out."""
+        if (caller := CALLER.get()) and (caller.pids, file.whole) in self._notes:
+            self._note((_SERVED, file.whole, file.version), list[Entry]())
 
-    def was_served(self, project: Target, pid: int) -> bool:
-        return any(key == (project, _SERVED) and pid in pids for pids, key in self._notes)
+    def served_versions(self, project: Target, pid: int) -> list[str]:
+        keys = (key for pids, key in self._notes if type(key) is tuple and pid in pids)
+        return [it[2] for it in keys if it[:2] == (_SERVED, project)]
+
+    def read(self, metadata: bytes) -> None:
+        """The caller has been given a wheel's metadata."""
+        if (caller := CALLER.get()) and (lines := _REQUIRED.findall(metadata)):
+            self._required.append((caller.pids, b"\n".join(lines[:_MOST_REQUIRED])))
+
+    def requirements(self, pid: int) -> set[str]:
+        """Those in the metadata that was read below a process, without their markers."""
+        texts = (it.decode(errors="replace") for pids, it in self._required if pid in pids)
+        return {line for it in texts for line in it.splitlines()}
 
     def too_young(self, targets: Iterable[Target]) -> None:
         """Releases, or whole projects, of which an upstream has files that the catalog lacks."""

@@ -28,8 +28,9 @@ class Staging:
     def __enter__(self) -> Self:
         root = self._root
         # A root that exists may be a mount, or a link to another disk.
-        inside, beside = root / STAGING, root.parent / f"{STAGING}-{root.name}"
-        for left_by_a_kill in (inside, beside):
+        inside, beside = root / STAGING, root.parent / f"{STAGING}-of-{root.name}"
+        of_earlier_releases = root.parent / f"{STAGING}-{root.name.lstrip('.')}"
+        for left_by_a_kill in (inside, beside, of_earlier_releases):
             clear_away(left_by_a_kill)
         self._folder = str(inside if root.is_dir() else beside)
         self._tree = f"{self._folder}/tree"

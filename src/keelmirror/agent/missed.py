@@ -1,0 +1,35 @@
+"""Whether a Python installer has failed for want of a stopped release that a listing left out."""
+
+from contextlib import suppress
+
+from keelmirror.agent.commands import Command
+from keelmirror.agent.withheld import Withheld
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import Cause, Refusal
+
+
+def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
+    """pip tries the versions that a requirement admits, so it has if it found none to try."""
+    if left_out.cause is not Cause.REVOKED or not left_out.package.startswith("pkg:pypi/"):
+        return False
+    release, pid = parse_target(left_out.package), command.process.pid
+    pins = (pin.release for it in (command.plan.locked if command.plan else ()) for pin in it.pins)
+    if pinned := {it.prefix for it in pins if it and it.version and it.whole == release.whole}:
+        public = Target("pypi", release.project, (release.version or "").partition("+")[0])
+        is_its_build = public.prefix in pinned and not withheld.served_versions(release.whole, pid)
+        return release.prefix in pinned or is_its_build
+    if not (command.installs and command.call and command.call.name.startswith("pip")):
+        return False
+    tried = withheld.served_versions(release.whole, pid)
+    return not tried or any(_admits_only(it, release, tried) for it in withheld.requirements(pid))
+
+
+def _admits_only(requirement: str, release: Target, others: list[str]) -> bool:
+    from keelmirror.machine.pypi.layout.markers import allows
+    from keelmirror.machine.pypi.layout.pip_inputs import parse_dependency
+
+    if (needed := parse_dependency(requirement)) and needed.name == release.project:
+        with suppress(ValueError):  # pip cannot read it either
+            versions = filter(None, (release.version, *others))
+            return {it for it in versions if allows(needed.specifiers, it)} == {release.version}
+    return False
