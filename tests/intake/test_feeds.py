@@ -3,6 +3,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from functools import partial
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from keelmirror.disk import format_of, seal
 from tests.support import packages
 from tests.support.upstream import Said, advisory, as_json
+from tests.support.waiting import eventually
 
 OPEN = [{"introduced": "0"}]
 
@@ -164,12 +166,14 @@ def test_a_withdrawal_waits_for_its_time(site):
 def test_a_version_is_held_while_either_of_two_feeds_names_it(make_site):
     site = make_site(feed="/feed.json /other.json")
     upstream, versions = site.upstream, ("1.0.0", "2.0.0")
-    for version in versions:
-        upstream.add_python("twice", version)
+    files = [upstream.add_python("twice", version) for version in versions]
 
     def serve_other(record):
         upstream.twists["/other.json"] = lambda said: as_json(record)
         upstream.after("/other.json", 2)
+
+    def is_held(digest):
+        return site.keel("review", "--json", digest, code=None).json["holds"]
 
     def both():
         return [site.state(f"pkg:pypi/twice@{version}") for version in versions]
@@ -177,6 +181,8 @@ def test_a_version_is_held_while_either_of_two_feeds_names_it(make_site):
     serve_other(other := advisory("MAL-1", "PyPI", "twice", versions[1:], summary="other"))
     tell(site, first := advisory("MAL-1", "PyPI", "twice", versions[:1]))
     assert both() == ["held", "held"]
+    for file in files:  # their digests are held by later writes
+        eventually(partial(is_held, f"sha256:{file['hashes']['sha256']}"))
     version = site.cluster.status()["version"]
     upstream.twists["/other.json"] = lambda said: Said(404)
     erase_intake(site)

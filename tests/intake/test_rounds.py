@@ -2,13 +2,17 @@
 
 import asyncio
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import count, pairwise
 from random import Random
 
 import pytest
 
 from keelmirror.intake.work import Rounds
+
+GAP = 0.005
 
 
 def test_a_listing_has_what_was_released_just_after_the_last_one(site, upstream):
@@ -37,28 +41,33 @@ def test_a_crowd_causes_one_download(site, upstream):
 
 @pytest.mark.parametrize("seed", range(10))
 async def test_rounds_begin_after_their_callers_came_and_never_overlap(seed):
-    rng, rounds, clock, spans = Random(seed), Rounds(0.005), count(1), []
+    rng, rounds, clock, spans = Random(seed), Rounds(GAP), count(1), []
+    callers = [(rng.random() / 10, rng.choice([0.001, None])) for _ in range(200)]
+    turns = iter([(rng.random() / 100, rng.random() < 0.3) for _ in callers])
 
     async def work():
-        began = next(clock)
-        await asyncio.sleep(rng.random() / 100)
+        began, (seconds, fails) = next(clock), next(turns)
+        await asyncio.sleep(seconds)
         spans.append((began, next(clock)))
-        if rng.random() < 0.3:
+        if fails:
             raise LookupError(began)
         return began
 
-    async def ask():
-        await asyncio.sleep(rng.random() / 10)
+    async def ask(delay, patience):
+        await asyncio.sleep(delay)
         came = next(clock)
         try:
-            async with asyncio.timeout(rng.choice([0.001, 60])):
+            async with asyncio.timeout(patience):
                 assert await rounds.run("key", work) > came
         except LookupError as error:
             assert error.args[0] > came  # either outcome is right
         except TimeoutError:
             pass
 
-    await asyncio.gather(*(ask() for _ in range(200)))
-    await rounds.run("key", work, lambda: False)
+    start = time.monotonic()
+    await asyncio.gather(*(ask(*it) for it in callers))
+    with suppress(LookupError):  # of a last round whose callers have all left, which this joins
+        await rounds.run("key", work, lambda: False)
     assert all(earlier[1] < later[0] for earlier, later in pairwise(spans))
     assert len(spans) < 100 and not rounds
+    assert (len(spans) - 1) * GAP <= time.monotonic() - start
