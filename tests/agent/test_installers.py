@@ -175,6 +175,16 @@ def test_simultaneous_deprecations_do_not_undo_each_other(cluster, agent, tmp_pa
     listed = json.loads(agent.get("/npm/aging").body)["versions"]
     assert [listed[version].get("deprecated") for version in versions] == versions
 
+    def logged():
+        return cluster.keel("log", "--json", "--action", "deprecate", "pkg:npm/aging").json[
+            "events"
+        ]
+
+    before = logged()
+    npm(cluster, project, "deprecate", "aging@1.0.0", "1.0.0")  # as it is, which a merge must know
+    again, *earlier = logged()
+    assert (again["subjects"], earlier) == (["pkg:npm/aging@1.0.0"], before)
+
 
 def test_npm_pings_and_names_the_users_own_token(cluster, agent, tmp_path):
     project = npm_project(tmp_path / "project")

@@ -129,6 +129,25 @@ def test_a_tag_and_a_notice_go_to_the_history_that_changed_them(first):
         assert not merged.merged.losses()
 
 
+def test_a_tag_and_a_notice_that_are_set_to_what_they_were_count_as_changed(first):
+    restated = (
+        Tag("npm", "pad", version="1.0.0", tag="latest"),
+        Notice("npm", "pad", "2.0.0", "do not use"),
+    )
+    first.write(npm("1.0.0"), npm("2.0.0"), *restated)
+    second = first.copy("second")
+    second.write(
+        Tag("npm", "pad", version="2.0.0", tag="latest"),
+        Notice("npm", "pad", "2.0.0", None),
+        Notice("npm", "pad", "1.0.0", "old"),
+        now=NOW + 1,
+    )
+    first.write(*restated, Notice("npm", "pad", "1.0.0", None), now=NOW + 2)
+    for merged in both_ways(first, second):
+        assert merged.tags("pad") == {"latest": "1.0.0"}
+        assert [notice_of(merged, it) for it in ("1.0.0", "2.0.0")] == [None, "do not use"]
+
+
 def test_the_change_of_a_tag_that_gives_way_is_listed(first):
     first.write(npm("1.0.0"), npm("2.0.0"))
     second = first.copy("second")

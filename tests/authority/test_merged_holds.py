@@ -19,13 +19,13 @@ __all__ = ["first"]
 
 PROJECT, VERSION, FILE = map(target_of, ("project", "version", "file"))
 SCOPES = PROJECT, VERSION, FILE, "pkg:pypi/a@2"
-ACTIVE, EXEMPT = HoldStatus.ACTIVE, HoldStatus.EXEMPT
+ACTIVE, ENDED, EXEMPT = HoldStatus
 
 
 class Change(NamedTuple):
     time: int
     scope: str
-    status: HoldStatus
+    status: HoldStatus | None  # None ends an exemption
 
 
 def own_holds(history):
@@ -52,12 +52,23 @@ def is_held(changes, version):
     for scope in (PROJECT, name, f"{name}?file_name={upload('a', version).entry.filename}"):
         status = None
         for change in sorted(changes):
-            if change.scope == scope and (status, change.status) != (ACTIVE, EXEMPT):
+            if change.scope == scope and (status is not ACTIVE or change.status is ENDED):
                 status = change.status
             elif scope.startswith(change.scope) and (status, change.status) == (EXEMPT, ACTIVE):
                 status = None
         held = status is ACTIVE or (held and status is not EXEMPT)
     return held
+
+
+def overtaken(changes, others):
+    """The ends of exemptions that were made without knowing of a wider hold that stands."""
+    latest = {it.scope: it for it in sorted(others) if it.status in (ACTIVE, ENDED)}
+    unseen = [it.scope for it in latest.values() if it.status is ACTIVE and it not in changes]
+    return {
+        Change(it.time + 0.5, it.scope, None)
+        for it in changes
+        if it.status is EXEMPT and it.scope.startswith(tuple(unseen))
+    }
 
 
 def play(first, seed):
@@ -74,7 +85,8 @@ def play(first, seed):
             told.append(f"{at} parts")
         elif luck < 0.45 and at:
             histories[0] = histories[0].joined(histories.pop(at), f"merged-{time}")
-            changes[0] |= changes.pop(at)
+            ours, theirs = changes[0], changes.pop(at)
+            ours |= theirs | overtaken(ours, theirs) | overtaken(theirs, ours)
             versions[0] |= versions.pop(at)
             told.append(f"{at} is merged")
             for version in sorted(versions[0]):
@@ -123,6 +135,27 @@ def test_a_release_from_a_projects_hold_ends_no_versions_that_it_has_not_seen(fi
     ways = both_ways(first, second)
     assert [it.of("a", "1") for it in ways] == [[State.HELD]] * 2
     assert ways[0].merged.held_again == [VERSION]
+
+
+@pytest.mark.parametrize(("held", "exempt"), [(PROJECT, VERSION), (PROJECT, FILE), (VERSION, FILE)])
+def test_an_exemption_is_from_no_hold_that_it_has_not_seen(first, held, exempt):
+    first.write(add("a", "1"), hold(PROJECT))
+    second = first.copy("second")
+    second.write(release(PROJECT), hold(held), now=NOW + 1)
+    first.write(release(exempt), now=NOW + 2)
+    assert first.of("a", "1") == [State.ALLOWED]
+    ways = both_ways(first, second)
+    assert [it.of("a", "1") for it in ways] == [[State.HELD]] * 2
+    assert VERSION in ways[0].merged.held_again
+
+
+def test_nor_if_the_history_with_the_hold_lacks_that_version(first):
+    first.write(add("a", "2"), hold(PROJECT))
+    second = first.copy("second")
+    second.write(release(PROJECT), hold(PROJECT), now=NOW + 1)
+    first.write(add("a", "1"), release(VERSION), now=NOW + 2)
+    assert first.of("a", "1") == [State.ALLOWED]
+    assert [it.of("a", "1") for it in both_ways(first, second)] == [[State.HELD]] * 2
 
 
 def test_a_second_replica_with_the_same_tail_undoes_no_release(first):

@@ -40,6 +40,17 @@ def test_a_backed_up_version_is_listed_although_a_later_one_is_lost(make_cluster
     eventually(lambda: "1.1.0" in agent.get("/npm/lib").json["versions"])
 
 
+def test_an_install_that_passes_over_a_lost_version_says_so(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    cluster.publish(npm_tarball(tmp_path, "lib", "1.0.0"))
+    on_replica(cluster, "backup", tmp_path / "backup")
+    cluster.publish(npm_tarball(tmp_path, "lib", "2.0.0"))
+    restore(cluster, tmp_path / "backup")
+    (tmp_path / "package.json").write_text("{}")
+    said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path).stderr
+    assert "pkg:npm/lib@2.0.0" in said and "were lost" in said
+
+
 def test_a_manifest_that_is_only_missing_leaves_no_version_out(make_cluster, tmp_path):
     """Beside one that is marked as lost. Otherwise a mirror could choose the version."""
     cluster = make_cluster(mirrors=1)

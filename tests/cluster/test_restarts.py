@@ -66,17 +66,33 @@ def replicas_of_three(make_cluster):
     return make_cluster(authorities=3, mirrors=1)
 
 
-def test_a_lone_replica_on_an_older_disk_signs_nothing_and_says_so(make_cluster, tmp_path):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_lone_replica_on_an_older_disk_signs_nothing_and_says_so(make_cluster, tmp_path, reboots):
     cluster, name = make_cluster(mirrors=1), "authority-0"
     cluster.kill("mirror-0")
     put_back = copy_disk(cluster, name)
     cluster.start(name)
     assert "older" not in warnings(cluster, name)
     cluster.publish(wheel(tmp_path, "lost"))
+    if reboots:
+        cluster.cut_power(name, keeps_lasting=True)
     put_back()
     cluster.start(name, wait=False)
     eventually(lambda: "it is on an older disk" in warnings(cluster, name))
     assert "ALARM" in warnings(cluster, name) and cluster.get(name, "/healthz")[0] == 503
+
+
+def test_a_lone_replica_goes_on_after_a_reboot_and_says_if_it_could_miss_an_older_disk(
+    make_cluster,
+):
+    cluster, name = make_cluster(mirrors=1), "authority-0"
+    cluster.cut_power(name, keeps_lasting=True)
+    cluster.start(name)
+    write_and_install(cluster)
+    assert "older disk" not in warnings(cluster, name)
+    cluster.prefixes[name] = "env", "XDG_STATE_HOME=/dev/null"
+    cluster.restart(name)
+    assert "would not notice an older disk" in warnings(cluster, name)
 
 
 def test_keel_up_names_an_alarm_that_only_a_repair_can_end(make_cluster, tmp_path):

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from keelmirror.authority.member import marker_path
+from keelmirror.authority.member import lasting_marker_path, marker_path
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import LocalCluster, local_url
 from keelmirror.cluster.ports import free_ports
@@ -247,11 +247,13 @@ class Cluster:
         self.configure(name, **moved)
         self.start(name)
 
-    def cut_power(self, *names):
-        """As far as a replica can tell: it is killed, and its marker goes with the boot."""
+    def cut_power(self, *names, keeps_lasting=False):
+        """It is killed, and its marker goes with the boot. By default no other is left either."""
         self.kill(*names)
         for name in names:
             marker_path(self.node_config(name)).unlink()
+            if not keeps_lasting:
+                lasting_marker_path(self.node_config(name)).unlink(missing_ok=True)
 
     def wipe(self, *names):
         """Kill nodes and erase their data. They stay down until `start`."""
@@ -282,6 +284,7 @@ class Cluster:
                 for name in self.names("authority"):
                     with suppress(KeelError):
                         marker_path(self.node_config(name)).unlink(missing_ok=True)
+                        lasting_marker_path(self.node_config(name)).unlink(missing_ok=True)
                 for name in self.names("mirror"):
                     with suppress(KeelError):
                         BeatMarker(self.node_config(name)).path.unlink(missing_ok=True)

@@ -53,7 +53,7 @@ LATE_DIGEST = "a file that was revoked earlier has turned out to have these byte
 
 
 class AuditLog:
-    """What one write does in one version. A step that changes nothing leaves no trace."""
+    """What one write does in one version. Only leaves that it amends leave a trace."""
 
     def __init__(self, plan: DeltaPlan, who: str) -> None:
         self._plan, self._who = plan, who[:MAX_DETAIL]

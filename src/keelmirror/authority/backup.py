@@ -222,7 +222,14 @@ async def restore(
             copy_files,
             check,
             take_over_stores=take_over_stores,
+            backed_up=_replicas_of(folder),
         )
+
+
+def _replicas_of(folder: Path) -> list[str]:
+    with suppress(FileNotFoundError, Damaged):  # neither may keep a cluster from its data
+        return _read_origin(folder).replicas
+    return []
 
 
 async def repair_with(

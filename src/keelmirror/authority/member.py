@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -53,6 +54,12 @@ def settings_of(config: NodeConfig) -> ReplicaSettings:
 def marker_path(config: NodeConfig) -> Path:
     whose = f"{Root(config.root.encode()).cluster} {config.dir}".encode()
     return Path(config.marker_dir, f"keel-{config.name}-{sha256(whose).hexdigest()[:16]}")
+
+
+def lasting_marker_path(config: NodeConfig) -> Path:
+    """For a single replica, which after a reboot has no other to compare its disk with."""
+    folder = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(folder, "keel", marker_path(config).name)
 
 
 def _clocks() -> Now:
@@ -182,6 +189,7 @@ class Member:
             send,
             _clocks,
             marker_path(config),
+            None if self.settings.peers else lasting_marker_path(config),
         )
 
     async def run(self) -> None:

@@ -88,6 +88,7 @@ class _Change:
     # If their history has changed the project: the holds of both, and whether ours has too.
     holds: tuple[HoldHistory, HoldHistory] | None = None
     both: bool = False
+    held_around: bool = False  # by a person in our history, which theirs has not seen
     date: int = 0  # saved beside a setting
 
 
@@ -112,7 +113,22 @@ class Merge:
     def stages(self) -> list[Iterator[Edit]]:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
         stages = self._leaves, self._parts, self._decided_files, self._audit_log
-        return [chain(self._sources(), self._unseen_versions()), *(stage() for stage in stages)]
+        first = chain(self._sources(), self._unseen_versions(), self._unseen_holds())
+        return [first, *(stage() for stage in stages)]
+
+    def _unseen_holds(self) -> Iterator[Edit]:
+        """End our exemptions within a person's hold that only their history knows."""
+        other, did = self._theirs.plan.view, self._theirs_did
+        held = [it for key in did.decisions if did.has_held(other, key) for it in other.at(key)]
+        with self._ours() as view:
+            for wider in (it for it in held if isinstance(it, Project | Release)):
+                for key, leaf in Overlay(view).within(Target.of(wider)):
+                    ended = [*filter(merged_holds.is_persons_exemption, _own_holds(leaf))]
+                    if ended and isinstance(leaf, Entry | Release):
+                        files = [it for _, it in Overlay(other).files_of(Target.of(leaf))]
+                        is_free = files and not any(map(is_stopped, files))  # by their own
+                        noted = Merged() if is_free else self._merged
+                        yield Edit(partial(_end_exemptions, key, leaf, ended, noted))
 
     def _unseen_versions(self) -> Iterator[Edit]:
         """Hold what one history had published when the other revoked all the project's versions."""
@@ -185,7 +201,10 @@ class Merge:
             ours_did.holds_at(view, key, their, own),
             did.holds_at(other, key, their, their.holds),
         )
-        return _Change(key, their, seen, histories, holds, ours_did.concerns(view, key, their))
+        wider = Target.of(their).wider_keys if isinstance(their, Entry | Release) else ()
+        held_around = any(ours_did.has_held(view, it) for it in wider)
+        both = ours_did.concerns(view, key, their)
+        return _Change(key, their, seen, histories, holds, both, held_around)
 
     def _sparing(self, view: View, change: _Change) -> Iterator[Edit]:
         """Ahead of a change that revokes files whose bytes neither history has revoked."""
@@ -247,6 +266,16 @@ def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None
         plan.put(at, with_hold(release, Hold(HoldSource.PERSON, "", reason, since=plan.version)))
         sweep(plan, Target.of(release))
         _note_held(merged, release)
+
+
+def _end_exemptions(
+    key: bytes, like: Entry | Release, ended: list[Hold], merged: Merged, plan: Overlay
+) -> None:
+    leaf = plan.find(key, like) or like
+    plan.put(key, replace(leaf, holds=tuple(it for it in leaf.holds if it not in ended)))
+    sweep(plan, Target.of(leaf))
+    if any(it.standing is State.HELD for _, it in plan.files_of(Target.of(leaf))):
+        _note_held(merged, leaf)
 
 
 def _is_held_by_a_person(leaf: Leaf) -> bool:
@@ -332,6 +361,10 @@ def _holds(change: _Change, old: _Holder | None, their: _Holder) -> tuple[Hold, 
         holds = merged_holds.contested(
             ours, theirs, change.histories.ours.held_at(change.key, their)
         )
+        if change.held_around:
+            holds = tuple(
+                it for it in holds if it in own or not merged_holds.is_persons_exemption(it)
+            )
     else:
         holds = their.holds
     # A hold is passed on with no line of its own, so those of both stay until `_derive_again`.

@@ -103,3 +103,7 @@ def _with_active(own: list[Hold], new: Hold) -> list[Hold]:
 
 def scopes(holds: Iterable[Hold]) -> set[Hold]:
     return {replace(hold, since=0) for hold in active(holds)}
+
+
+def is_persons_exemption(hold: Hold) -> bool:
+    return hold.source is HoldSource.PERSON and hold.status is HoldStatus.EXEMPT

@@ -171,6 +171,11 @@ class Overlay:
         self.amended.append((key, leaf))
         return True
 
+    def restate(self, key: bytes, leaf: Leaf) -> None:
+        """As `amend`, and logged even if it changes nothing: a merge goes by the latest line."""
+        if not self.amend(key, leaf):
+            self.amended.append((key, leaf))
+
     def setting(self, group: str, name: str) -> bytes | None:
         leaf = self.find(setting_key(group, name), Setting(group, name, b""))
         return leaf.value if leaf else None

@@ -121,7 +121,7 @@ def tag(plan: Overlay, step: TagStep) -> None:
     tags = {name: version for name, version in project.tags.items() if name != step.tag}
     if step.target.version is not None:
         tags[step.tag] = entry.version
-    plan.amend(key, _with_tags(project, tags))
+    plan.restate(key, _with_tags(project, tags))
 
 
 def _tag_image(plan: Overlay, step: TagStep) -> None:
@@ -139,10 +139,10 @@ def _tag_image(plan: Overlay, step: TagStep) -> None:
 def notice(plan: Overlay, step: NoticeStep) -> None:
     _own(plan, step.target)
     key, release = plan.release(step.target, step.target.prefix)
-    if step.text != release.notice or plan.find(key, release):
-        if release.state is State.ALLOWED and step.text != release.notice:
-            release = replace(release, reason=NOTICE_ENDED if step.text is None else "")
-        plan.amend(key, replace(release, notice=step.text))
+    is_new = step.text != release.notice or not plan.find(key, release)
+    if release.state is State.ALLOWED and is_new:
+        release = replace(release, reason=NOTICE_ENDED if step.text is None else "")
+    plan.restate(key, replace(release, notice=step.text))
 
 
 def _own(plan: Overlay, target: Target) -> tuple[bytes, Project, Entry]:

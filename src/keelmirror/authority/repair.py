@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.authority import auditing, lost_files, merge_record
+from keelmirror.authority import auditing, lost_files, merge_record, separate
 from keelmirror.authority.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.editor import Editor
 from keelmirror.authority.epochs import EPOCH, MERGING, REACHED, UNOWNED_STORES, epoch_of
@@ -120,8 +120,12 @@ async def rebuild(
     tail: Sequence[Unconfirmed] = (),
     more: Sequence[CatalogWriter] = (),
     take_over_stores: bool = False,
+    backed_up: Collection[str] = (),
 ) -> Repaired:
-    """The replica's data is touched only at the end, behind an alarm that says `unfinished`."""
+    """The replica's data is touched only at the end, behind an alarm that says `unfinished`.
+
+    `backed_up` are the replicas' addresses at the time of the backup.
+    """
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
         copies = sorted([*await gathering.run(own), *more], key=lambda it: -it.view().version)
         check(copies)
@@ -138,6 +142,11 @@ async def rebuild(
         base = _merge_all(
             config, copies, tail, result, start if unfinished == REPAIRING else reached
         )
+        if separate.is_separate(config, base.plan, backed_up):
+            say(
+                "it shares no node with the backup's cluster, so its members are those of node.toml"
+            )
+            separate.list_own_members(config, base.plan)
         result.keeps_stores = bool(config.stores) and not take_over_stores
         base.plan.put_setting(*UNOWNED_STORES, b"1" * result.keeps_stores)
         base.save()

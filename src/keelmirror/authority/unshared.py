@@ -19,6 +19,7 @@ from keelmirror.verify.leaves import (
     HoldSource,
     HoldStatus,
     Leaf,
+    Project,
     Release,
     own_key,
 )
@@ -111,6 +112,16 @@ class Unshared:
     def holds_at(self, view: View, key: bytes, like: Leaf, holds: tuple[Hold, ...]) -> HoldHistory:
         lines = [it for at in _logged_as(view, key, like) for it in self.decisions.get(at, ())]
         return HoldHistory(holds, lines, self.first)
+
+    def has_held(self, view: View, key: bytes) -> bool:
+        """Whether a person's hold that the other history has not seen stands at a key."""
+        return any(
+            self.holds_at(view, key, leaf, leaf.holds).changed_at(hold) != NEVER
+            for leaf in (view.at(key) if key in self.decisions else ())
+            if isinstance(leaf, Project | Release)
+            for hold in leaf.holds
+            if hold.source is HoldSource.PERSON and hold.status is HoldStatus.ACTIVE
+        )
 
     def held_at(self, key: bytes, leaf: Leaf) -> int:
         """When it last held a version or a file, by its own name or a wider one, or NEVER."""

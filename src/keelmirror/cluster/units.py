@@ -3,6 +3,7 @@
 from keelmirror.cluster.topology import Node
 
 STATE = "/var/lib/keel"
+MARKERS = "keel-markers"  # beside it, so that a copy of the data leaves them out
 
 _UNIT = """\
 [Unit]
@@ -34,9 +35,15 @@ WantedBy=multi-user.target
 
 def unit(node: Node, program: str) -> str:
     port = int(node.listen.rpartition(":")[2] or node.port)
+    data = [f'ReadWritePaths="{node.dir}"'] if node.dir else []
+    folders = [] if node.dir else [f"keel/{node.name}"]
+    if node.role == "authority":
+        data.append(f"Environment=XDG_STATE_HOME=%S/{MARKERS}")
+        folders.append(MARKERS)
+    data += [f"StateDirectory={' '.join(folders)}"] if folders else []
     return _UNIT.format(
         node=node,
         program=program,
-        data=f'ReadWritePaths="{node.dir}"' if node.dir else f"StateDirectory=keel/{node.name}",
+        data="\n".join(data),
         capabilities="CAP_NET_BIND_SERVICE" if port < 1024 else "",
     )

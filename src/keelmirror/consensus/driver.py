@@ -79,10 +79,11 @@ class ReplicatedLog:
         send: Callable[[int, bytes], None],
         clocks: Callable[[], Now] = system_clocks,
         marker: Path | None = None,
+        lasting_marker: Path | None = None,
     ) -> None:
         self._settings = settings
         self._path = path
-        self._store = LogStore(path, marker, settings.epoch)
+        self._store = LogStore(path, marker, settings.epoch, lasting_marker)
         self._application = application
         self._send = send
         self._now = clocks

@@ -25,8 +25,12 @@ logger = logging.getLogger(__name__)
 class LogStore:
     """Its methods block. Call them from one thread at a time."""
 
-    def __init__(self, path: Path, marker: Path | None = None, epoch: int = 0) -> None:
-        self._path, self._marker_path, self._epoch = path, marker, epoch
+    def __init__(
+        self, path: Path, marker: Path | None = None, epoch: int = 0, lasting: Path | None = None
+    ) -> None:
+        """A `lasting` marker can go back with the disk, so it only ever shows that one is old."""
+        self._path, self._marker_path, self._epoch, self._lasting = path, marker, epoch, lasting
+        self._lasting_applied = START
         self._marker: Marker | None = None  # unless none can be kept during this start
         self._journal, self._journal_size = Path(f"{path}-wal"), 0
         self.disk = Disk.UNPROVEN  # as `load` found it
@@ -55,8 +59,24 @@ class LogStore:
                 f"{self._path} belongs to an authority of {len(header.vector)} replicas,"
                 f" and the configuration names {replicas}"
             )
-        self._judge(header, entries[-1].position if entries else header.base, replicas)
+        self._judge(header, last := entries[-1].position if entries else header.base, replicas)
+        self._judge_by_lasting(last)
         return header, entries
+
+    def _judge_by_lasting(self, last: Position) -> None:
+        try:
+            if self._lasting:
+                make_folders(self._lasting.parent)
+                self._lasting_applied = read_applied(self._lasting) or START
+        except OSError as error:
+            self._warn(
+                f"after a reboot it would not notice an older disk: {error}."
+                " Set XDG_STATE_HOME to a lasting folder that it can write"
+            )
+        applied = self._lasting_applied
+        if self.disk is not Disk.CURRENT and last < applied and self._epoch < applied.index:
+            self.promised = max(self.promised, applied)
+            self.disk = Disk.OLD if last.index else Disk.EMPTY
 
     def _judge(self, header: Header, last: Position, replicas: int) -> None:
         self._marker, marker = None, Marker()
@@ -84,6 +104,10 @@ class LogStore:
             self._applied = position
             with suppress(OSError):  # the marker's own next write fails too, and is reported
                 write_applied(self._marker_path, position)
+        if self._lasting and position > self._lasting_applied:
+            self._lasting_applied = position
+            with suppress(OSError):  # `load` has reported a folder that cannot be written
+                write_applied(self._lasting, position)
 
     def _warn(self, warning: str) -> None:
         self.warning = warning

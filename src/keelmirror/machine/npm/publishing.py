@@ -11,6 +11,7 @@ from keelmirror.machine.registry import Exchange, Problem, json_answer, read_jso
 from keelmirror.wire.writes import Notice, Tag
 
 MAX_REQUEST = 256 << 20  # npm sends the tarball inside JSON, so it is held in memory
+_UNTOUCHED = "\N{ZERO WIDTH SPACE}"
 _NOTICES_BEFORE = "_keelNotices"
 
 
@@ -32,9 +33,22 @@ class _Packument(msgspec.Struct):
 def for_editing(page: dict[str, Any]) -> dict[str, Any]:
     """`npm deprecate` sends this back whole. Its own edits can be told from what others have done
     meanwhile only if the notices that it started from come back too.
+
+    Each notice gets a mark, which is gone if the user has stated the same one again.
     """
-    before = {version: each.get("deprecated") for version, each in page["versions"].items()}
-    return page | {_NOTICES_BEFORE: before}
+    versions = {
+        version: each | {"deprecated": each["deprecated"] + _UNTOUCHED}
+        if isinstance(each.get("deprecated"), str)
+        else each
+        for version, each in page["versions"].items()
+    }
+    before = {version: each.get("deprecated") for version, each in versions.items()}
+    return page | {"versions": versions, _NOTICES_BEFORE: before}
+
+
+def _is_stated(sent: _Packument, version: str, notice: str | None) -> bool:
+    wanted = sent.versions[version].deprecated
+    return wanted != sent.before[version] if version in sent.before else (wanted or None) != notice
 
 
 async def put_package(exchange: Exchange) -> web.Response:
@@ -47,8 +61,7 @@ async def put_package(exchange: Exchange) -> web.Response:
                 Notice("npm", package.project, offer.entry.version, wanted.deprecated or None)
                 for offer in (await exchange.listing(package)).offers
                 if (wanted := sent.versions.get(offer.entry.version))
-                and (wanted.deprecated or None)
-                != sent.before.get(offer.entry.version, offer.notice)
+                and _is_stated(sent, offer.entry.version, offer.notice)
             ]
             return await publisher.write(ops) if ops else json_answer({})
         tarballs = [each.data for name, each in sent.attachments.items() if name.endswith(".tgz")]

@@ -1,0 +1,8 @@
+# authority-trial-restore-uses-original-mirrors
+
+- **Found by:** an independent tester
+- **How it showed:** A trial restore at other addresses listed the original's mirrors, and filled from them what its backup lacked.
+- **Cause:** The catalog's list of mirrors overrides `node.toml`, and a restore kept it.
+- **Fix:** A restore whose replicas and mirrors share no address with the backup's cluster takes its members from `node.toml`, and drops the moves and the joined mirrors. It does that after the merge, so it loses no stop. Webhooks stay, since a real move would lose them unnoticed.
+- **Cost:** After a real move of all nodes, joined mirrors must join again.
+- **Test:** `tests/cluster/test_separate_restores.py`
