@@ -57,15 +57,15 @@ def test_files_of_one_name_are_told_apart_by_their_projects(shared_cluster, tmp_
     assert {path.read_bytes() for path in paths} <= set(files_in(tmp_path).values())
 
 
-def test_a_suspended_command_holds_others_only_for_their_timeout(cluster, tmp_path):
+def test_a_suspended_command_holds_up_no_other(cluster, tmp_path):
     mirrors = [cluster.url("mirror-0")]
     publish(cluster, tmp_path, "early")
     fetch(cluster, mirrors, ["pkg:npm/early@1.0.0"], tmp_path)
     publish(cluster, tmp_path, "late")
     with locked(next(tmp_path.glob("home/*/trusted")).with_name("lock")):
         late = cluster, mirrors, ["pkg:npm/late@1.0.0"], tmp_path
-        eventually(lambda: "holds its lock" in fetch(*late, timeout=2, code=None).output)
-        assert len(files_in(tmp_path)) == 1
+        fetch(*late)
+        assert len(files_in(tmp_path)) == 2
     fetch(*late)
 
 

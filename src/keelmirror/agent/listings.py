@@ -66,11 +66,11 @@ class Listings:
 
     async def catch_up(self) -> None:
         """Try for every write that is saved so far, since mirrors gather their pushes. Requests
-        share a try that began after they came, and one that failed waits for a newer beat.
+        share a try that began after they came, or one that has just failed.
         """
         came, client = time.monotonic(), self._client
         async with self._catching_up:
-            if self._caught_up < came and client.head not in (None, client.unconfirmed_since(0)):
+            if self._caught_up < came and client.head and not client.link.has_just_failed():
                 self._caught_up = time.monotonic()
                 await client.refresh(current=True)
 

@@ -186,7 +186,7 @@ class Client:
 
     async def refresh(self, *, current: bool = False) -> Statement:
         """The newest beat. With `current`, it tries for about 2 s for one that holds every write
-        saved so far. If that fails, listings do not try again until a newer beat has come.
+        saved so far.
         """
         started, deadline = self._link.clock.since_boot(), Patience(self.timeout).deadline()
         install = installs.began()

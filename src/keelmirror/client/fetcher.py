@@ -249,12 +249,14 @@ class Fetcher:
                 job, task = self.large.start(each, chunks.get(each.digest, ()), patience)
                 job.report = downloads.report
                 trouble = await asyncio.shield(task)
+                if job.ended_for_another_name(each):
+                    return await through_cache(each)
                 path = job.file
                 if trouble and not job.withdrawn:
                     patience.give_up(trouble)
                 elif path:
                     patience.wasted = 0
-            arrived(each, path)
+            return arrived(each, path)
 
         if not downloads.caches:
             uncached = [it for it in large if not exists(self._cache.store.own_file(it.digest))]

@@ -55,7 +55,7 @@ HEAD_AND_TIME = HEAD_ONLY | {frames.TIME: frames.LIMITS[frames.TIME]}
 class Link:
     def __init__(self, config: ClientConfig, home: Path, timeout: float, clock: Clock) -> None:
         self.timeout, self.clock = timeout, clock
-        self.trusted = Trusted(config, home, clock, timeout)
+        self.trusted = Trusted(config, home, clock)
         self.facts = StoredFacts(self.trusted)
         self._pool = MirrorPool(config.ca, self._is_busy)
         caller = Caller(reading_token(config.token), config.ca, signed_time=self.trusted.now)
@@ -78,6 +78,7 @@ class Link:
         # The last head that could not be shown to be current, and when (monotonic).
         self.unconfirmed: tuple[float, Statement] | None = None
         self._in_vain: Statement | None = None  # the head after the last try, if that failed
+        self._in_vain_used = 0.0  # when (monotonic) it last stood in for another
         self._booted = 0  # when this machine did, by the lowest of the mirrors' unsigned dates
         self._late = 0  # new beats in a row that seemed old when they came
         self.period = beats.period(config.max_age)
@@ -486,13 +487,24 @@ class Link:
         )
         await self.race(job, lambda hint: hint.has_time or hint.beat >= index, 3 * CATCH_UP).run()
 
+    def has_just_failed(self) -> bool:
+        """Whether a failed try to catch up stands in for another, so that an install waits once.
+
+        It does until a newer beat comes or the callers pause, after which a link may have healed.
+        """
+        now, head = time.monotonic(), self.trusted.head
+        if not head or head != self._in_vain or now - self._in_vain_used > 2 * CATCH_UP:
+            return False
+        self._in_vain_used = now
+        return True
+
     async def catch_up(
         self, since: int, seconds: float = CATCH_UP, *, insist: bool = False, again: bool = True
     ) -> bool:
         """Try for a beat that holds every write saved before a moment. Says if the head is one.
 
-        To `insist` is to wait for every mirror's hint. Without `again`, a try that failed is not
-        repeated until there is a newer beat.
+        To `insist` is to wait for every mirror's hint. Without `again`, it does not try if it
+        `has_just_failed`.
         """
         trusted, short = self.trusted, False
 
@@ -507,12 +519,13 @@ class Link:
                 short = True
 
         job = Until(lambda: trusted.is_current(since), ask)
-        if seconds > 0 and (again or not trusted.head or trusted.head != self._in_vain):
+        if seconds > 0 and (again or not self.has_just_failed()):
             race = self.race(
                 job, lambda hint: hint.has_time or self.is_newer(hint), seconds, optional=not insist
             )
             await race.run(rounds=2, troubled=self._overdue(since))
             self._in_vain = None if job.done() else trusted.head
+            self._in_vain_used = time.monotonic()
         if not job.done() and trusted.head:
             self.unconfirmed = time.monotonic(), trusted.head
         return job.done()

@@ -199,6 +199,10 @@ class Download(_FileJob):
     def done(self) -> bool:
         return bool(self.file) or self.withdrawn
 
+    def ended_for_another_name(self, entry: Entry | Blob) -> bool:
+        """It has the name of whoever asked first, and a hold may be of that name alone."""
+        return self.withdrawn and not self.file and self.entry != entry
+
     def readable(self) -> int:
         """How much of the spool may be passed on. The last chunk waits for the whole digest."""
         last = (len(self._chunks) - 1) * CHUNK
@@ -462,9 +466,15 @@ class LargeFiles:
                             return chunk
                     if await self._cache.intact(entry.digest):  # which drops a damaged one
                         break
-                file, (job, task) = None, self.start(entry, hashes)
-                while job.spool and job.readable() <= number * CHUNK:
-                    await job.grew.wait()
+                while True:
+                    file, (job, task) = None, self.start(entry, hashes)
+                    while job.spool and job.readable() <= number * CHUNK:
+                        await job.grew.wait()
+                    if job.spool:
+                        break
+                    await asyncio.shield(task)
+                    if not job.ended_for_another_name(entry):
+                        break
                 if job.spool and (chunk := read_chunk(job.spool.fd, number, hashes)):
                     return chunk
                 if trouble := await asyncio.shield(task):

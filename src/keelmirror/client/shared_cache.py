@@ -9,15 +9,16 @@ import mmap
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, suppress
+from concurrent.futures import Future
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from keelmirror.blobs.packs import write_all
 from keelmirror.client.budget import Budget
 from keelmirror.client.cache import Bytes, HeldFile
 from keelmirror.client.downloads import Downloads, Wanted
 from keelmirror.client.shared_folder import SharedFolder, on_disk
+from keelmirror.client.shared_worker import SharedWorker
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.errors import BadAnswer, inert
 from keelmirror.verify import digests
@@ -30,6 +31,7 @@ POLL_SECONDS = 0.02
 STALL_SHARE = 1 / 6  # of the timeout, for another process to bring its next file or chunk
 SLOWEST = 1 << 20  # bytes a second, below which another's download is not followed for long
 ALONE_SECONDS = 60.0  # after a stall, in which it waits for nobody
+HUNG_SECONDS = 8.0  # at most, for one call. An install does without an agent that is silent for 10
 READS_AT_ONCE = 64
 COPY_BYTES = 8 * CHUNK
 
@@ -38,19 +40,24 @@ class SharedCache:
     def __init__(self, path: Path, size: int, timeout: float) -> None:
         self._path, self._size, self._stall = path, size, timeout * STALL_SHARE
         self._alone_until, self._has_warned = 0.0, False
+        self._overdue = set[Future[Any]]()
+        self._followed, self._followed_at = (
+            0,
+            0.0,
+        )  # bytes of all large files, and when the last came
 
     @contextmanager
-    def _opened(self) -> Iterator[SharedFolder | None]:
+    def _opened(self) -> Iterator[SharedWorker | None]:
         """Anew each time, since it may have been erased, and each download has its own locks."""
         try:
-            folder = SharedFolder(self._path)
+            folder = SharedWorker(self._path, min(self._stall, HUNG_SECONDS), self._overdue)
         except OSError as error:
             if not self._has_warned:
                 where = inert(str(self._path))
                 logging.warning("keel: cannot use the shared cache %s: %s", where, error.strerror)
             self._has_warned = True
         else:
-            with folder:
+            with closing(folder):
                 yield folder
             return
         yield None
@@ -64,15 +71,19 @@ class SharedCache:
 
     def make_room(self, size: int) -> None:
         """If its disk lacks that. The caller's home may be on the same one."""
-        with suppress(OSError), self._opened() as folder:
-            budget = Budget(self._path, self._size)
-            if folder and folder.is_writable and budget.shortfall(size) > 0:
+
+        def prune(folder: SharedFolder) -> None:
+            if (budget := Budget(self._path, self._size)).shortfall(size) > 0:
                 folder.prune(budget, size)
+
+        with self._opened() as folder:
+            if folder and folder.is_writable:
+                folder.do(prune, None)
 
     def doubted(self, doubts: set[bytes]) -> list[bytes]:
         """Its digests that start with any of these, or all for an empty start. It blocks."""
         with suppress(OSError), self._opened() as folder:
-            present = folder.digests() if folder else ()
+            present = folder.do(SharedFolder.digests, set[bytes]()) if folder else ()
             return [it for it in present if b"" in doubts or it[:DOUBT_BYTES] in doubts]
         return []
 
@@ -85,21 +96,18 @@ class SharedCache:
         await asyncio.sleep(POLL_SECONDS)
         return True
 
-    async def _count(self, folder: SharedFolder, size: int, *, coming: bool = False) -> bool:
+    async def _count(self, folder: SharedWorker, size: int, *, coming: bool = False) -> bool:
         """Keep to the budget, with so many more bytes. Says whether there is room for them."""
 
-        def prune() -> None:
-            with self._opened() as own:
-                if own:
+        def count(folder: SharedFolder) -> bool:
+            if size * coming > (budget := Budget(self._path, self._size)).size:
+                return False
+            if folder.count(size, budget):
+                with SharedFolder(self._path) as own:  # with locks of its own
                     own.prune(budget, size * coming)
+            return budget.shortfall(size) <= 0
 
-        with suppress(OSError):
-            budget = Budget(self._path, self._size)
-            if folder.is_writable and size * coming <= budget.size:
-                if folder.count(size, budget):
-                    await asyncio.to_thread(prune)
-                return budget.shortfall(size) <= 0
-        return False
+        return folder.is_writable and await asyncio.to_thread(folder.do, count, False)
 
     # Small files
 
@@ -178,30 +186,37 @@ class SharedCache:
                 copying.cancel()
                 await asyncio.gather(copying, return_exceptions=True)
 
-    async def _follow(self, folder: SharedFolder, wanted: Wanted) -> AsyncIterator[bytes]:
-        """Its chunks, until it is this process's turn to bring the rest."""
-        at, is_mine = 0, False
+    async def _follow(self, folder: SharedWorker, wanted: Wanted) -> AsyncIterator[bytes]:
+        """Its chunks, until it is this process's turn to bring the rest.
+
+        All files share the host's link, so it is the pace of all that counts.
+        """
+        at, is_mine, before = 0, False, self._followed
         began = grew = time.monotonic()
         while at < wanted.size:
             if chunk := folder.read(wanted.digest, at, min(CHUNK, wanted.size - at), growing=True):
                 yield chunk
                 at, grew = at + len(chunk), time.monotonic()
+                self._followed, self._followed_at = self._followed + len(chunk), grew
             elif is_mine:
                 return
             elif folder.lock(wanted.digest):
                 is_mine = True  # and it looks once more
-            elif not await self._wait(min(grew, began + at / SLOWEST) + self._stall):
-                return
+            else:
+                any_grew = min(max(grew, self._followed_at), grew + self._stall)
+                due = min(any_grew, began + (self._followed - before) / SLOWEST)
+                if not await self._wait(due + self._stall):
+                    return
 
 
-def _verified(folder: SharedFolder, wanted: Wanted) -> bytes | None:
+def _verified(folder: SharedWorker, wanted: Wanted) -> bytes | None:
     """A damaged file is left for whoever downloads it next to replace."""
     content = folder.read(wanted.digest, 0, wanted.size)
     return content if content is not None and digests.matches(content, wanted.digest) else None
 
 
 async def _take_present(
-    folder: SharedFolder, wanted: Sequence[Wanted], downloads: Downloads
+    folder: SharedWorker, wanted: Sequence[Wanted], downloads: Downloads
 ) -> list[Wanted]:
     """Returns the others."""
     absent = []
@@ -217,20 +232,19 @@ async def _take_present(
     return absent
 
 
-async def _copy(job: "Download", folder: SharedFolder) -> None:
+async def _copy(job: "Download", folder: SharedWorker) -> None:
     """A download into the folder, as it grows."""
 
-    def append(source: Path, target: Path, at: int, length: int) -> None:
-        write_all(int(target.name), [os.pread(int(source.name), length, at)], at)
+    def append(source: Path, at: int, length: int) -> None:
+        write(os.pread(int(source.name), length, at), at)
 
     at, digest, size = 0, job.entry.digest, job.entry.size
-    with suppress(OSError), folder.adding(digest) as fd:
-        target = HeldFile.of(os.dup(fd))  # a thread may outlast this task
+    with suppress(OSError), folder.adding(digest) as write:
         while at < size or not job.file:
             if (length := min((size if job.file else job.readable()) - at, COPY_BYTES)) <= 0:
                 await job.grew.wait()
             elif source := job.file or (job.spool and HeldFile.of(os.dup(job.spool.fd))):
-                await asyncio.to_thread(append, source, target, at, length)
+                await asyncio.to_thread(append, source, at, length)
                 at += length
     folder.unlock(digest)
 
@@ -238,7 +252,7 @@ async def _copy(job: "Download", folder: SharedFolder) -> None:
 class _Sharing(Downloads):
     """Passes files on to a call's downloads, and puts each in the folder too."""
 
-    def __init__(self, downloads: Downloads, folder: SharedFolder) -> None:
+    def __init__(self, downloads: Downloads, folder: SharedWorker) -> None:
         super().__init__(downloads.report, downloads.all_or_nothing)
         self.connections, self.caches = downloads.connections, downloads.caches
         self._downloads, self._folder, self.doomed = downloads, folder, downloads.doomed
@@ -253,9 +267,9 @@ class _Sharing(Downloads):
     def add(self, wanted: Wanted, content: Bytes | Path) -> None:
         assert not isinstance(content, Path)
         if self._folder.is_writable:  # or nothing would count it
-            with suppress(OSError), self._folder.adding(wanted.digest) as fd:
+            with suppress(OSError), self._folder.adding(wanted.digest) as write:
                 self.size += on_disk(wanted.size)
-                write_all(fd, [content], 0)
+                write(bytes(content), 0)
         self._folder.unlock(wanted.digest)
         self._downloads.add(wanted, content)
 

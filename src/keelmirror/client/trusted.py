@@ -4,9 +4,10 @@ import asyncio
 import errno
 import os
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,10 +24,14 @@ FACTS_FORMAT = 3
 USUAL_SAVE_SECONDS = 0.5  # for which a running process may have the lock
 
 
+class _Stored(NamedTuple):
+    states: dict[Path, Saved]
+    damaged: list[Path]
+
+
 class Trusted(TrustedState):
-    def __init__(self, config: ClientConfig, home: Path, clock: Clock, timeout: float = 30) -> None:
-        self._timeout = timeout
-        self._blocked: float | None = None  # since when (monotonic) the lock has been refused
+    def __init__(self, config: ClientConfig, home: Path, clock: Clock) -> None:
+        self._was_blocked = False  # at the last save, by another process's lock
         try:
             root = Root(config.root.encode())
         except BadAnswer as error:
@@ -35,33 +40,50 @@ class Trusted(TrustedState):
         super().__init__(*self._arguments)
         self.folder = home / root.cluster
         self._path = self.folder / "trusted"
-        self._file_seen: tuple[int, int] | None = None
+        # Who cannot get the lock adds a file here, and whoever saves next takes it in.
+        self._spill = self.folder / "trusted.d"
+        self._files_seen: object = None
         self._durable: Saved | None = None
         self._saving = asyncio.Lock()
         self.stored_format = FORMAT
         self.reload()
 
-    def _read(self) -> Saved | None:
-        try:
-            content = unseal(FORMAT, sealed := self._path.read_bytes(), self._path)
-        except (FileNotFoundError, NotADirectoryError):
-            return None
-        self.stored_format = format_of(sealed)
-        return msgspec.msgpack.decode(content, type=Saved)
+    def _read(self) -> _Stored:
+        """A spilled file is deleted only once another file has its state, which is then read."""
+        while True:
+            stored = _Stored({}, [])
+            for path in (*self._spilled(), self._path):
+                try:
+                    content = unseal(FORMAT, sealed := path.read_bytes(), path)
+                    self.stored_format = format_of(sealed)
+                    stored.states[path] = msgspec.msgpack.decode(content, type=Saved)
+                except Damaged:
+                    stored.damaged.append(path)
+                except (FileNotFoundError, NotADirectoryError):
+                    if path != self._path and not path.is_symlink():
+                        break
+            else:
+                return stored
+
+    def _spilled(self) -> list[Path]:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            return [self._spill / it for it in os.listdir(self._spill) if "." not in it]
+        return []
 
     def reload(self) -> None:
         """Take in what other processes have saved."""
-        try:
+        files: list[object] = [*self._spilled()]
+        with suppress(FileNotFoundError, NotADirectoryError):
             status = os.stat(self._path)
-            if (status.st_ino, status.st_ctime_ns) == self._file_seen:
-                return
-            self._file_seen = status.st_ino, status.st_ctime_ns
-            saved = self._read()
-        except (FileNotFoundError, NotADirectoryError):
-            saved = self._durable = None
-        except Damaged:
-            saved, self._durable, self.forgot = None, None, self.head is None
-        if saved:
+            files += status.st_ino, status.st_ctime_ns
+        if files and files == self._files_seen:
+            return
+        self._files_seen, (states, damaged) = files, self._read()
+        if damaged or not states:
+            self._durable = None
+        if damaged:
+            self.forgot = self.head is None
+        for saved in reversed(states.values()):
             self.take_saved(saved)
 
     async def sync(self) -> None:
@@ -77,40 +99,40 @@ class Trusted(TrustedState):
             durable, passed = self._durable, state.head is not self.head
             if durable and (durable == state or (passed and _rank(durable) > _rank(state))):
                 return
-            # One timeout for all the saves that the same stopped process holds up.
-            began = self._blocked or time.monotonic()
             try:
-                await asyncio.to_thread(self._write, state, began + self._timeout)
-            except BlockingIOError:
-                self._blocked = began
-                raise KeelError(
-                    f"cannot save {self._path}: another keel process holds its lock."
-                    " Resume or end any that is suspended"
-                ) from None
+                await asyncio.to_thread(self._write, state)
             except OSError as error:
                 raise KeelError(f"cannot save {self._path}: {error.strerror}") from None
-            self._durable, self.on_disk, self._blocked = state, state.head, None
+            self._durable, self.on_disk = state, state.head
 
-    def _write(self, state: Saved, deadline: float) -> None:
+    def _write(self, state: Saved) -> None:
         if not self.folder.exists():
             make_folders(self.folder.parent)
             make_folders(self.folder)
-        with locked(
-            self.folder / "lock", deadline=max(deadline, time.monotonic() + USUAL_SAVE_SECONDS)
-        ):
+        with ExitStack() as stack:
+            deadline = time.monotonic() + USUAL_SAVE_SECONDS * (not self._was_blocked)
             try:
-                other = self._read()
-            except Damaged:
-                other = None
-            if other:
-                both = TrustedState(*self._arguments)
-                both.take_saved(state)
-                both.take_saved(other)
-                state = both.saved()
-            if state == other:
+                stack.enter_context(locked(self.folder / "lock", deadline=deadline))
+                is_blocked = False
+            except BlockingIOError:  # its holder may be suspended
+                is_blocked = True
+            self._was_blocked = is_blocked
+            states, damaged = self._read()
+            if states:
+                joined = TrustedState(*self._arguments)
+                for each in (state, *reversed(states.values())):
+                    joined.take_saved(each)
+                state = joined.saved()
+            data = seal(FORMAT, msgspec.msgpack.encode(state))
+            if is_blocked:
+                make_folders(self._spill)
+                replace_file(self._spill / os.urandom(8).hex(), data)
+            elif state == states.get(self._path):
                 sync_folder(self.folder)  # its writer may have died before this step
             else:
-                self._store(seal(FORMAT, msgspec.msgpack.encode(state)))
+                self._store(data)
+            for path in {*states, *damaged} - {self._path}:
+                path.unlink(missing_ok=True)
 
     def _store(self, data: bytes) -> None:
         try:

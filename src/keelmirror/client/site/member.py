@@ -21,7 +21,7 @@ from keelmirror.client.lookup import Lookup
 from keelmirror.client.sharing import Release
 from keelmirror.client.site import notes
 from keelmirror.client.site.connections import host_towards
-from keelmirror.client.site.swarm import DIAL_SHARE, STALL_SHARE, Swarm
+from keelmirror.client.site.swarm import DIAL_SHARE, STALL_SHARE, Swarm, Uplink
 from keelmirror.client.site.uploads import Offer, Uploads
 from keelmirror.config import ClientConfig, site_address
 from keelmirror.ecosystems.manifest import CHUNK
@@ -80,7 +80,7 @@ class Member:
         self._address: Address | None = None
         self._opening, self._has_warned = asyncio.Lock(), False
         self._failed: dict[str, float] = {}
-        self._linger = 0.0
+        self._linger, self._uplink = 0.0, Uplink()
         link.listeners.append(self._uploads.cut_doubted)
 
     async def close(self) -> None:
@@ -158,7 +158,7 @@ class Member:
         me = Announce(self._config.site, entry.digest, address, offer.key, BRIEF_STAY)
         notes.add(self._home, entry)
         try:
-            await Swarm(self._link, job, offer, me, self._announce).run()
+            await Swarm(self._link, job, offer, me, self._announce, self._uplink).run()
             await job.finish_if_whole()
         except Refused as refused:  # the caller gets its own verdict
             job.withdrawn = refused.cause is Cause.REVOKED

@@ -15,6 +15,7 @@ WINDOW = 32  # of the earliest chunks, among which it takes the rarest: readers 
 SLOW_SECONDS, SLOW_SPANS, SLOW_TIMES = 0.25, 2, 3
 # For the same span to come in sight: with nothing else to do, and in any case.
 STUCK_SECONDS, GAP_SECONDS = 1.0, 4.0
+IN_ORDER_SECONDS = 1.0  # for which the first missing chunk may be passed over, while readers wait
 
 
 def numbers(chunks: int) -> Iterator[int]:
@@ -46,6 +47,7 @@ class Picker:
         self._usual = 0.0  # seconds that a chunk has lately taken
         self._awaited, self._awaited_since = list[int](), 0.0
         self._delivered = float("-inf")
+        self._first, self._first_since = 0, 0.0  # of those that are missing
         self._draw = draw or random.Random()
 
     def _limit(self) -> float:
@@ -64,6 +66,8 @@ class Picker:
 
     def pick(self, parent: Parent, now: float) -> int | None:
         """The next chunk to ask a parent for, if any."""
+        if (first := self.missing & -self.missing) != self._first:
+            self._first, self._first_since = first, now
         useful = parent.has & self.missing & ~self.leased
         if not useful or len(parent.asked) >= max(1, REQUESTS // len(self.parents)):
             return None
@@ -79,7 +83,8 @@ class Picker:
 
         earliest = [*islice(numbers(useful), WINDOW)]
         is_left_behind = earliest[-1] - earliest[0] > 4 * WINDOW
-        number = earliest[0] if is_left_behind else min(earliest, key=rarity)
+        is_awaited = useful & first and now - self._first_since >= IN_ORDER_SECONDS
+        number = earliest[0] if is_left_behind or is_awaited else min(earliest, key=rarity)
         parent.since = parent.since if parent.asked else now
         parent.asked.append(number)
         return number

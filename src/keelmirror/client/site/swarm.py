@@ -34,18 +34,36 @@ TICK = 0.1
 # Seconds between calls to the tracker: while it is stuck or short of peers, and otherwise.
 FIRST_PAUSE, LONGEST_PAUSE, LONGEST_SILENCE = 1.0, 3.0, 20.0
 VERDICT_SECONDS = 2.0  # between looks for a stop
-LANES = 4  # spans that it fetches at once
+LANES, MACHINE_LANES = 4, 8  # spans that it fetches at once, of one file and of all
 FIRST_ROUNDS = 3  # of introductions, while they bring only peers that are gone
 DIAL_SHARE, STALL_SHARE = 1 / 6, 1 / 3  # of the timeout
 LEAST_CHUNKS = 3  # in the time of a stall, or it leaves the rest to the mirrors
+BUSY_PACE = 0.25  # at which that time passes while the mirrors send this machine bytes
 
 Announcer = Callable[[Announce], Awaitable[Introduction | None]]
+
+
+class Uplink:
+    """What a machine is getting from the mirrors, for all the files that it shares."""
+
+    def __init__(self) -> None:
+        self.lanes = asyncio.Semaphore(MACHINE_LANES)
+        self.attempts: set[Attempt] = set()
+        self._bytes, self._grew = 0, float("-inf")
+
+    def is_busy(self) -> bool:
+        total = sum(it.stream.total_bytes for it in self.attempts if it.stream)
+        if total > self._bytes:
+            self._grew = time.monotonic()
+        self._bytes = total
+        return time.monotonic() - self._grew < FIRST_PAUSE
 
 
 class _Span(Job):
     is_large, step_bytes = True, CHUNK
 
-    def __init__(self, download: Download, picker: Picker, span: int) -> None:
+    def __init__(self, download: Download, picker: Picker, span: int, uplink: Uplink) -> None:
+        self._uplink = uplink
         self._download, self._picker, self._chunks = download, picker, chunks_of(span)
 
     def done(self) -> bool:
@@ -53,15 +71,25 @@ class _Span(Job):
 
     async def attempt(self, attempt: Attempt) -> None:
         if left := [*numbers(self._picker.missing & self._chunks)]:
-            await self._download.receive(attempt, left[0] * CHUNK, (left[-1] + 1) * CHUNK)
+            self._uplink.attempts.add(attempt)
+            try:
+                await self._download.receive(attempt, left[0] * CHUNK, (left[-1] + 1) * CHUNK)
+            finally:
+                self._uplink.attempts.remove(attempt)
 
 
 class Swarm:
     def __init__(
-        self, link: Link, job: Download, offer: Offer, me: Announce, announce: Announcer
+        self,
+        link: Link,
+        job: Download,
+        offer: Offer,
+        me: Announce,
+        announce: Announcer,
+        uplink: Uplink,
     ) -> None:
         self._link, self._job, self._offer = link, job, offer
-        self._me, self._announce = me, announce
+        self._me, self._announce, self._uplink = me, announce, uplink
         self._count = -(-job.entry.size // CHUNK)
         self._picker = Picker(self._count)
         for number in offer.chunks:
@@ -71,8 +99,8 @@ class Swarm:
         self._gone: list[bytes] = []  # of which the tracker has yet to hear
         self._dialling = self._lanes = self._unreached = 0
         self._has_fetched = False
-        self._ticks = 0  # its clock for giving up, which stands still while this process does
-        self._arrivals = deque([0] * LEAST_CHUNKS, LEAST_CHUNKS)
+        self._ticks = 0.0  # its clock for giving up, which stands still while this process does
+        self._arrivals = deque([0.0] * LEAST_CHUNKS, LEAST_CHUNKS)
         self._tasks: set[asyncio.Task[None]] = set()
         self._ended = asyncio.Future[None]()
         self._dialled = asyncio.Event()
@@ -154,7 +182,9 @@ class Swarm:
             self._open_lane(is_stuck=False)
         while is_helped and self._ticks - self._arrivals[0] < stall:
             await asyncio.sleep(TICK)
-            self._ticks, now = self._ticks + 1, time.monotonic()
+            # While the uplink is the limit, taking a copy of its own would only slow the site.
+            self._ticks += BUSY_PACE if self._uplink.is_busy() else 1
+            now = time.monotonic()
             for parent in self._writers:
                 self._request(parent)
             has_gap = picker.has_gap(now)
@@ -176,20 +206,25 @@ class Swarm:
     async def _lane(self, is_stuck: bool, peers: int | None) -> None:
         """Fetch spans for as long as the tracker gives it any."""
         picker, link, fetched = self._picker, self._link, None
-        while (lacks := picker.lacks(time.monotonic())) or (fetched, peers) != (None, None):
-            answer = await self._ask(
-                peers=peers or 0, lacks=lacks, is_stuck=is_stuck, fetched=fetched
-            )
-            if not (answer or self._writers):
-                self._end()
-            if not answer or (span := answer.span) is None or span not in lacks:
-                break
-            picker.leased |= chunks_of(span)
-            if fetched is None or len(self._writers) < FIRST_PARENTS:
-                self._open_lane(is_stuck=is_stuck)
-            began, job = time.monotonic(), _Span(self._job, picker, span)
-            if not await link.download(job, in_order(link.mirrors), link.timeout).run():
-                self._end()
+        while picker.lacks(time.monotonic(), 1) or (fetched, peers) != (None, None):
+            if self._uplink.lanes.locked() and (fetched, peers) != (None, None):
+                await self._ask(peers=peers or 0, fetched=fetched)
+                fetched = peers = None
+            async with self._uplink.lanes:
+                lacks = picker.lacks(time.monotonic())
+                answer = await self._ask(
+                    peers=peers or 0, lacks=lacks, is_stuck=is_stuck, fetched=fetched
+                )
+                if not (answer or self._writers):
+                    self._end()
+                if not answer or (span := answer.span) is None or span not in lacks:
+                    break
+                picker.leased |= chunks_of(span)
+                if fetched is None or len(self._writers) < FIRST_PARENTS:
+                    self._open_lane(is_stuck=is_stuck)
+                began, job = time.monotonic(), _Span(self._job, picker, span, self._uplink)
+                if not await link.download(job, in_order(link.mirrors), link.timeout).run():
+                    self._end()
             picker.leased &= ~chunks_of(span)
             picker.span_seconds, self._has_fetched = time.monotonic() - began, True
             fetched, peers, is_stuck = span, None, is_stuck and picker.is_idle(time.monotonic())
