@@ -45,9 +45,10 @@ class Node:
         words = *self.cluster.program, "check", "--containers", *options
         return run([*self.host.enter, *words], env=env, code=code)
 
-    def push(self, name):
+    def push(self, name, **settings):
         """Gives what the image prints, its digest, and that of its own layer."""
-        digests = runnable_image(layout := self.host.folder / (text := os.urandom(8).hex()), text)
+        layout = self.host.folder / (text := os.urandom(8).hex())
+        digests = runnable_image(layout, text, **settings)
         login = "--dest-creds", f"any:{self.cluster.admin_config.token}"
         options = "--insecure-policy", "--preserve-digests", "--dest-tls-verify=false"
         self.host.run(SKOPEO, "copy", *options, *login, f"oci:{layout}", f"docker://{name}")

@@ -143,7 +143,7 @@ def _base_layer():
     return _layer({name: Path(path).read_bytes() for name, path in paths.items()})
 
 
-def runnable_image(folder, text):
+def runnable_image(folder, text, **settings):
     """Write an OCI layout whose image prints a text, and has `sleep`.
 
     Gives the digests of its manifest, and of the layer that only it has.
@@ -162,6 +162,7 @@ def runnable_image(folder, text):
         "os": "linux",
         "config": {"Cmd": ["/bin/cat", "/text"]},
         "rootfs": {"type": "layers", "diff_ids": [it["digest"] for it in layers]},
+        **settings,
     }
     manifest = {"schemaVersion": 2, "mediaType": "application/vnd.oci.image.manifest.v1+json"}
     manifest |= {"config": add("config.v1+json", config), "layers": layers}

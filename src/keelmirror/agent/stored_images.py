@@ -20,7 +20,7 @@ from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
 from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience
 from keelmirror.containers.judging import Answers, Images
-from keelmirror.containers.known import KnownImages, remember, remember_store
+from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
 from keelmirror.ecosystems.linked import BLOB, manifests_with_config
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
@@ -83,6 +83,8 @@ class StoredImages:
         # Without a pause, or an older verdict could overwrite a newer one.
         if not known_stops(self._home).update(stopped, keys.values()):
             logging.warning("cannot save the stops that are known, until the disk takes them")
+        listed = {it.config for it in related if known.is_listed(it, answers)}
+        remember_allowed(self._home, {it: it in listed and not no for it, no in stops.items()})
         return answers
 
     async def _ask(self, images: Iterable[Image], names: dict[str, set[str]]) -> Answers:

@@ -2,13 +2,18 @@
 
 import os
 
-from keelmirror.containers.image import UNREADABLE, Image, UnknownImage, read_json
+from keelmirror.containers.image import UNREADABLE, Image, MadeFromFolder, UnknownImage, read_json
 
 _NOTE = "keel-image.json"  # in containerd's bundle, which lasts as long as the container runs
 
 
-def images_of(bundle: str, home: str, *, running: bool = False) -> tuple[list[Image], str]:
-    """Its own and those that it mounts, with the store that has them. Raises UnknownImage."""
+def images_of(
+    bundle: str, home: str, *, running: bool = False, by_files: bool = False
+) -> tuple[list[Image], str]:
+    """Its own and those that it mounts, with the store that has them. Raises UnknownImage.
+
+    With `by_files`, one that Podman made from a folder is of the images that it is a copy of.
+    """
     bundle = os.path.realpath(bundle)
     try:
         if os.path.islink(f"{bundle}/work"):
@@ -18,7 +23,12 @@ def images_of(bundle: str, home: str, *, running: bool = False) -> tuple[list[Im
         os.listdir(bundle)  # so that a lack of rights is named as such
         if not podman.is_bundle(bundle):
             raise UnknownImage("neither Podman nor containerd has made it")
-        return podman.images_of(bundle)
+        try:
+            return podman.images_of(bundle)
+        except MadeFromFolder:
+            if not by_files:
+                raise
+        return podman.images_in_folder(bundle)
     except UNREADABLE as error:
         raise UnknownImage(f"{type(error).__name__}: {error}") from None
 

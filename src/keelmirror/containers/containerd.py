@@ -4,7 +4,7 @@ import os
 from hashlib import sha256
 
 from keelmirror.containers import bolt
-from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, layers_in, read_json
+from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, read_json
 
 METADATA = "io.containerd.metadata.v1.bolt/meta.db"
 _BLOBS = "io.containerd.content.v1.content/blobs"
@@ -69,7 +69,8 @@ def _platforms(blobs: str, digest: str) -> list[Image]:
     try:
         if "manifests" not in (manifest := read_json(blobs, *digest.split(":"))):
             config = read_json(blobs, *manifest["config"]["digest"].split(":"))
-            (image := Image("", [], [], [], layers=layers_in(config))).add(digest, manifest)
+            (image := Image("", [], [], [])).add(digest, manifest)
+            image.configure(config)
             return [image]
     except FileNotFoundError:  # another platform's
         return []

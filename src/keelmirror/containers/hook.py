@@ -6,14 +6,17 @@ import sys
 
 from keelmirror.containers.bundles import bases_of, images_of
 from keelmirror.containers.image import (
+    ALLOWED,
     DOUBT_BYTES,
     DOUBTED,
+    KNOWN,
     SOCKET,
     UNREADABLE,
     Image,
     UnknownImage,
     parse_json,
     patience,
+    read_json,
 )
 from keelmirror.install.stop_files import DAMAGED, read_stop
 from keelmirror.run.launcher import at_socket
@@ -49,7 +52,7 @@ def _after(option: str, arguments: list[str]) -> str:
 
 def _refusal(bundle: str, home: str, strict: bool) -> str:
     try:
-        images, store = images_of(bundle, home)
+        images, store = images_of(bundle, home, by_files=not strict)
     except UnknownImage as error:
         return f"refused a container whose image is not known: {error}" if strict else ""
     question = {"images": [*map(vars, images)], "store": store, "strict": strict}
@@ -66,6 +69,39 @@ def _refusal(bundle: str, home: str, strict: bool) -> str:
     if strict and images:
         name = [*images[0].names, images[0].key][0]
         return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"
+    doubtful = [it for it in images if not _was_allowed(it, home)]
+    others = _known_bases(doubtful, store, home) if doubtful else []
+    return next(filter(None, (_saved_refusal_of_base(it, others, home) for it in doubtful)), "")
+
+
+def _was_allowed(image: Image, home: str) -> bool:
+    return os.path.isfile(f"{home}/{ALLOWED}/{image.config}")
+
+
+def _known_bases(images: list[Image], store: str, home: str) -> list[Image]:
+    """With all that the agent remembers, since a base may have been removed from the store."""
+    try:
+        found = bases_of(images, store)
+    except UnknownImage:
+        found = []
+    folder = f"{home}/{KNOWN}"
+    for key in os.listdir(folder) if os.access(folder, os.R_OK) else ():
+        try:
+            found.append(Image(**read_json(folder, key)))
+        except UNREADABLE:
+            continue
+    return found
+
+
+def _saved_refusal_of_base(image: Image, others: list[Image], home: str) -> str:
+    """As `judging.Images.stop_of_contents`, by what is on disk."""
+    for bases in image.bases_among([it for it in others if it.config != image.config]):
+        refusals = {it: _saved_refusal(it, home) for it in bases}
+        if any(_was_allowed(it, home) for it in bases if not refusals[it]):
+            break
+        if saved := next(filter(None, refusals.values()), ""):
+            name = [*image.names, f"sha256:{image.config}"][0]
+            return f"refused {name}: it has the layers of {saved.removeprefix('refused ')}"
     return ""
 
 

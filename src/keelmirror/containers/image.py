@@ -2,6 +2,7 @@
 
 import os
 from _json import encode_basestring_ascii, make_scanner
+from binascii import crc32
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -11,6 +12,7 @@ if TYPE_CHECKING:
 UNREADABLE = (OSError, ValueError, LookupError, TypeError, AttributeError)
 KNOWN = "images/known"  # in KEEL_HOME: an `Image` under each key
 STORES = "images/stores"  # there too: a link to each runtime's store that the hook has read
+ALLOWED = "images/allowed"  # an empty file for the configuration of each that the catalog allows
 DOUBTED = (
     "images/doubted"  # the starts of the digests that beats have doubted, and nobody has judged
 )
@@ -20,6 +22,11 @@ SOCKET = "starts"  # at which the agent answers the hook
 
 class UnknownImage(Exception):
     """The message says why it cannot be told."""
+
+
+class MadeFromFolder(UnknownImage):
+    def __init__(self) -> None:
+        super().__init__("it was made from a folder")
 
 
 class Image:
@@ -33,6 +40,8 @@ class Image:
         blobs: list[str],
         indexes: list[str] | None = None,
         layers: list[str] | None = None,
+        steps: list[str] | None = None,
+        inherited: list[str] | None = None,
     ) -> None:
         self.key = key  # by which it is remembered
         self.names = names  # as the runtime has them, with host and tag
@@ -41,6 +50,19 @@ class Image:
         # Earlier releases did not say which of several manifests are indexes.
         self.indexes = manifests * (len(manifests) > 1) if indexes is None else indexes
         self.layers = layers or []  # unpacked, as its configuration lists them
+        self.steps = steps or []  # checksums of its history. One that made a layer starts with +
+        self.inherited = inherited or []  # the names of the settings that a build on it keeps
+
+    def configure(self, config: "Any") -> None:
+        self.layers = list((config.get("rootfs") or {}).get("diff_ids") or ())
+        self.steps = [
+            "+" * (not it.get("empty_layer")) + f"{crc32(ascii(it.get('created_by')).encode()):x}"
+            for it in config.get("history") or ()
+            if it
+        ]
+        variables = (config.get("config") or {}).get("Env") or ()
+        self.inherited = [it.partition("=")[0] + "=" for it in variables if it]
+        self.inherited += ["created"] * bool(config.get("created"))
 
     def add(self, digest: str, manifest: "Any") -> None:
         self.manifests += sha256_of([digest])
@@ -62,17 +84,33 @@ class Image:
         return [it for it in self.digests if it not in self.indexes]
 
     def is_built_on(self, other: "Image") -> bool:
-        return bool(other.layers) and self.layers[: len(other.layers)] == other.layers
+        """Whether it starts with the other's layers, and nothing shows that it came first or went
+        another way. A step such as ENV makes no layer, so layers alone do not tell.
+        """
+        if not other.layers or self.layers[: len(other.layers)] != other.layers:
+            return False
+        if self.steps == other.steps:  # some tools record none
+            return set(self.inherited) >= set(other.inherited)
+        layered = [at + 1 for at, it in enumerate(other.steps) if it.startswith("+")]
+        is_rewritten = not layered or self.steps[: layered[-1]] != other.steps[: layered[-1]]
+        return is_rewritten or self.steps[: len(other.steps)] == other.steps
+
+    @property
+    def depth(self) -> tuple[int, int]:
+        return len(self.layers), len(self.steps)
+
+    def bases_among(self, images: "list[Image]") -> "list[list[Image]]":
+        """In groups of those that are equally near, the nearest first."""
+        groups: dict[tuple[int, int], list[Image]] = {}
+        for base in filter(self.is_built_on, images):
+            groups.setdefault(base.depth, []).append(base)
+        return [groups[it] for it in sorted(groups, reverse=True)]
 
     def encoded(self) -> bytes:
         quoted = encode_basestring_ascii
         lists = {name: it for name, it in vars(self).items() if name != "key"}
         fields = (f'"{name}":[{",".join(map(quoted, it))}]' for name, it in lists.items())
         return f'{{"key":{quoted(self.key)},{",".join(fields)}}}'.encode()
-
-
-def layers_in(config: "Any") -> list[str]:
-    return list((config.get("rootfs") or {}).get("diff_ids") or ())
 
 
 def patience(strict: bool) -> float:

@@ -34,10 +34,10 @@ class Images:
         return self._by_config.get(image.config) or [image]
 
     def bases(self, image: Image) -> list[list[Image]]:
-        """Those whose layers it starts with, by the number of those, the most first."""
-        layers = max((it.layers for it in self.alike(image)), key=len)
-        starts = (tuple(layers[:count]) for count in range(len(layers), 0, -1))
-        return list(filter(None, map(self._by_layers.get, starts)))
+        """Those that it is built on, in groups, the nearest first."""
+        image = max(self.alike(image), key=lambda it: it.depth)
+        starts = (tuple(image.layers[:count]) for count in range(len(image.layers), 0, -1))
+        return image.bases_among([it for each in starts for it in self._by_layers.get(each, ())])
 
     def related(self, image: Image) -> set[Image]:
         """All that its verdict rests on."""

@@ -1,7 +1,7 @@
 """The images that this machine has pulled or started, in KEEL_HOME."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -9,6 +9,7 @@ from pathlib import Path
 from keelmirror.containers.bundles import stored_images
 from keelmirror.containers.containerd import METADATA
 from keelmirror.containers.image import (
+    ALLOWED,
     DOUBT_BYTES,
     DOUBTED,
     KNOWN,
@@ -21,6 +22,7 @@ from keelmirror.containers.image import (
 from keelmirror.disk import replace_file
 
 MAX_IMAGES = 2000
+MAX_ALLOWED = 10_000
 MAX_DOUBTS = 1 << 18
 
 
@@ -37,9 +39,28 @@ def remember(home: Path, image: Image) -> None:
             return
         path.parent.mkdir(parents=True, exist_ok=True)
         replace_file(path, data, sync="-" in image.key)  # the store cannot tell that again
-        if len(files := _files(path.parent)) > MAX_IMAGES:
-            for old in sorted(files, key=lambda it: it.stat().st_mtime)[:-MAX_IMAGES]:
-                os.unlink(old)
+        _trim(path.parent, MAX_IMAGES)
+
+
+def remember_allowed(home: Path, configs: Mapping[str, bool]) -> None:
+    """So that a fix which is built on a stopped image still starts in an outage."""
+    with suppress(OSError):
+        new = [it for it in configs if configs[it] and not (home / ALLOWED / it).exists()]
+        if new:
+            (home / ALLOWED).mkdir(parents=True, exist_ok=True)
+        for config, is_allowed in configs.items():
+            if is_allowed:
+                (home / ALLOWED / config).touch()
+            else:
+                (home / ALLOWED / config).unlink(missing_ok=True)
+        if new:
+            _trim(home / ALLOWED, MAX_ALLOWED)
+
+
+def _trim(folder: Path, limit: int) -> None:
+    if len(files := _files(folder)) > limit:
+        for old in sorted(files, key=lambda it: it.stat().st_mtime)[:-limit]:
+            os.unlink(old)
 
 
 def _pulled_before(path: Path, image: Image) -> Path | None:

@@ -6,7 +6,7 @@ A store is named here by its folder of images, STORE/DRIVER-images.
 import os
 from binascii import b2a_base64
 
-from keelmirror.containers.image import Image, UnknownImage, layers_in, read_json
+from keelmirror.containers.image import UNREADABLE, Image, MadeFromFolder, UnknownImage, read_json
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -25,26 +25,62 @@ def _is_build(bundle: str) -> bool:
 
 def images_of(bundle: str) -> tuple[list[Image], str]:
     """Its own and then those that it mounts, with their store."""
-    config = read_json(bundle, "config.json")
-    root, paths = config["root"]["path"], []
+    root, paths = _sources(bundle)
+    mounts = _mounts()
+    if not _is_build(bundle):
+        found = _made_from(bundle, root, mounts)
+    elif not (found := _images_behind([root], mounts)):
+        raise UnknownImage("the build's root is in no store")
+    found += _images_behind(paths, mounts)
+    return _images(found), found[0][0]
+
+
+def images_in_folder(bundle: str) -> tuple[list[Image], str]:
+    """As `images_of`, for a container that was made from a folder.
+
+    Its own are those that the folder has all the files of, less the bases of others among them.
+    """
+    root, paths = _sources(bundle)
+    driver = bundle.rsplit("/", 2)[0].removesuffix("-containers")
+    store, copied = f"{driver}-images", []
+    parents = {it["id"]: it.get("parent") for it in _records([f"{driver}-layers/layers.json"])}
+    for record in _records([f"{store}/images.json"]):
+        try:
+            if _is_copy(root, driver, record.get("layer"), parents):
+                copied.append(_image(store, record))
+        except (*UNREADABLE, UnknownImage):  # it is being pulled or removed
+            continue
+    bases = {tuple(it.layers[:count]) for it in copied for count in range(len(it.layers))}
+    own = [it for it in copied if tuple(it.layers) not in bases]
+    return own + _images(_images_behind(paths, _mounts())), store
+
+
+def _is_copy(root: str, driver: str, top: str | None, parents: dict[str, str | None]) -> bool:
+    from keelmirror.containers.folders import has_files_of
+
+    if driver.endswith("/vfs"):  # whose layers are whole copies
+        return has_files_of(root, [f"{driver}/dir/{top}"])
+    layers: list[str] = []
+    while top and len(layers) < len(parents):
+        layers.append(f"{driver}/{top}/diff")
+        top = parents[top]
+    return has_files_of(root, layers)
+
+
+def _sources(bundle: str) -> tuple[str, list[str]]:
+    """The paths of its root, and of what it mounts."""
+    config, paths = read_json(bundle, "config.json"), []
     for mount in config.get("mounts") or ():
-        lower = (it[9:] for it in mount.get("options") or () if it.startswith("lowerdir="))
-        paths += [mount.get("source", ""), *(path for it in lower for path in it.split(":"))]
-    if _is_build(bundle):
-        mounts = _mounts()
-        if not (found := [it for path in _same_folders(root, mounts) for it in _images_at(path)]):
-            raise UnknownImage("the build's root is in no store")
-        paths = [it for path in paths for it in _same_folders(path, mounts)]
-    else:
-        found = _made_from(bundle, root)
-    found += [it for path in paths for it in _images_at(path)]
+        paths += [mount.get("source", ""), *_lower_folders(mount.get("options") or [])]
+    return config["root"]["path"], paths
+
+
+def _images(found: list[tuple[str, str]]) -> list[Image]:
     wanted = [it for it in dict.fromkeys(found) if it[1]]  # a build may start from no image
-    return [_image(store, _record([f"{store}/images.json"], it)[1]) for store, it in wanted], found[
-        0
-    ][0]
+    return [_image(store, _record([f"{store}/images.json"], it)[1]) for store, it in wanted]
 
 
-def _made_from(bundle: str, root: str) -> list[tuple[str, str]]:
+def _made_from(bundle: str, root: str, mounts: list[list[str]]) -> list[tuple[str, str]]:
     store, folder, container, _ = bundle.rsplit("/", 3)
     # The bundle may be in the store's volatile half. The root is at STORE/DRIVER/LAYER/merged.
     stores = store, root.rsplit("/", 3)[0]
@@ -52,8 +88,8 @@ def _made_from(bundle: str, root: str) -> list[tuple[str, str]]:
     if image_id := _record(lists, container)[1].get("image"):
         folder = folder.removesuffix("containers") + "images"
         return [(_record([f"{it}/{folder}/images.json" for it in stores], image_id)[0], image_id)]
-    if not (found := _images_at(root)):
-        raise UnknownImage("it was made from a folder")
+    if not (found := _images_behind([root], mounts)):
+        raise MadeFromFolder
     return found
 
 
@@ -76,21 +112,36 @@ def _images_at(path: str) -> list[tuple[str, str]]:
 
 
 def _mounts() -> list[list[str]]:
-    """The device, the folder within it, and the mount point of each."""
+    """The device, the folder within it, the mount point and then the options of each."""
     with open("/proc/self/mountinfo", "rb") as file:
-        rows = [line.split()[2:5] for line in file]
+        rows = [it[2:5] + it[-1].split(b",") for it in map(bytes.split, file)]
     return [
         [os.fsdecode(it.decode("unicode_escape").encode("latin-1")) for it in row] for row in rows
     ]
 
 
-def _same_folders(path: str, mounts: list[list[str]]) -> list[str]:
-    """Buildah gives the runtime only bind mounts of its own, so this finds where they lead."""
-    found, path = [path], os.path.realpath(path)
-    for device, folder, _ in (it for it in mounts if it[2] == path):
-        for _, top, point in (it for it in mounts if it[0] == device):
-            if f"{folder}/".startswith((top := top.rstrip("/")) + "/"):
-                found.append(point.rstrip("/") + folder[len(top) :])
+def _lower_folders(options: list[str]) -> list[str]:
+    """Of an overlay."""
+    lists = (it.partition("=")[2] for it in options if it.startswith(("lowerdir=", "lowerdir+=")))
+    return [path for it in lists for path in it.split(":")]
+
+
+def _images_behind(paths: list[str], mounts: list[list[str]]) -> list[tuple[str, str]]:
+    """As `_images_at`, through any chain of the bind mounts and overlays that Podman makes."""
+    found, waiting, seen = [], [*paths], set()
+    for path in waiting:
+        if path in seen or not path.startswith("/"):
+            continue
+        seen.add(path)
+        if images := _images_at(path):
+            found += images
+            continue
+        waiting.append(os.path.realpath(path))
+        for device, folder, _, *options in (it for it in mounts if it[2] == path):
+            waiting += _lower_folders(options)[:1]  # in a store, the others are its bases' layers
+            for _, top, point, *_ in (it for it in mounts if it[0] == device):
+                if f"{folder}/".startswith((top := top.rstrip("/")) + "/"):
+                    waiting.append(point.rstrip("/") + folder[len(top) :])
     return found
 
 
@@ -117,7 +168,7 @@ def _image(store: str, record: "Any") -> Image:
     if not image.manifests:
         raise UnknownImage("its image has no manifest")
     if (config := f"sha256:{image.config}") in items:
-        image.layers = layers_in(read(config))
+        image.configure(read(config))
     return image
 
 

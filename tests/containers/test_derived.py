@@ -1,0 +1,110 @@
+"""What Podman makes of a stopped image: mounts, builds and folders."""
+
+import pytest
+
+from tests.containers.test_runtimes import build, node, pulled, site
+from tests.support.images import docker_registry
+
+__all__ = ["node", "site"]
+pytestmark = [
+    pytest.mark.mounts,
+    pytest.mark.xdist_group("derived"),
+    pytest.mark.parametrize("node", ["podman"], indirect=True),
+]
+SHOW, COPY = 'RUN ["/bin/cat", "/text"]', "COPY Containerfile /"
+
+
+def publish(node, tag):
+    node.host.podman("tag", tag, name := f"{node.own}/{node.repository}:{tag}")
+    node.host.podman("push", "--creds", f"any:{node.cluster.admin_config.token}", name)
+    return f"pkg:oci/{node.repository}@{tag}"
+
+
+def built(node, tag, base, *steps):
+    done = build(node, tag, "\n".join([f"FROM {base}", *steps]))
+    assert done.returncode == 0, done.output
+    return tag
+
+
+def exported(node, name):
+    container = node.host.podman("create", name).stdout.strip()
+    (folder := node.host.folder / container[:12]).mkdir()
+    node.host.podman("export", "--output", archive := folder.with_suffix(".tar"), container)
+    node.host.podman("rm", container)
+    node.host.run("tar", "-xf", archive, "-C", folder)
+    return folder
+
+
+def run_folder(node, folder, *options, path="/text"):
+    words = *options, "--rootfs", folder, "/bin/cat", path
+    return node.host.podman("run", "--rm", *words, code=None)
+
+
+def test_no_kind_of_mount_shows_a_revoked_image(node):
+    node.set_up("--strict")
+    (bad, _, digest), (good, text, _) = pulled(node), pulled(node, "good")
+    publish(node, built(node, "fix", bad, COPY))
+    node.agent.revoke(digest, reason="mines coins")
+
+    def mounts(source, name):
+        for options in ("subpath=/bin", "subpath=/bin,rw=true"):
+            mount = f"--mount=type=image,source={source},destination=/m,{options}"
+            yield node.host.podman("run", "--rm", mount, good, "/m/cat", "/text", code=None)
+        for at, options in enumerate(("target=/m,rw", "target=/m/bin,source=/bin,rw")):
+            step = f'RUN --mount=type=bind,from={source},{options} ["/m/bin/cat", "/text"]'
+            yield build(node, f"{name}{at}", f"FROM {good}\n{step}")
+
+    for done in mounts(bad, "bad"):
+        assert "mines coins" in done.stderr and text not in done.stdout
+    for done in mounts("fix", "good"):
+        assert text in done.stdout, done.output
+
+
+def test_in_an_outage_only_a_pushed_fix_starts_on_a_revoked_base(node):
+    node.set_up()
+    bad, text, digest = pulled(node)
+    publish(node, built(node, "fix", bad, COPY))
+    node.agent.revoke(digest, reason="mines coins")
+    node.set_up("--strict")  # which waits for the verdicts, however busy the machine is
+    assert "mines coins" in node.refusal(bad) and node.output("fix") == text
+    node.set_up()
+    node.cluster.keel("agent", "--stop", home=node.home)
+
+    done = build(node, "child", f"FROM {bad}\n{COPY}\n{SHOW}")
+    assert "mines coins" in done.stderr and text not in done.stdout
+    assert "mines coins" in node.refusal(built(node, "unrun", bad, COPY))
+    assert node.output("fix") == node.output(built(node, "later", "fix", COPY, SHOW)) == text
+
+
+@pytest.mark.parametrize(
+    ("history", "step"), [([], "ENV PASSWORD=1"), ([{"created_by": "ADD"}] * 2, 'CMD ["/leak"]')]
+)
+def test_a_revoked_image_that_adds_no_layer_spares_its_base(node, tmp_path, history, step):
+    node.set_up("--strict")
+    with docker_registry(tmp_path) as vendor:
+        text, *_ = node.push(base := f"127.0.0.1:{vendor.port}/db:1", history=history)
+        node.pull(base, any_http=True)
+    child = publish(node, built(node, "child", base, step))
+    built(node, "grandchild", "child", COPY)
+    built(node, "sibling", base, COPY)
+    node.agent.revoke(child, reason="has a password")
+    for name in ("child", "grandchild"):
+        assert "has a password" in node.refusal(name)
+    assert node.output(base) == node.output("sibling") == text
+
+
+def test_a_folder_with_a_revoked_images_files_does_not_start(node):
+    node.set_up("--strict")
+    (bad, text, digest), (good, other, _) = pulled(node), pulled(node, "good")
+    publish(node, built(node, "fix", bad, COPY))
+    copy, sound, fixed = (exported(node, it) for it in (bad, good, "fix"))
+    (copy / "added").touch()
+    node.agent.revoke(digest, reason="mines coins")
+    assert "mines coins" in node.refusal(bad) and node.output("fix") == text
+    assert "made from a folder" in run_folder(node, sound).stderr
+
+    node.set_up()
+    mount = f"--mount=type=image,source={bad},destination=/m"
+    for done in (run_folder(node, copy), run_folder(node, sound, mount, path="/m/text")):
+        assert "mines coins" in done.stderr and not done.stdout
+    assert run_folder(node, sound).stdout == other and run_folder(node, fixed).stdout == text
