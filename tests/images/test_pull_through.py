@@ -299,6 +299,31 @@ def test_an_index_that_was_stopped_unread_is_read_when_it_is_asked_for(agent, th
     eventually(lambda: not ours.served(whole, platform))
 
 
+def test_a_hold_during_an_outage_says_so_and_covers_the_platforms_once_read(
+    agent, hub, theirs, ours, monkeypatch
+):
+    whole = theirs.push(index(index(platform := image())))
+    assert ours.served(platform)
+    with monkeypatch.context() as patch:
+        patch.setattr(hub, "instead", lambda it: whole.digest in it.path and [503])
+        agent.cluster.keel("hold", f"{ours}@{whole.digest}", "--reason=a doubt", code=6)
+    agent.catch_up()
+    eventually(lambda: not ours.served(whole, platform))
+    assert "a doubt" in ours.refusal(platform.path)
+
+
+@pytest.mark.parametrize("was_pulled", [False, True])
+def test_a_revoked_digest_is_found_to_be_an_index_though_nobody_asks_for_it(
+    agent, theirs, ours, was_pulled
+):
+    whole, other = theirs.push(index(index(platform := image()))), theirs.push(image())
+    assert not was_pulled or ours.served(platform)
+    agent.revoke(whole.digest, reason="a backdoor")
+    if was_pulled:
+        eventually(lambda: not ours.served(platform), 120)
+    assert "a backdoor" in ours.refusal(platform.path) and ours.served(other)
+
+
 def test_a_short_name_is_the_companys_too_also_without_intake(make_cluster, hub):
     agent = RunningAgent(cluster := make_cluster(upstream=f"oci:docker.io={hub.registry.url}"))
     for name in ("pulled", "short"):

@@ -174,6 +174,28 @@ def test_revoking_one_platform_ends_no_hold_on_the_other(agent, repository, by):
     assert repository.has_whole(other)
 
 
+def test_a_hold_and_its_release_pass_a_revoked_inner_index(agent, repository):
+    outer = repository.push(index(inner := index(bad := image(), other := image())))
+    for it in (inner, outer):
+        decide(agent, "hold", it.digest)
+    agent.revoke(bad.digest)
+    for action, it, is_served in (
+        ("release", outer, False),
+        ("release", inner, True),
+        ("hold", outer, False),
+        ("release", outer, True),
+    ):
+        decide(agent, action, it.digest, code=None)
+        assert bool(repository.served(other)) == is_served
+
+
+def test_an_inner_index_can_be_released_within_a_held_one(agent, repository):
+    outer = repository.push(index(inner := index(image()), image()))
+    decide(agent, "hold", outer.digest)
+    decide(agent, "release", inner.digest)
+    assert repository.served(*outer.everything) == inner.everything
+
+
 @pytest.mark.parametrize("by", ["name", "bytes"])
 def test_a_platform_can_be_released_within_a_held_index(agent, repository, by):
     whole = repository.push(index(sound := image(), other := image()))

@@ -1,7 +1,7 @@
 """How people's holds on an index reach its variants, and how their releases do.
 
 - A hold on its name covers them in that repository. Each looks for it in the indexes above.
-- A hold on its bytes is stored on the bytes of each, with the index's digest as its `via`.
+- A hold on its bytes is stored on the bytes of each, at any depth, with its digest as `via`.
 - An exemption from the repository's hold is stored on all that the image has.
 """
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from keelmirror.authority.overlay import Overlay
 from keelmirror.ecosystems.generic import UBIQUITOUS
-from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, version_of
+from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, is_linked, version_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     Entry,
@@ -59,26 +59,48 @@ def reaching(plan: Overlay, index: File, variant: File) -> list[Hold]:
     return holds
 
 
-def pass_to_bytes(plan: Overlay, index: bytes, links: Links, holds: list[Hold]) -> list[bytes]:
-    """Give each variant's bytes one hold for all of these. Returns the variants that it changed.
+def pass_to_bytes(plan: Overlay, index: Entry, links: Links, holds: list[Hold]) -> list[bytes]:
+    """Give each variant's bytes one hold for the index's own, and those that it has from above.
+    Returns the variants that it changed.
 
     That of a proposed revocation has no date, so no release of the variant comes after it.
     """
-    via, changed = version_of(index), []
-    reason = "; ".join(dict.fromkeys(it.reason for it in holds))[:MAX_REASON]
-    is_dated = all(it.since and not it.proposer for it in holds)
-    since = max((it.since for it in holds if is_dated), default=0)
-    new = [Hold(HoldSource.PERSON, "", reason, via=via, since=since)] if holds else []
-    for digest in links.variants:
+    from_above = [it for it in holds if digest_in(it.via)]
+    own = [it for it in peoples(HeldBytes(index.digest, tuple(holds))) if it not in from_above]
+    via, changed = version_of(index.digest), []
+    reason = "; ".join(dict.fromkeys(it.reason for it in own))[:MAX_REASON]
+    is_dated = all(it.since and not it.proposer for it in own)
+    since = max((it.since for it in own if is_dated), default=0)
+    new = [Hold(HoldSource.PERSON, "", reason, via=via, since=since)] if own else []
+    for digest in _variants(plan, index, links):
         if type(stop := plan.stop_of(digest) or HeldBytes(digest)) is not HeldBytes:
             continue
-        old = [it for it in stop.holds if it.via == via]
+        kept, old = stop.holds, [it for it in stop.holds if it.via == via]
         is_released = any(it.status is HoldStatus.ENDED and 0 < since < it.since for it in old)
         if old != new and not is_released:
-            others = (it for it in stop.holds if it.via != via)
-            plan.amend(tombstone_key(digest), replace(stop, holds=(*others, *new)))
+            kept = *(it for it in kept if it.via != via), *new
+        for hold in from_above:  # the index may have been read, or released, since that was placed
+            if all(0 < it.since < hold.since for it in kept if it.via == hold.via):
+                kept = *(it for it in kept if it.via != hold.via), hold
+        if kept != stop.holds:
+            plan.amend(tombstone_key(digest), replace(stop, holds=kept))
             changed.append(digest)
     return changed
+
+
+def _variants(plan: Overlay, index: Entry, links: Links) -> list[bytes]:
+    """At any depth, also below revoked ones. Few need the slower look in other repositories."""
+    found, seen = list(dict.fromkeys(links.variants)), set(links.variants)
+    for digest in found:
+        ((_, release),) = _releases(plan, index, [digest])
+        if not (release.links and release.links.contents):
+            files = (it for it in plan.entries_of(digest) if is_linked(it[1]))
+            if file := next((it for it in files if it[1].filename == MANIFEST), None):
+                release = _named(plan, file)[1]
+        below = dict.fromkeys((release.links or Links()).variants)
+        found += (it for it in below if it not in seen)
+        seen.update(below)
+    return found
 
 
 def note_on_config(plan: Overlay, manifest: Entry, links: Links) -> None:

@@ -166,6 +166,9 @@ def partly_unread(plan: Overlay, target: Target) -> Target | None:
     if not (digest := digest_in(target.version) if is_linked(target) else target.digest):
         return None
     rows = [it for it in plan.naming(digest, 1) if is_manifest(plan, digest, [it])]
+    if not rows and target.project:
+        named = plan.project(target, target.prefix)[1]
+        return target.release if not named or named.upstream else None
     is_listed = any(it.digest == digest for _, it in rows)
     if rows and (variants_below(plan, target).unread or not is_listed):
         for key, entry in rows:

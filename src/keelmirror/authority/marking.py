@@ -135,7 +135,7 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
     if image_holds.was_decided_on(plan, (key, entry)):
         image_holds.pass_exemption(plan, (key, entry), links)
         if type(stop) is HeldBytes:
-            passed = image_holds.pass_to_bytes(plan, entry.digest, links, image_holds.peoples(stop))
+            passed = image_holds.pass_to_bytes(plan, entry, links, [*stop.holds])
             following += [Target(digest=it) for it in passed]
         following += [Target.of(it) for _, it in images.variants_beside(plan, key, entry)]
     return following

@@ -163,7 +163,7 @@ def _hold_or_release_image(plan: Overlay, step: StopStep, files: Files) -> None:
         if target.digest and op.action == "hold":
             holds.append(Hold(HoldSource.PERSON, "", op.reason, since=plan.version))
         links = images.links_of(plan, key, entry)
-        for digest in image_holds.pass_to_bytes(plan, entry.digest, links, holds):
+        for digest in image_holds.pass_to_bytes(plan, entry, links, holds):
             sweep(plan, Target(digest=digest))
             plan.tally.released.update([target] * (op.action == "release"))
 

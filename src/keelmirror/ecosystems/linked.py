@@ -12,6 +12,7 @@ from keelmirror.verify.leaves import (
     HoldStatus,
     Leaf,
     Links,
+    Project,
     Release,
     State,
     own_key,
@@ -64,6 +65,13 @@ def formerly_tagged(tag: Target, leaves: Iterable[Leaf]) -> Target | None:
 def awaits_second_person(release: Target, leaves: Sequence[Leaf]) -> bool:
     is_proposed = any(it.proposer for it in release.holds(leaves))
     return is_proposed and release.ruling(leaves).state is not State.REVOKED
+
+
+def is_stopped_unread(manifest: Target, leaves: Sequence[Leaf]) -> bool:
+    """By its own name or bytes. It may be an index, whose platforms are to be stopped with it."""
+    is_listed = any(type(it) is Entry and manifest.names(it) for it in leaves)
+    own = [it for it in leaves if type(it) is not Project]
+    return not is_listed and manifest.ruling(own).stopped
 
 
 def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:

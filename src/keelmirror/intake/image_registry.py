@@ -55,11 +55,12 @@ class ImageRegistry:
         self._logins: dict[str, tuple[str, float]] = {}  # by name, with when to renew each
         self._exchanges: Flights[tuple[str, float]] = Flights(0)
 
-    async def resolve(self, name: str, tag: str) -> bytes:
+    async def resolve(self, name: str, tag: str, quota: str = "") -> bytes:
         """By HEAD where that tells, since public registries ration only GETs of manifests."""
         url = f"{self._api}/{name}/manifests/{tag}"
         headers = await self._logged_in(
-            name, lambda login: self._web.head(url, ACCEPT, source=self.base, login=login)
+            name,
+            lambda login: self._web.head(url, ACCEPT, source=self.base, login=login, quota=quota),
         )
         stated = digest_in(headers.get("Docker-Content-Digest"))
         return stated or Blob.of((await self._page(name, url, "manifests")).body).digest

@@ -18,6 +18,7 @@ from keelmirror.ecosystems.linked import (
     MANIFEST,
     digest_in,
     file_by_digest,
+    is_stopped_unread,
     is_tag,
     links_in,
     tagged,
@@ -33,6 +34,7 @@ from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
 from keelmirror.intake.saving import Saver
+from keelmirror.intake.unread_indexes import UnreadIndexes
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
@@ -63,9 +65,14 @@ class ImageAdmitter:
         self._first_seen = reconciler.memory.folder / "first-seen"
         self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
         self._turns = asyncio.Semaphore(SPOOLED_BLOBS)
+        self._unread = UnreadIndexes(reconciler, self._list_if_there)
 
     def __len__(self) -> int:
         return len(self._takes) + len(self._looks)
+
+    async def run(self) -> None:
+        if self._registries:
+            await self._unread.run()
 
     def _place(self, target: Target) -> tuple[ImageRegistry, str]:
         """Runtimes put a host before a short name, so the company's own is no host's either."""
@@ -146,16 +153,8 @@ class ImageAdmitter:
 
     def _step_for(self, file: Target, digest: bytes) -> _Step | None:
         """What is left to do for a file, by the catalog as it is now. Raises Absent."""
-        leaves, view = self._leaves(file), self._reconciler.signed_catalog.view()
-        is_listed = any(type(it) is Entry and file.names(it) for it in leaves)
-        if file.filename == MANIFEST and view.tombstone(digest) and not is_listed:
-            # It may be an index, whose platforms are to be stopped with it.
-            return self._store_manifest
-        if (
-            file.filename == MANIFEST
-            and not is_listed
-            and Target(digest=digest).ruling(leaves).stopped
-        ):
+        leaves = self._leaves(file)
+        if file.filename == MANIFEST and is_stopped_unread(file, leaves):
             return self._list_within
         if (verdict := file.verdict(leaves)).files or verdict.stopped:
             return None
@@ -192,6 +191,7 @@ class ImageAdmitter:
 
     async def _store_manifest(self, file: Target, digest: bytes) -> int:
         op, body = await self._read_manifest(file, digest)
+        await self._unread.before_admitting(file.whole)
         index = await self._saver.save([op], {op.entry.blob: body})
         await self._reconciler.signed_catalog.beat_at(index)  # before its blobs are asked for
         return index
@@ -251,6 +251,11 @@ class ImageAdmitter:
             await self._list_within(image, digest)
             return version_of(digest).encode()
         return None
+
+    async def _list_if_there(self, project: Target, digest: bytes) -> None:
+        registry, name = self._place(project)
+        await registry.resolve(name, version_of(digest), quota="searches")
+        await self._list_within(project, digest)
 
     async def _list_within(self, project: Target, top: bytes) -> int:
         """List a manifest and those in it, in whatever state, so that a stop reaches them all."""

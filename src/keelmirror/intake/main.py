@@ -214,6 +214,7 @@ class Intake:
                 reconciler, self._registries, self._images, self._saver, self._writer, self._caller
             )
             group.create_task(refetcher.run())
+            group.create_task(self._images.run())
             group.create_task(self._learner.run())
             unlisted = UnlistedLearner(
                 reconciler, index, self._registries, self._writer, self._adviser.is_public

@@ -306,12 +306,12 @@ class Web:
         return FileStatus(int(size) if size.isdecimal() else 0, max(0, int(modified)))
 
     async def head(
-        self, url: str, accept: str = "", *, source: str, login: str = ""
+        self, url: str, accept: str = "", *, source: str, login: str = "", quota: str = ""
     ) -> Mapping[str, str]:
         headers = {"Accept": accept, "Accept-Encoding": "identity", "Authorization": login}
 
         async def attempt() -> Mapping[str, str]:
-            request = self._open(url, source, headers, raw=True, method="HEAD")
+            request = self._open(url, source, headers, raw=True, method="HEAD", quota=quota)
             async with Activity.current().turn(self._page_turns[source]), request as response:
                 return response.headers
 

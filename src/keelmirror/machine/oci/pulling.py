@@ -4,7 +4,13 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from keelmirror.ecosystems.linked import BLOB, MANIFEST, file_by_digest, version_of
+from keelmirror.ecosystems.linked import (
+    BLOB,
+    MANIFEST,
+    file_by_digest,
+    is_stopped_unread,
+    version_of,
+)
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.oci.manifests import read_manifest
 from keelmirror.ecosystems.targets import Target
@@ -19,7 +25,7 @@ from keelmirror.machine.oci.names import (
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.oci.staging import Staging
 from keelmirror.machine.registry import Exchange, Problem, json_answer
-from keelmirror.verify.leaves import Blob, Entry
+from keelmirror.verify.leaves import Blob
 
 DIGEST_HEADER = "Docker-Content-Digest"
 
@@ -71,8 +77,7 @@ async def _have_read(exchange: Exchange, file: Target) -> None:
     """A digest that was stopped unread may be an index, whose platforms are to be stopped too."""
     with suppress(Refused):
         leaves = await leaves_of(exchange, stopped := _with_digest(file))
-        is_unread = not any(type(it) is Entry for it in leaves)
-        if is_unread and Target(digest=stopped.digest).ruling(leaves).stopped:
+        if is_stopped_unread(stopped, leaves):
             await exchange.ask_upstream("contents", [file.release], optional=True)
             await exchange.client.refresh(current=True)
 
