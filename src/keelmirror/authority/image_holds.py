@@ -5,7 +5,7 @@
 - An exemption from the repository's hold is stored on all that the image has.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ from keelmirror.verify.leaves import (
     Leaf,
     Links,
     Release,
+    Tombstone,
     tombstone_key,
 )
 from keelmirror.wire.writes import MAX_REASON
@@ -72,7 +73,7 @@ def pass_to_bytes(plan: Overlay, index: Entry, links: Links, holds: list[Hold]) 
     is_dated = all(it.since and not it.proposer for it in own)
     since = max((it.since for it in own if is_dated), default=0)
     new = [Hold(HoldSource.PERSON, "", reason, via=via, since=since)] if own else []
-    for digest in _variants(plan, index, links):
+    for digest in _below(plan, index, links.variants, lambda _: True):
         if type(stop := plan.stop_of(digest) or HeldBytes(digest)) is not HeldBytes:
             continue
         kept, old = stop.holds, [it for it in stop.holds if it.via == via]
@@ -88,10 +89,28 @@ def pass_to_bytes(plan: Overlay, index: Entry, links: Links, holds: list[Hold]) 
     return changed
 
 
-def _variants(plan: Overlay, index: Entry, links: Links) -> list[bytes]:
-    """At any depth, also below revoked ones. Few need the slower look in other repositories."""
-    found, seen = list(dict.fromkeys(links.variants)), set(links.variants)
-    for digest in found:
+def unrevoked(plan: Overlay, index: Entry, variants: Iterable[bytes]) -> list[bytes]:
+    """Some variants, with what is within each revoked one in its place."""
+
+    def is_revoked(digest: bytes) -> bool:
+        return type(plan.stop_of(digest)) is Tombstone
+
+    return [it for it in _below(plan, index, variants, is_revoked) if not is_revoked(it)]
+
+
+def has_passed_on(plan: Overlay, index: File) -> bool:
+    """Whether its bytes are held, which only its variants show once it is revoked."""
+    links = (is_linked(index[1]) and _named(plan, index)[1].links) or Links()
+    stops = map(plan.stop_of, unrevoked(plan, index[1], links.variants))
+    return any(it.via == index[1].version for it in peoples(*stops))
+
+
+def _below(
+    plan: Overlay, index: Entry, variants: Iterable[bytes], enters: Callable[[bytes], bool]
+) -> list[bytes]:
+    """With those within them at any depth. Few need the slower look in other repositories."""
+    seen = set(found := list(dict.fromkeys(variants)))
+    for digest in filter(enters, found):
         ((_, release),) = _releases(plan, index, [digest])
         if not (release.links and release.links.contents):
             files = (it for it in plan.entries_of(digest) if is_linked(it[1]))

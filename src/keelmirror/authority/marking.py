@@ -115,7 +115,8 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
     file, bytes_, following = Target.of(entry), Target(digest=entry.digest), []
     links, ruling = images.links_of(plan, key, entry), images.ruling(plan, key, entry)
     plan.files += 6 + len(links.contents) // 2
-    stop = _stop_of_bytes(entry, ruling, [entry, *plan.owners(key)], plan.stop_of(entry.digest))
+    old, is_new = plan.stop_of(entry.digest), bool(links.variants) and not plan.find(key, entry)
+    stop = _stop_of_bytes(entry, ruling, [entry, *plan.owners(key)], old)
     if stop and plan.amend(tombstone_key(entry.digest), stop):
         following += [bytes_] * (plan.count_naming(entry.digest) > bool(plan.find(key, entry)))
         ruling = ruling if type(stop) is Tombstone else images.ruling(plan, key, entry)
@@ -132,11 +133,12 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
         plan.unfinished.append(bytes_)  # as an earlier attempt at this stop may have left it
     if ruling.stopped:
         image_holds.note_on_config(plan, entry, links)
-    if image_holds.was_decided_on(plan, (key, entry)):
+    # A tombstone takes the place of holds, which an index that is only now read has yet to pass on.
+    if held := next((it for it in (stop, old) if type(it) is HeldBytes), None):
+        passed = image_holds.pass_to_bytes(plan, entry, links, [*held.holds])
+        following += [Target(digest=it) for it in passed]
+    if image_holds.was_decided_on(plan, (key, entry)) or (is_new and ruling.stopped):
         image_holds.pass_exemption(plan, (key, entry), links)
-        if type(stop) is HeldBytes:
-            passed = image_holds.pass_to_bytes(plan, entry, links, [*stop.holds])
-            following += [Target(digest=it) for it in passed]
         following += [Target.of(it) for _, it in images.variants_beside(plan, key, entry)]
     return following
 

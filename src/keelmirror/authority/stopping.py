@@ -390,6 +390,8 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         for hold in leaf.holds
         if not is_superseded(hold)
     )
+    if target.digest and files and not (held_itself or op.overrule):
+        held_itself = image_holds.has_passed_on(plan, files[0])
     if target.digest and files and not held_itself:
         done = not op.overrule and image_holds.release_bytes(plan, target.digest, op.seen)
         for key, entry in files:

@@ -6,7 +6,7 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
-from keelmirror.authority import images, overruling, sparing
+from keelmirror.authority import image_holds, images, overruling, sparing
 from keelmirror.authority.joining import sparing_later
 from keelmirror.authority.marking import (
     active,
@@ -168,7 +168,7 @@ def hold_late_variants(plan: Overlay, index: Entry, variants: tuple[bytes, ...])
     revoked = plan.stop_of(index.digest)
     if type(revoked) is Tombstone and not variants_below(plan, Target.of(index)).digests:
         reason = f"part of the revoked {index.version}: {revoked.reason}"[: writes.MAX_REASON]
-        for digest in variants:
+        for digest in image_holds.unrevoked(plan, index, variants):
             stop = plan.stop_of(digest) or HeldBytes(digest)
             if isinstance(stop, HeldBytes) and all(it.reason != reason for it in stop.holds):
                 _hold_bytes(plan, stop, [Hold(HoldSource.PERSON, "", reason, since=plan.version)])
