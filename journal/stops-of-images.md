@@ -47,3 +47,13 @@ Each took about 90 versions, and the leader stayed in its first term. One more p
 
 The model test runs with budgets of 2 to 13 files too. That found a fault at once: a sweep resumed at a manifest's key, while the index of digests has the key of its version, which sorts before it.
 So each pause skipped one image.
+
+## Indexes that are read late
+
+The first model pushed each image whole, from the bottom up. An upstream's manifests come from the top down, and an outage can put any stop between two of them. A second model (tests/images/test_late_reads.py)
+reads them in any order. It failed for 42 of 300 seeds, just after the testers' two cases had been fixed:
+
+- A held index that is found to have a revoked platform gets a tombstone as it is read, which replaced its holds before they were passed on.
+- The hold that stands for a late index's revocation ended at a revoked inner index.
+
+With those fixed, 3 seeds failed. A revoked index cannot show that its bytes are held, so the release of its digest also ended holds on its names. Its platforms' holds now show that. Those seeds stay in the test.
