@@ -164,3 +164,26 @@ def test_the_name_of_a_private_package_that_stays_does_not_go_upstream(site, it,
         it.require("-r lists/index.txt", (it.project / "requirements.txt").read_text())
     assert private in it.keel("install").stderr
     assert not any(private in path for path in site.upstream.hits)
+
+
+@pytest.mark.parametrize("record", ["~{tail}-1.0.0.dist-info", "{name}.egg-info"])
+def test_a_revoked_package_whose_record_is_misnamed_does_not_pass(it, record):
+    with_environment(it)
+    it.publish(bad := wheel(it.dist, it.name, "1.0.0"))
+    unpack(bad, it.site)
+    info = it.site / record.format(name=it.name, tail=it.name[1:])
+    (it.site / f"{it.name}-1.0.0.dist-info").rename(info)
+    (info / "PKG-INFO").write_bytes((info / "METADATA").read_bytes())
+    it.revoke()
+    assert it.victim in it.keel("install", code=3).stderr
+    it.keel("check", ".", code=3)
+    if record.startswith("~"):  # pip's next step
+        (it.site / it.name).rename(it.site / f"~{it.name[1:]}")
+        it.keel("install")
+        it.keel("check", ".")
+
+
+def test_a_staging_folder_that_an_earlier_release_has_left_is_removed(it):
+    it.write(".keel-staging-venv/tree/pyvenv.cfg", "")
+    with_environment(it)
+    assert not [*it.project.glob(".keel-staging*")]

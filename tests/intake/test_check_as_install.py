@@ -135,6 +135,7 @@ def test_an_image_in_a_list_is_judged_by_its_digest(site, it, qualifiers):
         (["-c constraints.txt", "{name}"], 3),
         (["{name}top==1.0"], 3),
         (["{name}==1.0", "{name}top"], 3),
+        (["{name}", "{name}top"], 3),
         (["{name}==7", "{name}top"], 1),
         (["{name}", "{name}top==7"], 1),
     ],
@@ -146,6 +147,13 @@ def test_pip_failing_for_want_of_a_revoked_version_gives_exit_3(site, it, lines,
     it.write("constraints.txt", f"{it.name}==1.0.0\n")
     it.require(*(line.format(name=it.name) for line in lines))
     it.keel("install", code=code)
+
+
+def test_pip_failing_for_want_of_a_revoked_local_build_gives_exit_3(site, it):
+    it.publish(wheel(it.dist, it.name, "1.0+cpu"), wheel(it.dist, f"{it.name}other"))
+    site.cluster.revoke(f"pkg:pypi/{it.name}@1.0+cpu")
+    it.require(f"{it.name}==1", f"{it.name}other")
+    it.keel("install", code=3)
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
