@@ -1,5 +1,6 @@
 """KEEL_SHARED_CACHE: one download for a host, and no trust in the folder."""
 
+import asyncio
 import os
 import random
 import signal
@@ -8,9 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from hashlib import sha256
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from keelmirror.client import shared_cache
 from keelmirror.client.shared_folder import INNER, PART, USAGE, SharedFolder
 from keelmirror.ecosystems.manifest import CHUNK
 from tests.support.agent import RunningAgent
@@ -215,3 +218,50 @@ def test_an_agent_erases_what_was_revoked_in_a_burst_that_it_missed(host):
     RunningAgent(host.cluster, host.folder / "a", host.env)
     eventually(lambda: not host.copies[-1].exists())
     assert host.copies[0].exists()
+
+
+@pytest.mark.parametrize("hung", ["the folder", "a small file", "a large file"])
+def test_a_file_system_that_hangs_costs_only_time(host, hung):
+    source, library = Path(__file__).with_name("hung_folder.c"), host.folder / "hung.so"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
+    small, *_, large = (it.name + PART for it in host.copies)
+    names = {"the folder": INNER, "a small file": small, "a large file": large}
+    host.env |= {"LD_PRELOAD": str(library), "HUNG_PATH": names[hung]}
+    host.fetch("a", timeout=30)
+
+
+async def test_a_writer_is_followed_while_all_its_files_together_keep_the_pace(
+    tmp_path, monkeypatch
+):
+    now, got = 0, []
+    monkeypatch.setattr(shared_cache, "time", SimpleNamespace(monotonic=lambda: now))
+    cache = shared_cache.SharedCache(tmp_path, 1 << 30, timeout=30)
+    files = [SimpleNamespace(digest=bytes([n]) * 32, size=4 * CHUNK) for n in range(1, 7)]
+
+    async def follow(file):
+        async def take_from(chunks):
+            async for _ in chunks:
+                got.append(file)
+
+        async with cache.sharing(
+            SimpleNamespace(entry=file, take_from=take_from, done=lambda: True)
+        ):
+            pass
+
+    async def wait(deadline, real=cache._wait):
+        nonlocal now
+        is_patient = await real(deadline)
+        waiting.add(asyncio.current_task())
+        if len(waiting) == len(files) and len(got) == len(files) * (now // 4):
+            waiting.clear()
+            now += 1
+            for file in files * (now % 4 == 0):  # so 1.5 MiB/s in all
+                with (tmp_path / INNER / (file.digest.hex() + PART)).open("ab") as part:
+                    part.write(bytes(CHUNK))
+        return is_patient
+
+    cache._wait, waiting = wait, set()
+    with SharedFolder(tmp_path) as writer:
+        assert all(writer.lock(it.digest) for it in files)
+        await asyncio.gather(*map(follow, files))
+    assert len(got) == 4 * len(files)

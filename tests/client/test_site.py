@@ -11,12 +11,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from hashlib import sha256
+from http.client import HTTPConnection, IncompleteRead
 
 import pytest
 from aiohttp import web
 
 from keelmirror.agent import control
 from keelmirror.client.site.connections import dial, may_dial, new_identity, read_word
+from keelmirror.client.site.swarm import MACHINE_LANES
 from keelmirror.cluster.ports import free_ports
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.errors import BadAnswer
@@ -293,3 +295,46 @@ def test_which_addresses_count_as_a_peers():
     special = "127.0.0.1", "::1", "::ffff:127.0.0.1", "fe80::1", "0.0.0.0", "224.0.0.1", "name"
     assert may_dial("192.0.2.2", "192.0.2.1")
     assert not any(may_dial(host, "192.0.2.1") for host in special)
+
+
+def test_a_hold_of_one_name_cuts_no_download_of_the_same_bytes_under_another(site):
+    (file := site.folder / "weights").write_bytes(content := site.content[::-1])
+    for version in "12":
+        site.cluster.keel("publish", file, "--as", f"pkg:generic/{site.name}@{version}")
+    agent = RunningAgent(site.cluster, site.folder / "agent", site.env)
+    site.link.rate_of_each = 300_000
+
+    def begin(version):
+        connection = stack.enter_context(closing(HTTPConnection("127.0.0.1", agent.port, 240)))
+        connection.request("GET", f"/generic/{site.name}/{version}/weights")
+        return stack.enter_context(connection.getresponse())
+
+    with ExitStack() as stack:
+        held = begin(1)
+        site.link.rate_of_each = 20_000
+        allowed = begin(2)
+        site.cluster.keel("hold", "--reason=a test", f"pkg:generic/{site.name}@1")
+        with pytest.raises((IncompleteRead, ConnectionError)):
+            held.read()
+        site.link.rate_of_each = float("inf")
+        assert allowed.read() == content
+
+
+def test_a_machine_fetches_only_a_few_spans_of_all_its_files_at_once(site, liar):
+    targets = [f"pkg:generic/{site.name}@{number}" for number in range(6)]
+    for target in targets:
+        (file := site.folder / "weights").write_bytes(site.content[: 9 * CHUNK] + target.encode())
+        site.cluster.keel("publish", file, "--as", target)
+    waiting, counts = set(), []
+
+    async def delay(liar, request, body):
+        if "lane" in request.query:
+            waiting.add(id(request))
+            counts.append(len(waiting))
+            await asyncio.sleep(1)
+            waiting.remove(id(request))
+
+    liar.lie = delay
+    words = "fetch", "--timeout=280", f"--to={site.folder}/out", *targets
+    site.cluster.keel(*words, home=site.folder / "a", env=site.env | {"KEEL_MIRRORS": liar.url})
+    assert max(counts) <= MACHINE_LANES

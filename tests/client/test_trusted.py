@@ -5,6 +5,7 @@ import random
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -12,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from keelmirror.client.trusted import StoredFacts, Trusted
-from keelmirror.disk import seal
+from keelmirror.disk import locked, seal
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tuf_files import make_root
@@ -262,3 +263,27 @@ def test_an_index_that_one_key_inflated_lasts_only_until_the_next_answer(tmp_pat
     assert not trusted.is_current(0)
     ask_time(trusted, clock, START, index=9)
     assert trusted.is_current(0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_what_is_saved_beside_a_held_lock_is_never_lost(tmp_path, seed):
+    chance = random.Random(seed)
+    writers = [Trusted(TRUSTING, tmp_path, HandClock()) for _ in range(3)]
+    reader, newest = Trusted(TRUSTING, tmp_path, HandClock()), 1
+    show(writers[0], head(statement(newest)))
+    await writers[0].sync()
+    for step in range(12):
+        writer, index = chance.choice(writers), step * 3 + chance.randint(1, 9)
+        show(writer, head(statement(index)))
+        is_held, before = chance.random() < 0.7, (reader.folder / "trusted").read_bytes()
+        with locked(reader.folder / "lock") if is_held else nullcontext():
+            await writer.sync()
+            if is_held:  # its holder wakes, and saves what it had read
+                (reader.folder / "trusted").write_bytes(before)
+        newest = max(newest, index)
+        reader.reload()
+        assert reader.head.index == Trusted(TRUSTING, tmp_path, HandClock()).head.index == newest
+        assert len([*reader.folder.glob("trusted.d/*")]) <= 1
+    show(reader, head(statement(99)))
+    await reader.sync()
+    assert not [*reader.folder.glob("trusted.d/*")]
