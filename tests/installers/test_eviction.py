@@ -58,9 +58,23 @@ def test_an_offline_add_fails_only_for_the_stopped_package_and_says_why(js):
     js.trial.revoke()
     js.start_afresh()
     assert REASON in js.trial.run(*js.add, "--offline", js.name, code=3).stderr
-    if js.installer == "yarn1":  # pnpm needs the listings, which a stop erases
+    js.start_afresh()
+    js.trial.run(*js.add, "--offline", other)
+
+
+@using("pnpm", "pnpm10")
+def test_pnpm_keeps_the_listings_by_which_it_checks_another_projects_lockfile(js):
+    trial, bad = js.trial, f"@acme/{js.name}"
+    js.publish(bad), js.publish(other := f"other-{js.name[3:]}", files={"more.js": "longer"})
+    for name in (bad, other):
         js.start_afresh()
-        js.trial.run(*js.add, "--offline", other)
+        trial.run(*js.add, name)
+    assert cached(trial, f"@acme/{js.name}.json*")
+    trial.cluster.revoke(f"pkg:npm/{bad}@1.0.0", reason=REASON)
+    assert not cached(trial, f"@acme/{js.name}.json*")
+    js.clean()
+    trial.run(*js.frozen, "--offline")
+    assert js.versions(other) and cached(trial, f"{other}.json*")
 
 
 @using("bun")

@@ -215,6 +215,17 @@ def test_a_closed_folder_that_is_none_of_an_installs_refuses_nothing(js, options
     js.trial.plain(*run, *js.add, js.name, env={"BUN_INSTALL_GLOBAL_DIR": f"{closed}/global"})
 
 
+@using("bun")
+@pytest.mark.parametrize("options", [[], ["--no-gate"]])
+def test_a_link_that_leads_nowhere_fails_no_install(js, options):
+    js.publish()
+    (modules := js.project / "node_modules").mkdir()
+    (modules / "circle").symlink_to("circle")
+    (modules / "through").symlink_to("../package.json/file")
+    js.trial.keel("run", *options, "--", *js.add, js.name)
+    assert not is_denied(js.trial, *loading(js))
+
+
 def test_a_rename_that_has_failed_opens_nothing(py):
     py.bad_wheel()
     py.trial.run(*py.install, "--target", "lib", py.name)
@@ -264,8 +275,8 @@ def test_yarn_takes_nothing_unlisted_from_what_is_restored_into_the_general_cach
     assert not js.versions()
 
 
-@pytest.mark.skipif(bool(os.geteuid()), reason="only root can become another user")
 def test_another_users_process_is_judged_without_the_right_to_trace_it(py):
+    assert not os.geteuid(), "this test needs root, since nobody else can become another user"
     trial, good = py.trial, f"{py.name}good"
     py.bad_wheel(), py.publish(wheel(trial.dist, good))
     run = ["setpriv", "--bounding-set=-sys_ptrace", *trial.cluster.program, "run", "--"]

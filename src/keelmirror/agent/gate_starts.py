@@ -11,12 +11,12 @@ from keelmirror.agent.cache_misses import is_offline
 from keelmirror.agent.callers import Process, call_of, installer_of
 from keelmirror.agent.gate_verdicts import Source, Verdicts
 from keelmirror.agent.leftovers import destinations_of
+from keelmirror.agent.mount_views import MountView
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
 from keelmirror.gate.marks import INSTALLED
 from keelmirror.machine.installer import (
     NO_HOST,
-    Destination,
     Installer,
     Invocation,
     authority,
@@ -36,6 +36,7 @@ class Install(TypedDict):
 
     ecosystem: str
     folders: list[str]  # which must then hold nothing stopped
+    sandboxed: list[str]  # likewise, among mounts that only the installer has
     cwd: str
     arguments: list[str]
     offline: bool  # it can take only what is cached
@@ -58,7 +59,7 @@ class Start:
         self.installer = installer_of(call := _call(command_line))
         self.call = _as_started(call, pid) if self.installer else call
         self._program = Path(os.fsdecode(command_line.partition(b"\0")[0]))
-        self._is_seen = self.call is not call
+        self._is_seen, self._pid = self.call is not call, pid
 
     @property
     def installs(self) -> bool:
@@ -98,12 +99,14 @@ class Start:
             return None
         if not (self.installs or installer.verb(call) in installer.downloading):
             return None  # it fetches only on the way, and its exit code is its own
-        places = list[Destination]()
+        view, folders = MountView(self._pid), list[str]()
         with suppress(*READ_ERRORS):  # which the installer will report in its own words
-            places = [it for it in destinations_of(service, installer, call) if it.is_whole]
+            places = destinations_of(service, installer, view.reaching(call))
+            folders = [view.name_of(it.folder) for it in places if it.is_whole]
         return Install(
             ecosystem=installer.ecosystem,
-            folders=[f"{os.path.realpath(it.folder.parent)}/{it.folder.name}" for it in places],
+            folders=[it for it in folders if view.is_shared(it)],
+            sandboxed=[it for it in folders if not view.is_shared(it)],
             cwd=str(call.cwd),
             arguments=[*call.arguments],
             offline=is_offline(installer, call),

@@ -18,6 +18,7 @@ from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.programs import call_of_installer, command_line
 from keelmirror.gate.renames import Movers, Renames
+from keelmirror.gate.sandboxes import SandboxedInstall
 from keelmirror.home import home_of
 
 TYPE_CHECKING = False
@@ -42,6 +43,7 @@ class Command:
     def __init__(self, pid: int, proxy: str = "") -> None:
         self.proxy = proxy  # the agent's, if it was given that
         self.installs: dict[str, Message] = {}  # as the agent has described their starts
+        self.sandboxed: dict[object, SandboxedInstall] = {}  # the latest of each project
         self.renames = Renames()
         self.pid, self.since = pid, time.clock_gettime_ns(_FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
@@ -130,8 +132,21 @@ class GateJudge:
                 each.installs.setdefault(repr(install), install | more)
             if marks.WITH_DAEMON in call and each.mark is None:
                 each.mark = answer["mark"]
+        if (install := answer["install"]) and install["sandboxed"]:
+            self._follow_into_sandbox(install, command, next(iter(_lineage(pid)), pid))
         stops = answer["stops"]
         return not (stops and self._deny(Stop(stops[0]), pid))
+
+    def _follow_into_sandbox(self, install: Message, command: Command, pid: int) -> None:
+        def judge(ended: Message) -> Message:
+            return self._ask({"installs": [ended], "told": [], "failed": False}, command)
+
+        try:
+            here = os.stat(f"/proc/{pid}/cwd")
+            project = here.st_dev, here.st_ino, *sorted(install["sandboxed"])
+            command.sandboxed[project] = SandboxedInstall(pid, install, judge)
+        except (FileNotFoundError, ProcessLookupError):  # it has been killed
+            return
 
     def _has_launcher(self, pid: int) -> bool:
         return not {os.getpid(), self._command(pid).pid}.isdisjoint([*_lineage(pid)][1:2])
@@ -244,9 +259,12 @@ class GateJudge:
             for it in [*command.installs.values()]
         ]
         said = [it.lines[0].partition(": ")[0] for it in told]
-        answer = self._ask({"installs": installs, "told": said, "failed": has_failed}, command)
-        command.kept += answer["kept"]
-        return [*map(Stop, answer["stops"])]
+        answers = [it.answer() for it in [*command.sandboxed.values()]]
+        question = {"installs": installs, "told": said, "failed": has_failed}
+        answers.append(self._ask(question, command))
+        command.kept += (it for each in answers for it in each["kept"])
+        stops = (Stop(it) for each in answers for it in each["stops"])
+        return [it for it in stops if it.lines[0].partition(": ")[0] not in said]
 
     def _left_by(self, command: Command) -> list[Stop]:
         """The stopped packages that are still there. Those that it has installed are taken out."""

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import os
 
+from keelmirror.roots import real_path
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Collection, Iterator
@@ -153,7 +155,7 @@ def reachable(modules: str, seen: set[str]) -> Iterator[str]:
     for member in _pnpm_members(modules):
         yield from reachable(os.path.normpath(f"{project}/{member}/{MODULES}"), seen)
     for entry in _entries(modules):
-        real = os.path.realpath(entry.path) if entry.is_symlink() else entry.path
+        real = real_path(entry.path) if entry.is_symlink() else entry.path
         if entry.name.startswith("@"):
             yield from reachable(real, seen)
         elif not entry.name.startswith(".") and is_in_modules(real) and real not in seen:

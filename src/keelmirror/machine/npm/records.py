@@ -24,6 +24,7 @@ from keelmirror.machine.npm.lockfiles import PinCollector, add_locator
 from keelmirror.machine.npm.pnpm_lock import NAME_AT, parse_pnpm_lock
 from keelmirror.machine.npm.project import settings
 from keelmirror.machine.npm.specs import GIT, local_tarball, release_in_url
+from keelmirror.roots import real_path
 
 # By these an installer marks its folder of modules, whatever its settings call that.
 NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"
@@ -43,7 +44,7 @@ class InstallRecords:
     def __init__(self, modules: Iterable[Path] = ()) -> None:
         """`modules` are folders of modules whose real paths may have any name."""
         self._projects: dict[Path, _Notes] = {}
-        real = {f"{os.path.realpath(it)}/": it for it in modules}
+        real = {f"{real_path(it)}/": it for it in modules}
         self._renamed = {at: it for at, it in real.items() if not at.endswith("/node_modules/")}
 
     def releases_of(self, package: str) -> list[Target]:

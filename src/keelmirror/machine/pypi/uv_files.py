@@ -10,6 +10,7 @@ from typing import Any
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.documents import Table, parse_toml
 from keelmirror.ecosystems.pins import file_reader
+from keelmirror.roots import real_path
 
 OURS = "keel-uv"  # the folder of the settings that `keel run` adds
 
@@ -51,7 +52,7 @@ def members(folder: Path) -> set[Path]:
     def matching(key: str) -> set[Path]:
         patterns = (os.path.normpath(each) for each in strings(workspace.get(key)))
         find = partial(glob.glob, root_dir=folder, recursive=True, include_hidden=True)
-        return {(folder / it).resolve() for each in patterns for it in find(each)}
+        return {Path(real_path(folder / it)) for each in patterns for it in find(each)}
 
     return matching("members") - matching("exclude")
 

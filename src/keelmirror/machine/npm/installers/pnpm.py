@@ -15,7 +15,7 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused
 from keelmirror.machine.command_line import Words
-from keelmirror.machine.eviction import Eviction, all_but
+from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     NO_HOST,
     NOWHERE,
@@ -28,7 +28,7 @@ from keelmirror.machine.installer import (
 from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.npm.installers.certificates import bundle_for
 from keelmirror.machine.npm.installers.common import JsInstaller, given, tools_with
-from keelmirror.machine.npm.installers.pnpm_eviction import evict_from_store
+from keelmirror.machine.npm.installers.pnpm_eviction import evict_from_store, evict_listings
 from keelmirror.machine.npm.installers.pnpm_policies import spare_listings
 from keelmirror.machine.npm.project import PNPM_WORKSPACE, NpmProject, config_dependencies, settings
 from keelmirror.machine.settings_files import stated, texts
@@ -90,7 +90,7 @@ class Pnpm(JsInstaller, NeedsProxy):
         for store in cache.glob("pnpm-store/*"):
             yield from evict_from_store(store, stopped)
         yield from tools_with(stopped, cache.glob("pnpm-cache/dlx/*/*"))
-        yield from all_but(cache / "pnpm-cache", "dlx")
+        yield from evict_listings(cache / "pnpm-cache", stopped)
 
     def lasting(self, cache: Path) -> Iterable[Path]:
         """Projects' environments, which the gate judges as any other."""

@@ -2,6 +2,7 @@
 of use only to a download that brings the same files again.
 """
 
+import glob
 import re
 import sqlite3
 from collections.abc import Iterator
@@ -29,6 +30,17 @@ def evict_from_store(store: Path, stopped: Eviction) -> Iterator[Path]:
             _delete_rows(database, stopped)
     except sqlite3.Error:
         yield from store.glob("index.db*")
+
+
+def evict_listings(cache: Path, stopped: Eviction) -> Iterator[Path]:
+    """Those of other projects stay, since pnpm checks a lockfile against them, offline too."""
+    yield from all_but(cache, "dlx", "metadata*", "v[0-9]*")
+    for versioned in cache.glob("v[0-9]*"):
+        yield from all_but(versioned, "metadata*")
+    for registry in (*cache.glob("metadata*/*"), *cache.glob("v[0-9]*/metadata*/*")):
+        for project in {it.project for it in stopped.files}:
+            hashed = "" if project == project.lower() else "_*"
+            yield from registry.glob(f"{glob.escape(project)}{hashed}.json*")
 
 
 def _delete_rows(path: Path, stopped: Eviction) -> None:

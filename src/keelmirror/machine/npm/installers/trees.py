@@ -3,6 +3,7 @@
 The virtual stores of pnpm, Yarn and Bun keep for days what nothing links to, which does not count.
 """
 
+import errno
 import glob
 import os
 import re
@@ -19,6 +20,7 @@ from keelmirror.machine.npm.lockfiles import read_pnpm_lock
 from keelmirror.machine.npm.project import settings
 from keelmirror.machine.npm.records import InstallRecords
 from keelmirror.machine.toolchain import Keep
+from keelmirror.roots import real_path
 
 MODULES = "node_modules"
 _NEEDS = ("dependencies", "optionalDependencies", "peerDependencies")
@@ -63,9 +65,7 @@ def _unlinked(modules: Path) -> Iterator[str]:
         for release in (it.release for it in read_pnpm_lock(record).pins if it.release):
             slot = glob.escape(f"{release.project.replace('/', '+')}@{release.version}")
             for pattern in (slot, f"{slot}_*"):
-                yield from map(
-                    os.path.realpath, store.glob(f"{pattern}/{MODULES}/{release.project}")
-                )
+                yield from map(real_path, store.glob(f"{pattern}/{MODULES}/{release.project}"))
 
 
 def _pins(package: str, records: InstallRecords) -> list[Pin]:
@@ -99,10 +99,10 @@ def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Kee
 
 def _is_installers(package: str, modules: Path) -> bool:
     """Links also lead to sources, which some projects keep in a folder named node_modules."""
-    project = Path(os.path.realpath(modules.parent))
+    project = Path(real_path(modules.parent))
     is_nested = package.count(f"/{MODULES}/") > 1  # in a virtual store, or in such a source
     around = [project, *(it / MODULES for it in project.parents)] if is_nested else []
-    return any(Path(package).is_relative_to(os.path.realpath(it)) for it in (modules, *around))
+    return any(Path(package).is_relative_to(real_path(it)) for it in (modules, *around))
 
 
 def _has_older_files(package: str, since: float) -> bool:
@@ -149,18 +149,28 @@ def _releases(package: str, records: InstallRecords) -> list[Target]:
     return found
 
 
+def _is_folder(entry: os.DirEntry[str]) -> bool:
+    """Nothing can be loaded through a link that leads in a circle, or through a file."""
+    try:
+        return entry.is_dir()
+    except OSError as error:
+        if error.errno not in (errno.ELOOP, errno.ENOTDIR):
+            raise
+        return False
+
+
 def _packages(modules: Path, seen: set[str]) -> Iterator[str]:
     """Real paths. As in Node, a linked package finds what it needs beside its real folder."""
-    pending = [os.path.realpath(modules)]
+    pending = [real_path(modules)]
     for folder in pending:
         if folder in seen or not os.path.isdir(folder):
             continue
         seen.add(folder)
         entries = []
         with suppress(FileNotFoundError):
-            entries = [it for it in os.scandir(folder) if it.name[0] != "." and it.is_dir()]
+            entries = [it for it in os.scandir(folder) if it.name[0] != "." and _is_folder(it)]
         for entry in (it for it in entries if it.name != "lost+found"):
-            package = os.path.realpath(entry.path) if entry.is_symlink() else entry.path
+            package = real_path(entry.path) if entry.is_symlink() else entry.path
             if entry.name[0] == "@":
                 pending.append(package)
             elif package not in seen and (package == entry.path or f"/{MODULES}/" in package):

@@ -18,6 +18,7 @@ from keelmirror.machine.installer import (
 from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi.installers import common
 from keelmirror.machine.settings_files import stated
+from keelmirror.roots import split_root
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
 _REPLACED = ("--cache-dir", "--proxy")
@@ -82,7 +83,8 @@ class Pip(Installer, NeedsProxy):
         own = (it for path, it in settings if path.suffix not in (".toml", ".txt"))
         found += (Destination(call.cwd / it, is_whole=False) for it in own)
         if root := words.value("--root"):
-            return [Destination(call.cwd / root / it.folder.relative_to("/")) for it in found]
+            below = (split_root(str(it.folder))[1].lstrip("/") for it in found)
+            return [Destination(call.cwd / root / it) for it in below]
         return found
 
     def lists(self, call: Invocation) -> Iterable[str]:

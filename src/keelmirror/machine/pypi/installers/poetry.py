@@ -27,6 +27,7 @@ from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi import uv_files
 from keelmirror.machine.pypi.installers import common
 from keelmirror.machine.pypi.requirements import WantedPackages
+from keelmirror.roots import real_path
 
 _PLACES = ("-C", "--directory", "-P", "--project")
 _ENVIRONMENTS, _GIVEN = "POETRY_VIRTUALENVS_PATH", "KEEL_POETRY_VIRTUALENVS_PATH"
@@ -111,7 +112,8 @@ def _own_environments(call: Invocation) -> str | None:
 
 def project_of(call: Invocation) -> Path:
     words = Words(call.arguments, _PLACES, stop_at=2 if "run" in call.arguments else None)
-    start = (call.cwd / words.value("-C", "--directory") / words.value("-P", "--project")).resolve()
+    start = call.cwd / words.value("-C", "--directory") / words.value("-P", "--project")
+    start = Path(real_path(start))
     projects = (it for it in (start, *start.parents) if os.path.isfile(it / "pyproject.toml"))
     return next(projects, start)
 

@@ -11,6 +11,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.pypi import holdings
 from keelmirror.machine.pypi.layout.records import RecordFile
 from keelmirror.machine.toolchain import Keep
+from keelmirror.roots import real_path
 
 
 def installed(sites: Iterable[Path], way_out: str, since: float = 0) -> list[Holding]:
@@ -30,7 +31,7 @@ def take_out(site: Path, stopped: Collection[Target], since: float, keep: Keep) 
     """A wheel's RECORD can name any path, so only new files of its environment are removed, and
     none that another package has with the same content.
     """
-    site = site.resolve()
+    site = Path(real_path(site))
     top = site.parents[2] if site.name.endswith("-packages") and site.parents[2:] else site
     projects = {it.project for it in stopped}
     going, shared = [], set[tuple[Path, str]]()
@@ -42,7 +43,9 @@ def take_out(site: Path, stopped: Collection[Target], since: float, keep: Keep) 
             going.append(info)
     for info in going:
         own = [path for path, digest in _recorded(info) if (path, digest) not in shared]
-        real = (it.parent.resolve() / it.name for it in ([*own, *info.rglob("*")] if own else ()))
+        real = (
+            Path(real_path(it.parent), it.name) for it in ([*own, *info.rglob("*")] if own else ())
+        )
         paths = [it for it in dict.fromkeys(real) if it.is_relative_to(top)]
         keep([it for it in paths if it.is_symlink() or it.is_file()])
         for path in paths:

@@ -24,6 +24,7 @@ from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.pypi import uv_files
 from keelmirror.machine.pypi.installers import common, uv_links, uv_settings
 from keelmirror.machine.pypi.requirements import WantedPackages
+from keelmirror.roots import real_path
 
 _REPLACED = ("--cache-dir", "--cert", "--link-mode")
 _VALUED = (*_REPLACED, "--config-file", "--directory", "--project")
@@ -138,7 +139,7 @@ class Uv(Installer, NeedsProxy):
         # What follows `run` may be the words of another program.
         words = Words(call.arguments, _VALUED, 1 + bool(call.name != "uvx") if verb == "run" else 0)
         cwd = call.cwd / (words.value("--directory") or call.env.get("UV_WORKING_DIR", ""))
-        start = (cwd / (words.value("--project") or call.env.get("UV_PROJECT", ""))).resolve()
+        start = Path(real_path(cwd / (words.value("--project") or call.env.get("UV_PROJECT", ""))))
         return (
             at,
             words,
