@@ -134,6 +134,29 @@ def test_an_offline_program_keeps_its_exit_code_once_its_project_is_repaired(tri
     trial.run("uv", "run", "--offline", "python", "-c", f"import {py.name}; exit(7)", code=7)
 
 
+def test_a_script_exits_3_for_a_stopped_dependency_until_another_version_will_do(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    py.write("job.py", f'# /// script\n# dependencies = ["{py.name}"]\n# ///\nexit(7)\n')
+    trial.run("uv", "run", "job.py", code=7)
+    trial.revoke()
+    assert REASON in trial.run("uv", "run", "job.py", code=3).stderr
+    py.publish(wheel(trial.dist, py.name, "1.1"))
+    for options in ([], ["--refresh"], ["--upgrade"]):
+        trial.run("uv", "run", *options, "job.py", code=7)
+
+
+@using("pnpm")
+def test_a_frozen_install_that_fails_offline_names_no_other_projects_package(js):
+    js.publish(), js.publish(other := f"other-{js.name[3:]}")
+    js.trial.run(*js.add, js.name)
+    js.start_afresh()
+    js.trial.plain(*js.add, other)
+    js.clean()
+    js.trial.revoke()
+    assert REASON not in js.trial.run(*js.frozen, "--offline", code=1).stderr
+
+
 @pytest.mark.parametrize("installer", ["pip", "poetry"])
 def test_only_the_stopped_wheel_leaves_a_cache_of_archives(trial, installer):
     py = Python(trial, installer)

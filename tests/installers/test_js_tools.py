@@ -57,8 +57,7 @@ def test_a_global_tool_is_judged_before_npx_or_bunx_runs_it(js, stopped):
     trial.victim = f"pkg:npm/{tool if stopped == 'the tool' else js.name}@1.0.0"
     trial.revoke()
     for spec in [tool, f"{tool}@1"][: 1 + (js.program == "npm")]:
-        has_no_match = stopped == "the tool" and spec != tool  # in the listing, so npm gives up
-        result = trial.run(*js.execute, spec, code=1 if has_no_match else 3)
+        result = trial.run(*js.execute, spec, code=3)
         assert REASON in result.stderr and "ran in" not in result.stdout
     for spec in (bystander, f"{tool}@2", f"{tool}@latest"):
         assert "ran in" in trial.run(*js.execute, spec).stdout
@@ -96,10 +95,29 @@ def test_a_stop_ends_only_the_cached_tools_that_have_the_release(js):
         files[kind] = js.project / said.rpartition("ran in ")[2].strip() / "cli.js"
     assert all(it.exists() for it in files.values())
     js.trial.revoke()
-    assert "ran in" not in js.trial.run(*js.execute, f"{js.name}-stopped", code=None).stdout
+    result = js.trial.run(*js.execute, f"{js.name}-stopped", code=3)
+    assert "ran in" not in result.stdout and REASON in result.stderr
     runs = (kind for kind, it in files.items() if js.trial.run("node", it, code=None).stdout)
     assert [*runs] == ["none", "valid"]
     assert [kind for kind, it in files.items() if it.exists()] == ["none", "valid"]
+
+
+@using("npm", "pnpm", "bun")
+@pytest.mark.parametrize("needs", ["itself", "dependencies", "optionalDependencies"])
+def test_a_tool_that_gets_by_without_a_stopped_release_keeps_its_exit_code(js, needs):
+    def publish(name, version, **fields):
+        files = {"cli.js": "#!/usr/bin/env node\nprocess.exit(7)\n"}
+        js.publish(name, version, files=files, fields={"bin": {name: "cli.js"}} | fields)
+
+    publish(tool := js.name, "1.0.0")
+    if needs != "itself":
+        publish(tool := f"tool-{js.name[3:]}", "1.0.0", **{needs: {js.name: "^1.0.0"}})
+    js.trial.run(*js.execute, tool, code=7)
+    if needs != "optionalDependencies":
+        publish(js.name, "1.1.0")
+    js.trial.revoke()
+    for _ in ("installed anew", "cached"):
+        js.trial.run(*js.execute, tool, code=7)
 
 
 def install_and_revoke_plugin(js):

@@ -18,6 +18,7 @@ _VARIABLES = {  # by the installer that obeys each
     "yarn": "YARN_ENABLE_NETWORK=(0|false)",
     "go": "GOPROXY=off",
 }
+_FROZEN = frozenset(("ci", "--frozen-lockfile", "--frozen", "--locked", "--immutable"))
 _NAMING = (
     *("*lock*", "*requirements*.txt", "package.json", "pyproject.toml", "Cargo.toml", "go.mod"),
     *("pom.xml", "build.gradle*"),
@@ -35,6 +36,20 @@ def is_offline(installer: Installer, call: Invocation) -> bool:
         or has("offline", "true")
         or has("enableNetwork", "false")
     )
+
+
+def is_frozen(arguments: Iterable[str]) -> bool:
+    """Whether it takes only what a lockfile names."""
+    return not _FROZEN.isdisjoint(arguments)
+
+
+def got_by(packages: Iterable[str], release: Target) -> bool:
+    """Whether a command that has read these installed packages may have got by without it. uv also
+    resolves what it does not install, so for that any environment will do.
+    """
+    if release.ecosystem == "pypi":
+        return any(it.endswith("-info") for it in packages)
+    return any(it.endswith(f"/node_modules/{release.project}") for it in packages)
 
 
 def named_among(files: Iterable[Target], arguments: Iterable[str], folder: Path) -> set[Target]:

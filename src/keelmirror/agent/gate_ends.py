@@ -6,13 +6,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from keelmirror.agent import local_wheels
-from keelmirror.agent.cache_misses import named_among
+from keelmirror.agent.cache_misses import got_by, is_frozen, named_among
 from keelmirror.agent.gate_answers import Asker, Message, told_stop
 from keelmirror.agent.gate_starts import Install
 from keelmirror.agent.gate_verdicts import Verdicts
 from keelmirror.agent.judging import Found
 from keelmirror.agent.leftovers import take_out
 from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Refusal, Refused, error_lines
 from keelmirror.machine.installer import Destination
 from keelmirror.run.installers import TOOLCHAINS
@@ -44,29 +45,45 @@ class EndJudge:
         stops = [told_stop(refusal, self._asker.advised(it, question)) for refusal, it in own]
         if question["failed"] and not (stops or question["told"]):
             for each in (it for it in question["installs"] if it["is_own"]):  # no shim has told
-                stops += await self._missed_in_cache(each, question)
+                unresolved = self._unresolved(each, each["mark"], question)
+                stops += await self._missed_in_cache(each, unresolved, question)
         return {"stops": stops, "kept": kept, "unchecked": False}
 
-    async def _missed_in_cache(self, install: Install, question: Message) -> list[Message]:
-        """What it may have looked for in its cache. Only what it names sets the exit code."""
+    def _unresolved(self, install: Install, mark: int, question: Message) -> set[str]:
+        """The releases that listings have left out for a tool, if nothing took their place. A tool
+        that has started keeps its exit code, and so does one that lacks anything else.
+        """
+        refused, left_out = self._verdicts.service.withheld.since(mark, question["pid"])
+        if not install["runs_tool"] or question["has installed"] or refused:
+            return set()
+        releases = {it.package for it in left_out}
+        return {it for it in releases if not got_by(question["met"], parse_target(it))}
+
+    async def _missed_in_cache(
+        self, install: Install, unresolved: set[str], question: Message
+    ) -> list[Message]:
+        """What it may have looked for in its cache. Only what it names, or could not resolve, sets
+        the exit code.
+        """
         caches = self._verdicts.service.caches
         dated = caches[install["ecosystem"]].taken_out() if caches else {}
+        needed = {it for it in dated if str(it.release) in unresolved}
         # Otherwise it asks the agent for the file, and is told why it is gone.
         files = [
             it
             for it, when in dated.items()
             if install["offline"] or when >= question["since"] or not it.filename
         ]
+        files += needed
         pins = {Pin(it.release, filenames=(*filter(None, [it.filename]),)): it for it in files}
         if not (stopped := await _stopped_now(self._verdicts, [*pins])):
             return []
-        named = await asyncio.to_thread(
+        named = needed | await asyncio.to_thread(
             named_among, files, install["arguments"], Path(install["cwd"])
         )
+        may_need_any = install["offline"] and not (named or is_frozen(install["arguments"]))
         stops = []
-        for pin in [
-            it for it in stopped if pins[it] in named or (install["offline"] and not named)
-        ]:
+        for pin in (it for it in stopped if pins[it] in named or may_need_any):
             way_out = self._asker.advised(Holding(Path(), (pin,)), question).way_out
             step = (way_out or "use another version of {name}").replace("{name}", pins[pin].project)
             reason = f"{stopped[pin].reason}; it was taken out of keel's cache"

@@ -39,6 +39,7 @@ class Install(TypedDict):
     sandboxed: list[str]  # likewise, among mounts that only the installer has
     cwd: str
     arguments: list[str]
+    runs_tool: bool  # as npx does, which ends with that tool's exit code
     offline: bool  # it can take only what is cached
 
 
@@ -109,6 +110,7 @@ class Start:
             sandboxed=[it for it in folders if not view.is_shared(it)],
             cwd=str(call.cwd),
             arguments=[*call.arguments],
+            runs_tool=not self.installs,
             offline=is_offline(installer, call),
         )
 

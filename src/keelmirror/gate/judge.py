@@ -129,6 +129,7 @@ class GateJudge:
         for each in self._commands_above(pid):
             if install := answer["install"]:
                 more = {"renames": each.renames.count, "is_own": each is command}
+                more["mark"] = answer["mark"]
                 each.installs.setdefault(repr(install), install | more)
             if marks.WITH_DAEMON in call and each.mark is None:
                 each.mark = answer["mark"]
@@ -261,7 +262,7 @@ class GateJudge:
         said = [it.lines[0].partition(": ")[0] for it in told]
         answers = [it.answer() for it in [*command.sandboxed.values()]]
         question = {"installs": installs, "told": said, "failed": has_failed}
-        answers.append(self._ask(question, command))
+        answers.append(self._ask(question | (_used_by(command) if has_failed else {}), command))
         command.kept += (it for each in answers for it in each["kept"])
         stops = (Stop(it) for each in answers for it in each["stops"])
         return [it for it in stops if it.lines[0].partition(": ")[0] not in said]
@@ -348,6 +349,18 @@ class GateJudge:
             lineage = set(_lineage(pid))
             above[pid] = [it for it in commands if it.pid in lineage or it is commands[0]]
         return above[pid]
+
+
+def _used_by(command: Command) -> Message:
+    """The packages that it has installed, and those that it has looked at, if they are there."""
+    made = filter(_may_be_installed, command.renames.follow(command.made))
+    met, seen = {it for each in [*command.consulted.values()] for it in [*each]}, set[str]()
+    for modules in [it for it in met if it.endswith(f"/{marks.MODULES}")]:
+        met.update(marks.reachable(modules, seen))
+    return {
+        "has installed": any(marks.holder_of(it) and os.path.isdir(it) for it in made),
+        "met": [*filter(os.path.isdir, met)],
+    }
 
 
 def _lineage(pid: int) -> Iterable[int]:
