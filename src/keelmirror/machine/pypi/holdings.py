@@ -27,6 +27,7 @@ from keelmirror.machine.layout import COMING, GOING
 from keelmirror.machine.pypi.import_path import added_folders
 from keelmirror.machine.pypi.lockfiles import digests_in
 from keelmirror.machine.pypi.requirements import ARCHIVES, local_path
+from keelmirror.roots import real_path
 
 INSTALLED = re.compile(
     r"(?P<name>.+?)-(?P<version>\d[^-]*)(-py[\d.]+.*)?"
@@ -41,7 +42,7 @@ _HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#?]+)""", re.IGNORECASE)
 def sites_of(folder: Path) -> list[Path]:
     """The folders that packages are installed in, under an environment or a `--target`."""
     patterns = ("lib*/py*/*-packages", "local/lib*/py*/*-packages")  # the second is Debian's
-    sites = {site.resolve() for pattern in patterns for site in folder.glob(pattern)}
+    sites = {Path(real_path(site)) for pattern in patterns for site in folder.glob(pattern)}
     return sorted(sites) or ([folder] if any(folder.glob("*.dist-info")) else [])
 
 
