@@ -134,6 +134,43 @@ def test_an_installers_script_is_handed_over_under_a_links_name(trial, installer
     assert REASON in in_shell(trial, "./manager install", code=3).stderr and not js.versions()
 
 
+def test_a_renamed_uv_takes_nothing_revoked_from_its_own_cache(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel()
+    shutil.copy(BIN / "uv", trial.project / "manager")
+    trimmed = "env -i HOME=$HOME http_proxy=$http_proxy"
+    line = f"{trimmed} ./manager --cache-dir own pip install -i {py.index()} {py.name}"
+    in_shell(trial, line)
+    assert py.has()
+    py.reset()
+    trial.revoke()
+    assert REASON in in_shell(trial, f"{line} --offline", code=3).stderr and not py.has()
+
+
+@pytest.mark.parametrize("installer", ["bun", "pnpm"])
+def test_a_native_installer_is_handed_over_under_any_name(trial, installer):
+    trial.victim = f"pkg:npm/{trial.name}@1.0.0"
+    js = Js(trial, installer)
+    shutil.copy(js.publish(), js.project / "local.tgz")
+    js.manifest({js.name: "file:local.tgz"})
+    shutil.copy(PROGRAMS[installer][installer], js.project / "manager")
+    in_shell(trial, "./manager install")
+    assert js.versions() == {"1.0.0"}
+    trial.keel("run", "--no-gate", "--", "./manager", "install")
+    trial.keel("run", "--no-gate", "--", "env", "./manager", "install")
+    js.clean()
+    trial.revoke()
+    assert REASON in in_shell(trial, "./manager install", code=3).stderr and not js.versions()
+
+
+@pytest.mark.parametrize(("text", "where"), [("UV_KEYRING_PROVIDER", "gated"), ("UV_", "plain")])
+def test_a_static_program_is_taken_for_uv_by_its_content_and_its_verb(trial, text, where):
+    compiled(trial, "bin/tool", f'{SAYS_WHERE} const char rest[9 << 20] = "{text}";', "-static")
+    for start in ("env bin/tool", "env PATH=bin tool"):
+        assert in_shell(trial, f"{start} '' , -q sync", code=7).stdout == f"{where} sync\n"
+    assert in_shell(trial, "env bin/tool '' , syn syncs", code=7).stdout == "plain syncs\n"
+
+
 def test_every_form_of_exec_hands_over_a_static_installer(trial):
     compiled(trial, "bin/uv", SAYS_WHERE, "-static")
     for form in FORMS:

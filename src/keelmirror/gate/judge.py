@@ -16,7 +16,7 @@ import time
 from keelmirror.gate import bytecode, marks
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
-from keelmirror.gate.programs import call_of_installer, command_line
+from keelmirror.gate.programs import call_of_installer, command_line, is_uv
 from keelmirror.gate.renames import Movers, Renames
 from keelmirror.gate.sandboxes import SandboxedInstall
 from keelmirror.home import home_of
@@ -380,7 +380,7 @@ def _is_uv_copying(stop: Stop, pid: int) -> bool:
         "archive-v"
     ):
         return False
-    return os.path.realpath(f"/proc/{pid}/exe").endswith("/uv")
+    return os.path.realpath(f"/proc/{pid}/exe").endswith("/uv") or is_uv(pid)
 
 
 def _may_be_installed(path: str) -> bool:

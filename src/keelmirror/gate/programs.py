@@ -6,6 +6,7 @@ _LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
 _BUILDERS = "cargo", "go", "java"
 _JAVASCRIPT = "node", "nodejs", "pnpm", "bun"
 _GO_VERBS = b"build run test install vet generate mod get tool list work -C".split()
+_UV_TEXT = b"UV_KEYRING_PROVIDER"  # as in run/_trigger.c
 _GO_COMMAND = b"path\tcmd/go\n"  # in the build information that Go's linker adds
 
 
@@ -44,6 +45,20 @@ def call_of_installer(program: str, call: bytes) -> bytes:
         if arguments.partition(b"\0")[0] in _GO_VERBS and _is_go(program)
         else b""
     )
+
+
+def is_uv(pid: int) -> bool:
+    """Under any name."""
+    import mmap
+
+    try:
+        with (
+            open(f"/proc/{pid}/exe", "rb", buffering=0) as file,
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content,
+        ):
+            return content.find(_UV_TEXT) >= 0
+    except OSError:  # it may only be run
+        return False
 
 
 def _is_go(program: str) -> bool:

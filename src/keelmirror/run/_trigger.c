@@ -19,6 +19,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #define TRIGGER "KEEL_TRIGGER="
@@ -105,6 +106,41 @@ static bool interprets_installer(Words argv) {
     return false;
 }
 
+/* The installers that are one file, which a tool may bring along under any name. Each has a text
+ * that other programs lack, and its verbs that install. */
+static const struct { const char *text, *verbs; } NATIVE[] = {
+    {"UV_KEYRING_PROVIDER", ",pip,sync,add,remove,run,tool,"},
+    {"BUN_INSTALL_CACHE_DIR", ",install,i,add,a,ci,update,x,"},
+    {"ERR_PNPM_NO_OFFLINE", ",install,i,add,ci,update,up,fetch,deploy,dlx,"},
+};
+enum { SMALLEST_NATIVE = 8 << 20, NOTES = 8192 }; /* in bytes. ELF has its notes at the start */
+
+static bool has_verb(Words argv, const char *verbs) {
+    while (*++argv)
+        for (const char *at = verbs; at[1]; at = strchr(at + 1, ','))
+            if (starts(at + 1, *argv) && at[strlen(*argv) + 1] == ',') return true;
+    return false;
+}
+
+/* Go's programs are large and often have such verbs, so they are passed over by their note. */
+static bool has_text(const char *path, const char *text) {
+    int fd = open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    if (fd < 0) return false;
+    off_t size = lseek(fd, 0, SEEK_END);
+    void *all = size < SMALLEST_NATIVE ? MAP_FAILED : mmap(0, size, PROT_READ, MAP_PRIVATE, fd, 0);
+    close(fd);
+    if (all == MAP_FAILED) return false;
+    bool found = !memmem(all, NOTES, "Go\0", 4) && memmem(all, size, text, strlen(text));
+    munmap(all, size);
+    return found;
+}
+
+static bool is_renamed_installer(const char *path, Words argv) {
+    for (size_t at = 0; at < sizeof NATIVE / sizeof *NATIVE; at++)
+        if (has_verb(argv, NATIVE[at].verbs) && has_text(path, NATIVE[at].text)) return true;
+    return false;
+}
+
 struct Start {
     enum { EXECVE, EXECVPE, FEXECVE, SPAWN, SPAWNP } kind;
     int fd;
@@ -132,16 +168,21 @@ static int hand_over(struct Start how, const char *program, Words argv, Words en
     return start_as_is(how, fields[PYTHON], words, env);
 }
 
-/* The installer that a call would start, if any. One that is missing must fail as usual. */
-static const char *installer_at(struct Start how, const char *path, char found[PATH_MAX]) {
-    if (!path || !is_among(path, INSTALLERS)) return NULL;
+static const char *if_installer(const char *path, Words argv) {
+    return is_among(path, INSTALLERS) || is_renamed_installer(path, argv) ? path : NULL;
+}
+
+/* The installer that a call would start, if any. One that is missing must fail as usual. Of those
+ * under other names only uv may be static. `found` has room for PATH_MAX. */
+static const char *installer_at(struct Start how, const char *path, Words argv, char *found) {
+    if (!path || !(is_among(path, INSTALLERS) || has_verb(argv, NATIVE[0].verbs))) return NULL;
     if (strchr(path, '/') || (how.kind != EXECVPE && how.kind != SPAWNP))
-        return can_run(path) ? path : NULL;
+        return can_run(path) ? if_installer(path, argv) : NULL;
     for (const char *at = value_in(environ, "PATH="); at && *at; at += *at == ':') {
         size_t size = strcspn(at, ":");
         if (size + strlen(path) + 3 < PATH_MAX) {
             strcpy(stpcpy(mempcpy(found, at, size), size ? "/" : "./"), path);
-            if (can_run(found)) return is_among(found, INSTALLERS) ? found : NULL;
+            if (can_run(found)) return if_installer(found, argv);
         }
         at += size;
     }
@@ -166,7 +207,7 @@ static int start(struct Start how, const char *path, Words argv, Words env) {
     }
     *end = NULL;
     bool has_launcher = is_launched(argv, whole, how.kind >= SPAWN ? getpid() : getppid());
-    const char *installer = has_launcher ? NULL : installer_at(how, path, found);
+    const char *installer = has_launcher ? NULL : installer_at(how, path, argv, found);
     return installer ? hand_over(how, installer, argv, whole) : start_as_is(how, path, argv, whole);
 }
 
@@ -272,8 +313,8 @@ static bool is_installer(const char *program, Words argv) {
     if (argv[1] && argv[2] && !strcmp(argv[2], fields[LAUNCHER])) return false;
     if (is_launched(argv, environ, getppid())) return false;
     if (is_among(program, INSTALLERS) || is_among(argv[0], INSTALLERS)) return true;
-    return (is_among(program, INTERPRETERS) || is_among(argv[0], INTERPRETERS)) &&
-           interprets_installer(argv);
+    bool interprets = is_among(program, INTERPRETERS) || is_among(argv[0], INTERPRETERS);
+    return interprets ? interprets_installer(argv) : is_renamed_installer(program, argv);
 }
 
 static bool read_settings(void) {
