@@ -4,6 +4,7 @@ import pytest
 
 from tests.installers.test_js_leftovers import js, using
 from tests.support.paths import REASON
+from tests.support.pythons import BIN
 
 __all__ = ["js"]
 
@@ -182,3 +183,41 @@ def test_a_proxy_option_refuses_neither_an_install_nor_a_tool(js):
     cleared = "env", "-i", f"HOME={trial.user}", f"PATH={trial.env['PATH']}", "npx", "--no-install"
     assert "ran in" in trial.run(*cleared, "--offline", tool).stdout
     assert "lost keel's" in trial.run(*cleared, "--offline", "--yes", tool, code=3).stderr
+
+
+@using("npm")
+def test_a_proxy_option_of_npm_exec_leads_nowhere_else(js):
+    words = "exec", "--yes", publish_tool(js, js.name), "--https-proxy", "http://127.0.0.1:1"
+    by_path = f"{js.trial.folder}/bin/npm {' '.join(words)}; exit $?"
+    assert "a proxy of its own" in js.trial.run("sh", "-c", by_path, code=3).stderr
+    assert "ran in" in js.trial.run("npm", *words).stdout
+    assert "ran in" in js.trial.run("sh", "-c", by_path.replace(" --https", " -- --https")).stdout
+
+
+@using("npm", "pnpm10")
+def test_a_harmless_no_proxy_refuses_no_tool(js):
+    tool, own = publish_tool(js, js.name), {"NO_PROXY": "db.internal"}
+    assert "ran in" in js.trial.run(*js.execute, tool, env=own).stdout
+    js.trial.run(BIN / "uv", "run", "--no-project", "true", env=own)
+
+
+@using("yarn4")
+def test_yarn_is_refused_a_proxy_of_its_own_for_a_source(js):
+    js.publish()
+    for host, code in (("*.example.invalid", 0), ("127.0.*.1", 3), ("{a,127.0.0.1}", 3)):
+        js.write(".yarnrc.yml", {"networkSettings": {host: {"httpProxy": "http://127.0.0.1:1"}}})
+        result = js.trial.run(*js.add, js.name, code=code)
+        assert ("networkSettings" in result.stderr) == bool(code)
+
+
+@using("npm", "pnpm", "pnpm10", "yarn1")
+def test_an_installer_by_name_goes_without_its_options_for_proxies(js):
+    options = ["--https-proxy", "http://127.0.0.1:1", "--proxy=http://127.0.0.1:1"]
+    options += ["--noproxy", "127.0.0.1"] * (js.program != "yarn")
+    says = {"cli.js": "#!/usr/bin/env node\nconsole.log('given', ...process.argv.slice(2))\n"}
+    js.publish(files=says, fields={"bin": {js.name: "cli.js"}})
+    js.trial.run(*js.add, js.name, *options)
+    if js.program != "yarn":
+        said = js.trial.run(*js.execute, *options, js.name, *options).stdout
+        assert " ".join(["given", *options]) in said
+    assert js.versions() and not js.other.requests

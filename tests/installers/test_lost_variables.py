@@ -131,3 +131,56 @@ def test_bun_runs_a_file_only_where_it_would_install_nothing(trial):
     trial.run(*bun, "--no-install", "main.js")
     (js.project / "node_modules").mkdir()
     trial.run(*bun, "main.js")
+
+
+def test_bun_evaluates_code_only_where_it_would_install_nothing(trial):
+    (js := javascript(trial, "bun")).write("main.js", "")
+    js.manifest(scripts={"say": "echo"})
+    bun = "env", "-i", f"HOME={trial.user}", *by_path(js)
+    starts = "-e 1", "--print=1", "main", "run --smol main.js"
+    for words in (*starts, "run -"):
+        assert "lost keel's" in trial.run(*bun, *words.split(), code=3).stderr
+    trial.run(*bun, "run", "say", "-e", "1")
+    (js.project / "node_modules").mkdir()
+    for words in (*starts, "main.js -i"):
+        trial.run(*bun, *words.split())
+    for words in ("-i main.js", "--install=force main.js", "-i main.js --no-install"):
+        assert "lost keel's" in trial.run(*bun, *words.split(), code=3).stderr
+
+
+def test_uv_without_a_sync_runs_only_what_is_there(trial):
+    (py := Python(trial, "uv")).project()
+    py.write("plain.py", ""), py.write("job.py", '# /// script\n# dependencies = ["a"]\n# ///\n')
+    uv = "env", "-i", f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}", BIN / "uv"
+    for words in (
+        *(f"run --no-sync {it}" for it in ("--with a plain.py", "-wa plain.py", "job.py")),
+        *("run plain.py --no-sync", "add --no-sync a", "tool run a --no-sync"),
+    ):
+        assert "lost keel's" in trial.run(*uv, *words.split(), code=3).stderr
+    for words in ("--no-sync plain.py -w --with job.py", "--color never --no-sync python job.py"):
+        trial.run(*uv, "run", *words.split())
+
+
+@pytest.mark.parametrize(
+    ("installer", "file", "text"),
+    [
+        ("pip", "pip/pip.conf", "[install]\nfind-links =\n  .\n  {}\nindex-url = {index}\n"),
+        ("uv", "uv/uv.toml", 'find-links = [\n".",\n"{}"\n]\nindex-url = "{index}"\n'),
+    ],
+)
+def test_a_page_of_links_in_the_settings_counts_as_an_address(trial, installer, file, text):
+    py = Python(trial, installer)
+    own = [BIN / "uv", "pip", "install"] if installer == "uv" else py.install
+    bare = "env", "-i", f"HOME={trial.user}"
+    command = *bare, *own, "--no-index", wheel(trial.dist, "good")
+    (settings := trial.user / ".config" / file).parent.mkdir(parents=True, exist_ok=True)
+    settings.write_text(text.format(trial.dist, index=py.index()))
+    trial.run(*command)
+    settings.write_text(text.format(py.index(), index=py.index()))
+    assert "lost keel's" in trial.run(*command, code=3).stderr
+
+
+def test_pip_locks_nothing_past_the_catalog(trial):
+    py = Python(trial, "pip")
+    command = "env", "-i", py.python, "-m", "pip", "lock", "-i", py.index(), "a"
+    assert "lost keel's" in trial.run(*command, code=3).stderr

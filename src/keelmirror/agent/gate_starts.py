@@ -1,6 +1,7 @@
 """What the gate asks about programs, by their command lines."""
 
 import asyncio
+import fnmatch
 import os
 from collections.abc import Mapping
 from contextlib import suppress
@@ -27,6 +28,7 @@ from keelmirror.machine.maven.installers.wrappers import started_from
 from keelmirror.machine.network import NeedsProxy
 from keelmirror.machine.pypi.installers.common import named_destinations
 from keelmirror.run import exemptions
+from keelmirror.run.installers import PUBLIC_REGISTRIES
 from keelmirror.run.launcher import PROXY
 from keelmirror.run.sources import named_sources
 
@@ -130,6 +132,11 @@ def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
     network = installer.network(call)
     if any(authority(it) not in agents for it in network.proxies):
         raise past_its_shim(name, "it has a proxy of its own, or none")
+    for pattern in (hosts for hosts, it in network.by_host if authority(it) not in agents):
+        hosts = (authority(it).rpartition(":")[0] for it in named_sources(call))
+        if fnmatch.filter([*hosts, *PUBLIC_REGISTRIES], pattern):
+            why = f"its networkSettings give {pattern} a proxy, which leads past the catalog"
+            raise unsafe(f"this {name}", why, "take it out, and name it in HTTPS_PROXY instead")
     if lists := [it for it in network.exemptions if it not in ("", NO_HOST)]:
         sources = (it for it in named_sources(call) if authority(it) not in agents)
         if entry := exemptions.covering(lists, sources):

@@ -10,6 +10,7 @@ from keelmirror.machine.installer import Invocation
 class Network(NamedTuple):
     proxies: Collection[str]  # each that it may use. An empty one stands for none
     exemptions: Collection[str] = ()  # lists such as NO_PROXY
+    by_host: Collection[tuple[str, str]] = ()  # Yarn's: a pattern of hosts, and their proxy
 
 
 class NeedsProxy(ABC):

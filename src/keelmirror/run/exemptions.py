@@ -22,7 +22,7 @@ def harmless(env: Mapping[str, str], sources: Iterable[str]) -> dict[str, str]:
 def covering(lists: Iterable[str], sources: Iterable[str]) -> str | None:
     """The first entry that exempts one of these sources, or a public registry."""
     hosts = {*map(authority, sources), *(f"{it}:443" for it in PUBLIC_REGISTRIES)}
-    entries = _entries(",".join(lists))
+    entries = (it for it in _entries(",".join(lists)) if it != NO_HOST)
     return next((it for it in entries if any(_may_cover(it, host) for host in hosts)), None)
 
 

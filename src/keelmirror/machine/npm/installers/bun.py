@@ -7,6 +7,7 @@ from pathlib import Path
 
 from keelmirror.config import user_home
 from keelmirror.ecosystems.targets import Target
+from keelmirror.machine.command_line import Words
 from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
     NOWHERE,
@@ -19,6 +20,13 @@ from keelmirror.machine.npm.installers.certificates import bundle_for
 from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
 
 _ENTRY = re.compile(r"((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)([-+@_])")
+_EVALUATING = "-e", "--eval", "-p", "--print"
+_VALUED = (
+    *(*_EVALUATING, "--cwd", "--install", "-r", "--preload", "--require", "--import"),
+    *("--env-file", "-d", "--define", "--conditions", "--port", "--tsconfig-override"),
+)
+_SUFFIXES = ".js", ".jsx", ".cjs", ".mjs", ".ts", ".tsx", ".cts", ".mts"
+_ENDINGS = "", *_SUFFIXES, *(f"/index{it}" for it in _SUFFIXES)  # which it adds to a file's name
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
 
 
@@ -70,14 +78,25 @@ class Bun(JsInstaller):
         return [Path(call.env.get("BUN_INSTALL_GLOBAL_DIR") or home / "install/global")]
 
     def may_download(self, call: Invocation) -> bool:
-        """It installs what a file imports, if no node_modules is above that."""
-        words = (it for it, _ in self.plain_words(call) if it != "run")
-        file = Path(os.path.realpath(call.cwd / next(words, "")))
-        return super().may_download(call) or (
-            os.path.isfile(file)
-            and "--no-install" not in call.arguments
-            and not any(os.path.isdir(it / "node_modules") for it in file.parents)
-        )
+        """It installs what code imports, if no node_modules is above that, or it is told to."""
+        if super().may_download(call):
+            return True
+        words = Words(call.arguments, _VALUED, stop_at=1)
+        if words.plain == ["run"]:
+            words = Words(call.arguments, _VALUED, stop_at=2)
+        elif "".join(words.plain) in (*self.running, *self.managing):
+            return False
+        cwd, name = call.cwd / words.value("--cwd"), "".join(words.plain[-1:])
+        files = (cwd / f"{name}{it}" for it in _ENDINGS if name)
+        if words.has(*_EVALUATING) or name == "-":
+            code = cwd / "-"
+        elif not (code := next(filter(os.path.isfile, files), Path())).name:
+            return False
+        if words.has("--no-install") or (mode := words.value("--install")) == "disable":
+            return False
+        folders = (it / "node_modules" for it in Path(os.path.realpath(code)).parents)
+        is_told = words.has("-i") or mode in ("force", "fallback")
+        return is_told or not any(map(os.path.isdir, folders))
 
     def downloads_only_packages(self, call: Invocation) -> bool:
         """It runs scripts in its own process."""

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -43,6 +43,7 @@ class JsInstaller(Installer):
         *("--userconfig", "--store-dir", "--cache-dir", "--cache-folder", *_MODULES_OPTIONS),
     )
     downloading: tuple[str, ...] = ("dlx", "x", "create")
+    switches: tuple[str, ...] = ("-y", "--yes")  # which take no value, and may precede a tool
     lockfiles: tuple[str, ...]
     runners: tuple[str, ...] = ()  # how the names of its programs for running a tool begin
     fetching: tuple[str, ...]  # those of its verbs that take what is locked, or named
@@ -50,6 +51,7 @@ class JsInstaller(Installer):
     cache_query: tuple[str, ...] = ()
     # An install by name goes without these. The gate judges another cache by name and version.
     cache_options: tuple[str, ...] = ()
+    proxy_options: tuple[str, ...] = ()  # and without these, as does the download of a tool
 
     def verb(self, call: Invocation) -> str:
         """A first word that is no option counts even if it is unknown: it may name a script."""
@@ -68,11 +70,17 @@ class JsInstaller(Installer):
 
     def own_part(self, call: Invocation) -> Invocation:
         """Without the arguments that follow the name of a tool that it runs."""
-        rest = call._replace(arguments=[it for it in call.arguments if it not in ("-y", "--yes")])
+        rest = call._replace(arguments=[it for it in call.arguments if it not in self.switches])
         tools = (it for it, is_sure in self.plain_words(rest) if is_sure and it != self.verb(call))
         if self.installs(call) or not (tool := next(tools, None)):
             return call
         return call._replace(arguments=call.arguments[: call.arguments.index(tool)])
+
+    def surely_own(self, call: Invocation) -> Sequence[str]:
+        """The arguments before the first that may name a tool."""
+        count = 1 + (not call.name.startswith(self.runners))
+        words = Words(call.arguments, (*self.valued, *self.proxy_options), stop_at=count)
+        return call.arguments[: words.end]
 
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         """Those that may have the node_modules of its global packages."""
@@ -105,10 +113,14 @@ class JsInstaller(Installer):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, verb = Plan(), self.verb(call)
+        if verb in self.downloading:
+            own = self.surely_own(call)
+            kept = Words(own, self.proxy_options).rewritten(without=self.proxy_options)
+            plan.arguments = [*kept, *call.arguments[len(own) :]]
         if not self.installs(call):
             return plan
-        words = Words(call.arguments, self.cache_options)
-        plan.arguments = words.rewritten(without=self.cache_options)
+        words = Words(call.arguments, replaced := (*self.cache_options, *self.proxy_options))
+        plan.arguments = words.rewritten(without=replaced)
         if words.has("-g", "--global") or verb == "global":
             return plan
         with suppress(*READ_ERRORS):  # the installer says what is wrong, or mends it
@@ -126,9 +138,13 @@ class JsInstaller(Installer):
         return plan
 
 
+def options_for(*settings: str) -> tuple[str, ...]:
+    return tuple(f"--{start}{it}" for it in settings for start in ("", "config."))
+
+
 def given(call: Invocation, prefix: str, *names: str) -> list[str]:
     """The values of a setting that goes by these names: an option's, or else the variables'."""
-    options = [f"--{start}{it}" for it in names for start in ("", "config.")]
+    options = options_for(*names)
     variables = (call.env[it] for name in names for it in spellings(call.env, prefix + name))
     return Words(call.arguments, options).values(*options)[-1:] or [*variables]
 

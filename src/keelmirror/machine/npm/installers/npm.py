@@ -5,7 +5,7 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
@@ -26,7 +26,7 @@ from keelmirror.machine.installer import (
 )
 from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller, given, tools_with
+from keelmirror.machine.npm.installers.common import JsInstaller, given, options_for, tools_with
 from keelmirror.machine.npm.project import settings
 from keelmirror.machine.settings_files import stated, texts
 
@@ -34,7 +34,6 @@ _WRITING = ("publish", "unpublish", "deprecate", "undeprecate", "dist-tag", "dis
 _AT_THE_AGENT = (*_WRITING, "whoami", "ping")
 _PROXIES = "https_proxy", "HTTPS_PROXY", "npm_config_https_proxy"
 _ADDRESS = re.compile(r"https://(\d+(?:\.\d+){3}|\[[0-9a-f:]+\])")
-_PROXY_OPTIONS = "--proxy", "--https-proxy"
 # npx takes no value after these. After `--no` it does, and so goes on reading options.
 _SWITCHES = "--no-install", "--prefer-offline", "--prefer-online", "--ignore-scripts"
 _MAY_CONSENT = re.compile(r"-[a-z]*y.*|--y.*|false")
@@ -77,6 +76,8 @@ class NpmCli(JsInstaller, NeedsProxy):
     )
     folder_options, valued = ("--prefix", "-C"), (*JsInstaller.valued, "-w")
     downloading = (*JsInstaller.downloading, "exec")
+    switches = (*JsInstaller.switches, *_SWITCHES)
+    proxy_options = options_for("proxy", "https-proxy", "noproxy")
     lockfiles = ("npm-shrinkwrap.json", "package-lock.json")
     cache_options, cache_keys, usual_caches = ("--cache",), "cache", (".npm",)
     source_files = (
@@ -112,9 +113,14 @@ class NpmCli(JsInstaller, NeedsProxy):
         return spelled_once(env, {f"npm_config_{name}": it for name, it in ours.items()}) | corepack
 
     def own_part(self, call: Invocation) -> Invocation:
-        if call.name.startswith(self.runners):
-            call = call._replace(arguments=[it for it in call.arguments if it not in _SWITCHES])
+        """Unlike npx, `npm exec` takes options after a tool's name too."""
+        if not call.name.startswith(self.runners) and self.verb(call) in self.downloading:
+            return call._replace(arguments=[*takewhile("--".__ne__, call.arguments)])
         return super().own_part(call)
+
+    def surely_own(self, call: Invocation) -> Sequence[str]:
+        is_npx = call.name.startswith(self.runners)
+        return super().surely_own(call) if is_npx else self.own_part(call).arguments
 
     def may_download(self, call: Invocation) -> bool:
         first = takewhile(lambda it: it.startswith("-"), call.arguments)
@@ -146,8 +152,6 @@ class NpmCli(JsInstaller, NeedsProxy):
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan = super().plan(call, access, cache)
-        if plan.arguments:  # an install's, which are all its own
-            plan.arguments = Words(plan.arguments, _PROXY_OPTIONS).rewritten(_PROXY_OPTIONS)
         plan.env |= dict.fromkeys(_FOR_PNPM)
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         if self.verb(call) in _AT_THE_AGENT:

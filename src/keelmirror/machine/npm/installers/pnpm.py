@@ -27,7 +27,7 @@ from keelmirror.machine.installer import (
 )
 from keelmirror.machine.network import NeedsProxy, Network, usual_network
 from keelmirror.machine.npm.installers.certificates import bundle_for
-from keelmirror.machine.npm.installers.common import JsInstaller, given, tools_with
+from keelmirror.machine.npm.installers.common import JsInstaller, given, options_for, tools_with
 from keelmirror.machine.npm.installers.pnpm_eviction import evict_from_store, evict_listings
 from keelmirror.machine.npm.installers.pnpm_policies import spare_listings
 from keelmirror.machine.npm.project import PNPM_WORKSPACE, NpmProject, config_dependencies, settings
@@ -71,6 +71,7 @@ class Pnpm(JsInstaller, NeedsProxy):
     lockfiles = ("pnpm-lock.yaml",)
     cache_query = ("store", "path")
     cache_options = ("--store", "--store-dir", "--cache-dir", "--package-import-method")
+    proxy_options = options_for("proxy", "http-proxy", "https-proxy", "no-proxy", "noproxy")
     also_caches = ("pypi", "cargo")
     cache_keys = "store|store-dir|storeDir|cache-dir|cacheDir"
     usual_caches = (".local/share/pnpm/store",)

@@ -2,7 +2,8 @@
 
 import hashlib
 import json
-from collections.abc import Iterable, Mapping
+import re
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -59,6 +60,7 @@ class Yarn(JsInstaller, NeedsProxy):
     managing = ("config", "login", "logout", "owner", "tag", "team", "npm")
     lockfiles = ("yarn.lock",)
     cache_options = ("--cache-folder", "--preferred-cache-folder")
+    proxy_options = ("--proxy", "--https-proxy")  # Yarn 1's
     usual_caches = (".yarn/berry/cache", "/usr/local/share/.cache/yarn")
     source_files = (".yarnrc", ".yarnrc.yml", "~/.yarnrc", "~/.yarnrc.yml", "yarn.lock")
     cache_query = ("cache", "dir")
@@ -122,7 +124,10 @@ class Yarn(JsInstaller, NeedsProxy):
         """A tool such as tox passes on only the usual variables, which only Yarn 1 obeys."""
         unset = [""] if "KEEL_PROXY" in call.env or _has_newer_lockfile(call.cwd) else []
         values = ([call.env[it] for it in spellings(call.env, name)] for name in _PROXIES)
-        return Network([it for each in values for it in each or unset])
+        proxies = [it for each in values for it in each or unset]
+        words = Words(self.own_part(call).arguments, self.proxy_options)
+        proxies += words.values(*self.proxy_options)
+        return Network(proxies, by_host=[*_proxies_by_host(call)])
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, setting = super().plan(call, access, cache), partial(_setting, call.env, call.cwd)
@@ -141,6 +146,16 @@ class Yarn(JsInstaller, NeedsProxy):
         if self.verb(call) == "install" and _is_production(call):
             plan.follow = partial(_hide_development, plan=plan, call=call)
         return plan
+
+
+def _proxies_by_host(call: Invocation) -> Iterator[tuple[str, str]]:
+    """These outrank keel's. A group in a pattern is taken to match anything."""
+    for folder in (call.cwd, *call.cwd.parents, user_home(call.env)):
+        with suppress(*READ_ERRORS):
+            for hosts, own in settings(folder / ".yarnrc.yml")["networkSettings"].items():
+                pattern = "*" if hosts[:1] == "!" else re.sub(r"[@+?!]?[{(].*[})]", "*", hosts)
+                proxies = (text_map(own).get(it) for it in ("httpProxy", "httpsProxy"))
+                yield from ((pattern, it) for it in proxies if it is not None)
 
 
 def _has_newer_lockfile(cwd: Path) -> bool:

@@ -16,11 +16,14 @@ from keelmirror.machine.command_line import Words
 from keelmirror.machine.installer import Destination, Invocation, Plan
 from keelmirror.machine.pypi.holdings import environment, sites_of
 from keelmirror.machine.pypi.requirements import CONSTRAINTS, INCLUDES, WantedPackages
+from keelmirror.machine.settings_files import texts
 from keelmirror.machine.toolchain import AgentServices
 
 _LISTS = (*INCLUDES, *CONSTRAINTS)
 _UNUSED = re.compile(r"(?<!\S)(#.*|(-i|--(extra-)?index-url)[ =]*\S+)")  # with --no-index
 _REMOTE = re.compile(r"(?<!file)://")
+# Its value is an array in TOML, and goes on in indented lines in pip's files.
+_FIND_LINKS = re.compile(r"""find[-_]links["']?[ \t]*+[=:][ \t]*+(\[[^]]*+|.*+(?:\n[ \t].*+)*+)""")
 _FEW = 5
 _FLAGS = ("-U", "--upgrade", "-q", "--quiet", "--no-cache-dir")  # the usual ones
 
@@ -53,11 +56,14 @@ def likely_environment(call: Invocation) -> Path:
     return call.cwd / (call.env.get("VIRTUAL_ENV") or ".venv")
 
 
-def has_no_index(call: Invocation) -> bool:
+def has_no_index(call: Invocation, settings_files: Iterable[str]) -> bool:
     """And no address of a file or of a page of links, which that option leaves in use."""
     if "--no-index" not in call.arguments or any("://" in it for it in call.arguments):
         return False
     said = [call.env.get(f"{it}_FIND_LINKS", "") for it in ("PIP", "UV")]
+    files = (it for it in settings_files if not it.endswith(".txt"))
+    for _, text in texts(files, call.env, call.cwd):
+        said += _FIND_LINKS.findall(_UNUSED.sub("", text))
     lists, seen = [call.cwd / it for it in named_lists(call)], set[str]()
     for path in lists:
         if str(path).startswith("/dev/") or (real := os.path.realpath(path)) in seen:

@@ -30,7 +30,7 @@ class Pip(Installer, NeedsProxy):
     commands = ("pip", "pip3")
     also_named, suffixes = ("__pip-runner__.py",), ("pyz",)
     valued = (*_REPLACED, "--python", "--log", "--cert")
-    downloading = ("download", "wheel")
+    downloading = ("download", "wheel", "lock")
     installing = ("install",)
     running = ("download", "wheel", "lock", "uninstall", "show", "help", "config", "index")
     in_shell = {"PIP_UPGRADE_STRATEGY": NOT_HANDED_OVER}  # for a program that imports it
@@ -67,7 +67,8 @@ class Pip(Installer, NeedsProxy):
         return True
 
     def may_download(self, call: Invocation) -> bool:
-        return super().may_download(call) and not common.has_no_index(call)
+        files = (it for it in self.source_files if it.endswith((".conf", "_FILE")))
+        return super().may_download(call) and not common.has_no_index(call, files)
 
     def network(self, call: Invocation) -> Network:
         words = Words(call.arguments, ["--proxy"])

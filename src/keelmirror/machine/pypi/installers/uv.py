@@ -8,6 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from keelmirror.config import user_folder
+from keelmirror.ecosystems.pins import READ_ERRORS, open_regular
 from keelmirror.machine.command_line import Words
 from keelmirror.machine.eviction import Eviction
 from keelmirror.machine.installer import (
@@ -30,6 +31,7 @@ _REPLACED = ("--cache-dir", "--cert", "--link-mode")
 _VALUED = (*_REPLACED, "--config-file", "--directory", "--project")
 _IDLE = ("uninstall", "show", "init", "venv", "help", "cache")  # they download no package
 _RESOLVING = frozenset(("remove", "version", "build", "lock", "export", "tree", "compile"))
+_SWITCHES = ("--frozen", "--locked", "--active", "--", "-m", "--module")  # the usual ones of `run`
 _PATIENT = "600"  # seconds
 
 
@@ -80,8 +82,22 @@ class Uv(Installer, NeedsProxy):
         return not self.manages(call) and ("python", "install") not in pairwise(call.arguments)
 
     def may_download(self, call: Invocation) -> bool:
-        is_idle = "--no-sync" in call.arguments or common.has_no_index(call)
+        files = (*self.source_files, "$UV_CONFIG_FILE", "pyproject.toml")
+        is_idle = self._runs_as_it_is(call) or common.has_no_index(call, files)
         return (super().may_download(call) or self._resolves(call)) and not is_idle
+
+    def _runs_as_it_is(self, call: Invocation) -> bool:
+        """Whether it is a `uv run --no-sync` that asks for no package besides."""
+        rest = [it for it in call.arguments if it not in _SWITCHES]
+        sure = [it for it, is_sure in self.plain_words(call._replace(arguments=rest)) if is_sure]
+        if call.name == "uvx" or "tool" in sure[:1] or self.verb(call) != "run":
+            return False
+        rest = rest[rest.index("run") + 1 :]
+        own = rest[: next((at + 1 for at, it in enumerate(rest) if it in sure), None)]
+        cwd = self._read(call)[2]
+        return "--no-sync" in own and not any(
+            it.startswith(("--with", "-w")) or _may_name_packages(it, cwd) for it in own
+        )
 
     def _resolves(self, call: Invocation) -> bool:
         """Whether it syncs or builds on the way to something else. To resolve, it may build."""
@@ -200,6 +216,13 @@ class Uv(Installer, NeedsProxy):
         (plan := self.plan(changed, access, cache)).env |= named
         plan.arguments = plan.arguments or arguments
         return plan
+
+
+def _may_name_packages(script: str, cwd: Path) -> bool:
+    """In its inline metadata."""
+    with suppress(*READ_ERRORS), open_regular(cwd / script) as file:
+        return any(it.rstrip() == b"# /// script" for it in file)
+    return script == "-" or script.startswith(("http://", "https://"))
 
 
 def _is_locked_script(path: Path) -> bool:
