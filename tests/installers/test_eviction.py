@@ -1,5 +1,6 @@
 """A stop takes its package out of keel's caches, and nothing else that is of use."""
 
+import gzip
 import os
 import zipfile
 
@@ -9,7 +10,7 @@ from tests.installers.test_foreign_downloads import java, rust, site
 from tests.installers.test_js_leftovers import js, using
 from tests.installers.test_trigger import in_shell
 from tests.support import maven
-from tests.support.packages import sdist, wheel
+from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
 
@@ -75,6 +76,22 @@ def test_pnpm_keeps_the_listings_by_which_it_checks_another_projects_lockfile(js
     js.clean()
     trial.run(*js.frozen, "--offline")
     assert js.versions(other) and cached(trial, f"{other}.json*")
+
+
+@using("npm", "yarn1")
+def test_a_tarball_of_the_same_size_stays_in_the_cache(js):
+    names = js.name, f"new{js.name[3:]}"
+    for name in names:
+        tarball = npm_tarball(js.trial.dist, name)
+        tarball.write_bytes(gzip.compress(gzip.decompress(tarball.read_bytes()), compresslevel=0))
+        js.trial.publish(tarball)
+        js.start_afresh()
+        js.trial.run(*js.add, name)
+    assert len({it.stat().st_size for it in js.trial.dist.glob("*.tgz")}) == 1
+    js.trial.revoke()
+    js.clean()
+    js.trial.run(*js.frozen, "--offline")
+    assert js.versions(names[1])
 
 
 @using("bun")

@@ -35,6 +35,19 @@ def test_a_new_project_gets_the_published_files(js, lost):
     assert js.trial.run("node", "-p", f"require('{js.name}').version").stdout == "1.0.0-rc.1\n"
 
 
+@using("yarn4")
+def test_yarn_keeps_a_whole_zip_and_fetches_an_emptied_one_again(js):
+    js.publish()
+    js.trial.run(*js.add, js.name)
+    js.trial.kill_agent()
+    js.clean()
+    js.trial.run(*js.frozen, env={"YARN_ENABLE_NETWORK": "0"})
+    cut_power(js.trial, "npm/yarn/cache/*.zip")
+    js.start_afresh()
+    js.trial.run(*js.add, js.name)
+    assert js.versions()
+
+
 @using("pnpm", "yarn1", "bun")
 def test_a_sound_cache_outlasts_its_agent(js):
     js.publish(bin=js.name, files={"empty": ""})

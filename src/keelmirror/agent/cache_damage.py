@@ -25,6 +25,7 @@ _BY_HASH = re.compile(r"pnpm-store/[^/]+/files/(\w\w)/(\w{126})(-exec)?")
 _YARNS = re.compile(r"(yarn-cache/[^/]+/npm-[^/]+/node_modules/(?:@[^/]+/)?[^/]+)/.+")
 _GO = re.compile(r"mod/(?!cache/)([^@]+)@([^/]+)/.+")
 _BUNS_MANIFEST = re.compile(r"bun/(@[^/]+/)?[^/]+/package\.json")
+_YARNS_ZIP = re.compile(r"yarn/(projects/[^/]+/)?cache/[^/]+\.zip")
 _JVM = re.compile(r"downloads/.+|[^/]+/caches/modules-[^/]+/files-.+")
 
 
@@ -44,6 +45,8 @@ def damaged_in(folder: Path, may_be: Callable[[str, bytes], bool]) -> str | None
             )
         elif _BUNS_MANIFEST.fullmatch(name):
             checks[name] = partial(_has_content, path)
+        elif _YARNS_ZIP.fullmatch(name):
+            checks[name] = partial(_is_whole_zip, path)
         elif _JVM.fullmatch(name):
             checks[name] = partial(_is_as_served, path, may_be)
     if suspects := [name for name, check in checks.items() if not _passes(check)]:
@@ -73,6 +76,12 @@ def _passes(check: Callable[[], bool]) -> bool:
 
 def _has_content(path: Path) -> bool:
     return path.stat().st_size > 0
+
+
+def _is_whole_zip(path: Path) -> bool:
+    with suppress(zlib.error, EOFError), zipfile.ZipFile(path) as packed:
+        return packed.testzip() is None
+    return False
 
 
 def _is_as_served(path: Path, may_be: Callable[[str, bytes], bool]) -> bool:

@@ -38,10 +38,11 @@ class Eviction:
         return False
 
     def archives_among(self, paths: Iterable[Path]) -> Iterator[Path]:
-        """By their sizes, since an archive may be cached under any name."""
+        """By their content, since an archive may be cached under any name."""
         for path in paths:
             with suppress(FileNotFoundError):
-                if self.may_have_size(path.stat().st_size):
+                is_alike = self.may_have_size(path.stat().st_size)
+                if is_alike and (self._may_be_bundled or self.has_bytes_of(path)):
                     yield path
 
 
