@@ -66,6 +66,18 @@ def test_a_tool_that_is_started_through_a_linked_folder_of_modules_is_judged(js)
 
 
 @using("bun")
+def test_a_linked_folder_of_modules_in_node_path_is_judged(js):
+    js.publish()
+    js.write(f"deps/{js.name}/package.json", {"name": js.name, "version": "1.0.0"})
+    js.write(f"deps/{js.name}/index.js", ""), js.write("web/package.json", {})
+    (js.project / "web/node_modules").symlink_to("../deps")
+    paths = "web/node_modules", f"/nowhere:{js.project}/web/node_modules/"
+    assert not any(is_denied(js.trial, *loading(js), env={"NODE_PATH": it}) for it in paths)
+    js.trial.revoke()
+    assert all(is_denied(js.trial, *loading(js), env={"NODE_PATH": it}) for it in paths)
+
+
+@using("bun")
 def test_a_lockfile_that_names_a_fork_frees_only_that_fork(js):
     js.publish()
     js.trial.run(*js.add, js.name)
@@ -165,6 +177,21 @@ def test_two_stopped_versions_do_not_excuse_the_file_that_both_list(trial):
         trial.run(*py.install, "-U", "--target", "lib", f"{py.name}=={version}")
     trial.cluster.revoke(trial.victim, f"pkg:pypi/{py.name}@0.9", reason=REASON)
     assert is_denied(trial, py.python, "lib/shared.py")
+
+
+def test_an_upgrade_repairs_a_target_in_which_pip_leaves_the_old_description(trial):
+    py = Python(trial, "pip")
+    py.bad_wheel()
+    trial.run(*py.install, "--target", "lib", py.name)
+    old = (module := trial.project / "lib" / py.name / "__init__.py").read_bytes()
+    py.publish(wheel(trial.dist, py.name, "1.1", script=py.name))
+    trial.revoke()
+    assert is_denied(trial, *py.install, "--target", "lib", py.name)  # which replaces no code
+    assert is_denied(trial, "cat", module)
+    trial.run(*py.install, "-U", "--target", "lib", py.name)
+    assert not is_denied(trial, "cat", module)
+    module.write_bytes(old)
+    assert is_denied(trial, "cat", module)
 
 
 @pytest.mark.parametrize(

@@ -238,3 +238,13 @@ def test_without_the_gate_an_environment_by_its_name_or_in_a_setting_is_judged(t
     (trial.user / "pip.conf").write_text("[install]\ntarget = out\n")
     trial.revoke()
     assert REASON in trial.run(*call.split(), archive, env={"KEEL_NO_GATE": "1"}, code=3).stderr
+
+
+def test_an_earlier_pythons_folder_refuses_no_install(trial):
+    py = Python(trial, "uv")
+    py.bad_wheel(), py.project()
+    trial.run(*py.install, "--target", old := ".venv/lib/python3.2/site-packages", py.name)
+    trial.revoke()
+    for options in ([], ["--no-gate"]):
+        trial.keel("run", *options, "--", "uv", "sync")
+    assert REASON in trial.run("cat", f"{old}/{py.name}/__init__.py", code=3).stderr

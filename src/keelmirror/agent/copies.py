@@ -26,7 +26,7 @@ from keelmirror.gate import marks
 from keelmirror.machine.npm.installed import stated_release
 from keelmirror.machine.opened import stated_by
 from keelmirror.machine.pypi import holdings
-from keelmirror.machine.pypi.unpacked import recorded
+from keelmirror.machine.pypi.replaced import recorded
 from keelmirror.machine.unpacked import Unpacked, unpacked_in
 
 ERRORS = (*READ_ERRORS, zipfile.BadZipFile, csv.Error)

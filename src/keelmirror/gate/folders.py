@@ -30,6 +30,16 @@ def changed_at(path: str) -> int:
         return 0
 
 
+def _node_path(pid: int) -> list[str]:
+    """The folders in its NODE_PATH, each with a slash at its end."""
+    try:
+        with open(f"/proc/{pid}/environ", "rb") as file:
+            value = (b"\0" + file.read()).partition(b"\0NODE_PATH=")[2].partition(b"\0")[0]
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        return []
+    return [f"{it}/" for it in os.fsdecode(value).split(":") if it]
+
+
 class Stop:
     """A package that must not be used, and where it lies."""
 
@@ -115,7 +125,7 @@ class Folders:
 
     def note_links_in(self, call: bytes, pid: int) -> None:
         """A program that is started through a project's link may never read in that project."""
-        for word in os.fsdecode(call).split("\0"):
+        for word in (*os.fsdecode(call).split("\0"), *_node_path(pid)):
             project, found, _ = word.partition(f"{marks.MODULES}/")
             project = os.path.join(f"/proc/{pid}/cwd", project) if found else ""
             try:

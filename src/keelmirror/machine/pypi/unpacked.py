@@ -1,6 +1,5 @@
 """The Python releases whose files lie in a folder: an environment's, or an unpacked sdist."""
 
-import csv
 import os
 import re
 from collections.abc import Collection, Iterator
@@ -12,6 +11,7 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, read_bytes
 from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.errors import KeelError
 from keelmirror.machine.pypi import holdings
+from keelmirror.machine.pypi.replaced import recorded, replaced_among
 from keelmirror.machine.unpacked import Content, Unpacked, Unsettled, readable, real_path
 
 
@@ -29,6 +29,11 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Content]:
     is_streamed = re.search(r"/sdists-v\d+/(pypi|index|url)/.*/src$", str(folder))
     if "PKG-INFO" in names:
         yield from readable(folder, _sdist(folder, None if is_streamed else since))
+    way_out = "uninstall {name}, or upgrade it"
+    if not folder.name.endswith("-packages"):  # pip removes nothing from a `--target`
+        way_out += ", or install into an empty folder"
+    replaced = replaced_among(folder, names)
+    names = [it for it in names if it not in replaced]
     for info in (folder / it for it in names if holdings.INSTALLED.fullmatch(it)):
         with suppress(FileNotFoundError):
             # One that cannot be entered still has its name, by which it is judged.
@@ -37,7 +42,7 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Content]:
             if is_new and not has_installer:
                 yield Unsettled(str(info), changed)
             else:
-                holding = Holding(info, _pins(info), "uninstall {name}, or upgrade it")
+                holding = Holding(info, _pins(info), way_out)
                 yield Unpacked(holding, partial(_own_files, info), has_installer)
 
 
@@ -68,14 +73,6 @@ def _is_uvs_download(info: Path) -> bool:
         for it in cache.glob(kind)
     )
     return any(it.is_symlink() and it.readlink().name == info.parent.name for it in links)
-
-
-def recorded(info: Path) -> list[tuple[str, str]]:
-    """Each file's path as RECORD has it, and its hash."""
-    with suppress(*READ_ERRORS, csv.Error):
-        lines = read_bytes(info / "RECORD").decode(errors="surrogateescape").splitlines()
-        return [(row[0], row[1]) for row in csv.reader(lines) if len(row) > 1]
-    return []
 
 
 def _own_files(info: Path, stopped: Collection[Path]) -> list[str]:

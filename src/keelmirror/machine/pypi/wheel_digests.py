@@ -19,7 +19,7 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of, read_bytes
 from keelmirror.ecosystems.pypi.filenames import file_target, release_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.pypi import holdings
-from keelmirror.machine.pypi.unpacked import recorded
+from keelmirror.machine.pypi.replaced import recorded
 from keelmirror.machine.receipts import fingerprint, load_record, save_record
 
 _PROJECTS_KEPT, _WHEELS_KEPT = 5000, 8

@@ -10,6 +10,7 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.pypi import holdings
 from keelmirror.machine.pypi.layout.records import RecordFile
+from keelmirror.machine.pypi.replaced import replaced_among
 from keelmirror.machine.toolchain import Keep
 from keelmirror.roots import real_path
 
@@ -20,7 +21,9 @@ def installed(sites: Iterable[Path], way_out: str, since: float = 0) -> list[Hol
     """
     found, projects = [], set[str]()
     for site in sites:
-        pins = [pin for info in _came(site, since) for pin in holdings.installed(info)]
+        infos = [*_came(site, since)]
+        replaced = replaced_among(site, (it.name for it in infos))
+        pins = [pin for it in infos if it.name not in replaced for pin in holdings.installed(it)]
         pins = [it for it in pins if it.release and it.release.project not in projects]
         projects.update(it.release.project for it in pins if it.release)
         found.append(Holding(site, tuple(pins), way_out))

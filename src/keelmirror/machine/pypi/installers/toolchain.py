@@ -6,7 +6,6 @@ from pathlib import Path
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.installer import Destination, Invocation, Plan
-from keelmirror.machine.pypi.holdings import sites_of
 from keelmirror.machine.pypi.installers import sites
 from keelmirror.machine.pypi.installers.common import likely_environment
 from keelmirror.machine.pypi.installers.pip import PYTHON, Pip, PipCompile, Seeder
@@ -34,7 +33,7 @@ class PyPIToolchain(Toolchain):
         folders = {call.cwd / it for it in (".venv", "venv", call.env.get("VIRTUAL_ENV")) if it}
         folders.update(call.cwd.glob(".[nt]ox/*"), [likely_environment(call)])
         folders.update(environments_of(call) if call.name == "poetry" else ())
-        found = {site for folder in folders for site in sites_of(folder)}
+        found = {site for folder in folders for site in _searched_sites(folder)}
         return [it for site in found for it in sites.installed([site], _WAY_OUT, since(site))]
 
     def installed_in(self, places: Sequence[Destination], since: float) -> list[Holding]:
@@ -42,7 +41,7 @@ class PyPIToolchain(Toolchain):
         for folder, is_whole in places:
             # A folder of tools, or of projects' environments, has one in each of its folders.
             inner = [] if is_whole else [it.parent for it in folder.glob("*/pyvenv.cfg")]
-            for site in (it for each in (folder, *inner) for it in sites_of(each)):
+            for site in (it for each in (folder, *inner) for it in _searched_sites(each)):
                 found += sites.installed([site], _WAY_OUT, 0 if is_whole else since)
         return found
 
@@ -50,3 +49,9 @@ class PyPIToolchain(Toolchain):
         self, left: Holding, stopped: Collection[Target], since: float, keep: Keep
     ) -> None:
         sites.take_out(left.path, stopped, since, keep)
+
+
+def _searched_sites(folder: Path) -> list[Path]:
+    from keelmirror.machine.pypi.layout import environments  # which no command's start waits for
+
+    return environments.searched_sites(folder)

@@ -64,7 +64,7 @@ def is_vacant(root: Path) -> bool:
 
 def held_in(root: Path, laid: Collection[str], going: Collection[str] = ()) -> list[Holding]:
     """The packages that an environment's Python can import, but for those of some projects."""
-    sites = [it for it in sites_of(root) if not _is_of_another_python(root, it)]
+    sites = searched_sites(root)
     found, own, without = [], set(laid), {*laid, *going}
     for site in sites:
         holding = environment(site, "pin another version of {name}, or uninstall it")
@@ -72,6 +72,10 @@ def held_in(root: Path, laid: Collection[str], going: Collection[str] = ()) -> l
             found.append(holding._replace(pins=tuple(pins)))
             own.update(it.release.project for it in pins if it.release)
     return found + [it for site in sites for it in elsewhere(site, own)]
+
+
+def searched_sites(root: Path) -> list[Path]:
+    return [it for it in sites_of(root) if not _is_of_another_python(root, it)]
 
 
 def _is_of_another_python(root: Path, site: Path) -> bool:
