@@ -43,7 +43,7 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Content]:
                 yield Unsettled(str(info), changed)
             else:
                 holding = Holding(info, _pins(info), way_out)
-                yield Unpacked(holding, partial(_own_files, info), has_installer)
+                yield Unpacked(holding, partial(_own_files, info, replaced), has_installer)
 
 
 def _sdist(folder: Path, before: int | None) -> Iterator[Unpacked]:
@@ -75,13 +75,14 @@ def _is_uvs_download(info: Path) -> bool:
     return any(it.is_symlink() and it.readlink().name == info.parent.name for it in links)
 
 
-def _own_files(info: Path, stopped: Collection[Path]) -> list[str]:
+def _own_files(info: Path, replaced: Collection[str], stopped: Collection[Path]) -> list[str]:
     """A RECORD can name any path, so only those in its environment count. Nor does a file that an
     allowed package has with the same content, such as the `__init__.py` of a namespace.
     """
     site = info.parent
     top = site.parents[2] if site.name.endswith("-packages") and site.parents[2:] else site
-    others = {row for it in site.glob("*.dist-info") if it not in stopped for row in recorded(it)}
+    infos = (it for it in site.glob("*.dist-info") if it.name not in replaced)
+    others = {row for it in infos if it not in stopped for row in recorded(it)}
     if not (rows := recorded(info)):
         return _top_modules(info, {row[0].partition("/")[0] for row in others})
     names = [row[0] for row in rows if row not in others]
