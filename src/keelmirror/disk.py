@@ -60,8 +60,12 @@ def replace_file(path: Path, data: bytes, *, sync: bool = True, mode: int = 0o60
 def keep_room(path: Path) -> None:
     """Set blocks aside past a file's end, where that works, to grow into on a full disk."""
     with suppress(OSError), path.open("rb+") as file:
-        size = os.fstat(file.fileno()).st_size
-        _fallocate()(file.fileno(), _KEEP_SIZE, size, min(max(size, MIN_ROOM), MAX_ROOM))
+        size = (found := os.fstat(file.fileno())).st_size
+        end = size + min(max(size, MIN_ROOM), MAX_ROOM)
+        # New blocks come first: if a call fails, tmpfs frees all unwritten ones in its range.
+        for start in (max(size, 512 * found.st_blocks), size):
+            if start < end and _fallocate()(file.fileno(), _KEEP_SIZE, start, end - start):
+                break
 
 
 @cache

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+from itertools import count
 
 import pytest
 from aiohttp import web
@@ -78,6 +79,17 @@ def test_one_replicas_key_cannot_have_the_token_sent_elsewhere(make_cluster, tmp
         )
         assert put(agent, npm_tarball(tmp_path, "led"), token).status == 200
         assert token not in liar.tokens
+
+
+def test_the_replicas_are_asked_again_and_are_remembered(cluster, tmp_path):
+    async def fails(liar, request, body):
+        return web.Response(status=503) if request.path == REPLICAS and next(asked) != 2 else None
+
+    with lying_mirror(cluster) as liar:
+        liar.lie, asked = fails, count()
+        agent = reader_agent(cluster, "patient", KEEL_MIRRORS=liar.url)
+        for name in ("at-the-third-try", "from-memory"):
+            assert put(agent, npm_tarball(tmp_path, name), cluster.admin_config.token).status == 200
 
 
 def test_a_token_meant_for_another_registry_is_not_used(cluster, agent, tmp_path):

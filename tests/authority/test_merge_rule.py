@@ -148,6 +148,16 @@ def test_a_tag_and_a_notice_that_are_set_to_what_they_were_count_as_changed(firs
         assert [notice_of(merged, it) for it in ("1.0.0", "2.0.0")] == [None, "do not use"]
 
 
+@pytest.mark.parametrize("plain_at", [1, 3])
+def test_a_merge_makes_no_version_latest_that_neither_history_did(first, plain_at):
+    first.write(npm("1.0.0"))
+    second = first.copy("second")
+    second.write(npm("1.1.0"), now=NOW + plain_at)
+    first.write(npm("2.0.0", tag="next"), now=NOW + 2)
+    for merged in both_ways(first, second):
+        assert merged.tags("pad") == {"latest": "1.1.0", "next": "2.0.0"}
+
+
 def test_the_change_of_a_tag_that_gives_way_is_listed(first):
     first.write(npm("1.0.0"), npm("2.0.0"))
     second = first.copy("second")

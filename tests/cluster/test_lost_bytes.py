@@ -1,14 +1,21 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
+import asyncio
 import shutil
 import sys
 from contextlib import closing
 
 import pytest
 
+from keelmirror.authority import staged_publishes
+from keelmirror.authority.editor import Editor
+from keelmirror.authority.reservations import RESERVED
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
+from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry
+from keelmirror.verify.roots import Root
+from keelmirror.wire.writes import Publish
 from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
 from tests.intake.conftest import JSON, make_site
 from tests.support.agent import RunningAgent
@@ -93,6 +100,24 @@ def test_the_refusal_of_a_file_that_a_restore_lost_says_so(make_cluster, tmp_pat
     said = cluster.keel("fetch", "pkg:pypi/lib@2.0", "--to", "out", "--timeout=5", code=6).stderr
     assert "lost" in said and "try again" not in said
     eventually(lambda: "a restore has lost" in str(warnings(cluster, A)))
+
+
+def test_the_rest_of_a_publish_that_the_backup_caught_halfway_is_marked(make_cluster, tmp_path):
+    async def staging(plan):
+        ops = [Publish(upload("rest").entry)]
+        return [
+            it async for it in staged_publishes.staging(plan, "n", "ci", b"", ops, TimeSlicer())
+        ]
+
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [upload("first")])
+    on_replica(cluster, "backup", tmp_path / "backup")
+    with closing(Catalog(tmp_path / "backup/catalog")) as catalog:
+        editor = Editor(catalog, Root(cluster.admin_config.root.encode()))
+        editor.plan.put_setting(RESERVED, "n", parse_target("pkg:pypi/rest").prefix)
+        editor.take(asyncio.run(staging(editor.plan)))
+    restore(cluster, tmp_path / "backup")
+    eventually(lambda: "a restore has lost" in warnings(cluster, A), 120)
 
 
 def test_a_repair_on_an_empty_disk_marks_what_is_lost(make_cluster, tmp_path):

@@ -1,14 +1,18 @@
 """A gateway while tokens end, mirrors are cut off, and its own workers freeze or stop."""
 
+import asyncio
 import os
 import signal
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from aiohttp import web
 
+from keelmirror.wire.gateways import READER
 from tests.support.cluster import eventually, listens
 from tests.support.faults import valve_to
+from tests.support.liar import lying_mirror
 from tests.support.operating import token
 from tests.support.registry_gateway import issue_token, running_gateway
 
@@ -62,6 +66,25 @@ def test_a_download_is_counted_and_cut_when_its_token_is_withdrawn(make_cluster)
             assert answer.length
             assert other.read() and not other.length
         assert gateway.get(TOOL, token=secret).status == 401
+
+
+def test_a_refusal_waits_for_no_second_opinion_that_drags_on(make_cluster):
+    async def drags_on(liar, request, body):
+        if request.path != READER:
+            return None
+        await (response := web.StreamResponse()).prepare(request)
+        with suppress(ConnectionError):
+            for _ in range(50):
+                await response.write(b"x")
+                await asyncio.sleep(0.2)
+        return response
+
+    cluster = make_cluster(mirrors=1)
+    publish_tool(cluster)
+    with lying_mirror(cluster) as liar:
+        liar.lie, mirrors = drags_on, f"{liar.url},{cluster.url('mirror-0')}"
+        with running_gateway(cluster, "--workers", 1, env={"KEEL_MIRRORS": mirrors}) as gateway:
+            assert gateway.get(TOOL, token="keel_unknown").status == 401
 
 
 def test_a_frozen_worker_is_replaced(make_cluster):

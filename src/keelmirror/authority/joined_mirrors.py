@@ -26,7 +26,7 @@ from keelmirror.node.monitor import members
 from keelmirror.node.server import GRANT, bearer_token, grant_of, read_message, reply
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.signing import SigningKey
-from keelmirror.trust.tokens import Grant, reading_token, token_id
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, reading_token, token_id
 from keelmirror.verify.leaves import AuditEvent, setting_key
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
@@ -99,14 +99,19 @@ class Registrar:
         self._heard[own] = time.monotonic()
         if any(before != after for before, after in changes.values()):
             await self._save(changes, grant.name)
+        grants = {key: it for key, it in config.grants.items() if not self._is_withdrawn(key)}
         shared = NodeConfig(
-            *(1, peer.name, peer.url, "", "", config.root, config.targets, config.grants),
+            *(1, peer.name, peer.url, "", "", config.root, config.targets, grants),
             *(config.authorities, nodes["mirror"], nodes["intake"], nodes["signer"]),
             region=peer.region,
             max_age=config.max_age,
             ca=config.ca,
         )
         return Admission(shared, chain)
+
+    def _is_withdrawn(self, identity: str) -> bool:
+        saved = self._catalog.view().setting(TOKEN_SETTINGS, identity)
+        return bool(saved and not msgspec.json.decode(saved, type=Grant).scopes)
 
     def _certificates(self, peer: Peer, key: bytes) -> bytes:
         from keelmirror.trust.certificates import issue_for_joined  # slow to import

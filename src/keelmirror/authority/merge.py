@@ -89,6 +89,7 @@ class _Change:
     holds: tuple[HoldHistory, HoldHistory] | None = None
     both: bool = False
     held_around: bool = False  # by a person in our history, which theirs has not seen
+    latest: str | None = None  # as one history implies it, if the other has written it down
     date: int = 0  # saved beside a setting
 
 
@@ -204,7 +205,10 @@ class Merge:
         wider = Target.of(their).wider_keys if isinstance(their, Entry | Release) else ()
         held_around = any(ours_did.has_held(view, it) for it in wider)
         both = ours_did.concerns(view, key, their)
-        return _Change(key, their, seen, histories, holds, both, held_around)
+        latest, implied = None, merged_values.implied_latest
+        if both and type(their) is Project and type(seen) is Project and their.tags != seen.tags:
+            latest = implied(view, seen) or implied(other, their)
+        return _Change(key, their, seen, histories, holds, both, held_around, latest)
 
     def _sparing(self, view: View, change: _Change) -> Iterator[Edit]:
         """Ahead of a change that revokes files whose bytes neither history has revoked."""
@@ -342,7 +346,8 @@ def _result(change: _Change, old: Leaf | None, merged: Merged | None = None, dat
         _note_held(merged, old)
     if type(leaf) is Project and type(their) is Project:
         leaf = replace(leaf, former=tuple(dict.fromkeys(leaf.former + their.former)))
-        leaf = leaf if leaf.upstream else merged_values.with_tags(histories, key, leaf, their)
+        if not leaf.upstream:
+            leaf = merged_values.with_tags(histories, key, leaf, their, change.latest)
     elif type(leaf) is Release and type(their) is Release:
         leaf = merged_values.with_notice(histories, key, leaf, their)
     return replace(leaf, holds=holds)

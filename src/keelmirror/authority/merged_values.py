@@ -6,8 +6,14 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from keelmirror.authority.latest import ImpliedLatest
+from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.reservations import RESERVED
+from keelmirror.authority.staged_publishes import STAGED
 from keelmirror.authority.unshared import ALL_VERSIONS, NEVER, Unshared
+from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import LOGIN_SETTINGS, TOKEN_SETTINGS, Grant
@@ -17,6 +23,7 @@ from keelmirror.verify.lost import LOST_SETTINGS
 T = TypeVar("T")
 # Settings that say nothing in another history. Only their keys are kept, as every key is.
 _BLANKS = {"authority": b"", "merged": b"", LOST_SETTINGS: b"", LOGIN_SETTINGS: b"{}"}
+_BLANKS |= {RESERVED: b"", STAGED: b""}
 ALERTED = "authority", "unconfirmed"  # the setting with the latest targets held for a log's tail
 MOST_ALERTED = 100
 
@@ -36,7 +43,19 @@ class Histories(NamedTuple):
         return winner
 
 
-def with_tags(histories: Histories, key: bytes, ours: Project, theirs: Project) -> Project:
+def implied_latest(view: View, project: Project) -> str | None:
+    """What `latest` means in a history that has not written it down."""
+    if "latest" in project.tags:
+        return None
+    versions = ImpliedLatest(Target.of(project)).of(Overlay(view))
+    return ecosystem(project.ecosystem).implied_tags(project.tags, versions).get("latest")
+
+
+def with_tags(
+    histories: Histories, key: bytes, ours: Project, theirs: Project, implied: str | None
+) -> Project:
+    """`implied` is one history's `latest`, which the other's versions must not move."""
+
     def dated(did: Unshared, tags: Mapping[str, str], tag: str) -> tuple[int, str | None]:
         return did.tags.get(key[:PROJECT_BYTES], {}).get(tag, NEVER), tags.get(tag)
 
@@ -50,6 +69,8 @@ def with_tags(histories: Histories, key: bytes, ours: Project, theirs: Project) 
             version = their[1]
         else:
             version = histories.later(f"the tag {tag} of {Target.of(ours)}", our, their)
+        if version is None and tag == "latest":
+            version = implied
         if version is not None:
             tags[tag] = version
     return replace(ours, tags=tags)

@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 
-from keelmirror.authority import lost_files, merge_record
+from keelmirror.authority import lost_files, merge_record, staged_publishes
 from keelmirror.authority.alarm import repaired_at
 from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.editor import Editor
@@ -257,6 +257,7 @@ class Merger:
         """Mark what a restore or a merge has left without bytes, and unmark what turns up."""
         view, inventory = self._catalog.view(), self._inventory
         if view.setting(*lost_files.MARKS_DUE):
+            is_publishing = bool(staged_publishes.names(view))  # with bytes that a backup lacks
             is_counted, pace, new = inventory.has_counted(view.version), TimeSlicer(), []
             for digest in inventory.unmarked():
                 new += [digest] * (not lost_files.is_lost(self._catalog.view(), digest))
@@ -264,7 +265,7 @@ class Merger:
                     await pace.rest()
             await self._save(sequencer, lost_files.marking(new))
             self._lost = None
-            if is_counted:
+            if is_counted and not is_publishing:
                 await self._set(sequencer, lost_files.MARKS_DUE, b"")
             return
         if self._lost is None:

@@ -70,7 +70,8 @@ def issue(
         raise UsageError(f"--out must be a new file in an existing folder, and {out} is not")
     granted: tuple[Scope, ...] = ("read", *sorted(set(scopes) - {"read"}))
     ends = math.ceil(time.time() + seconds) if seconds else 0
-    grant = Grant(name, granted, tuple(map(normal_prefix, prefixes)) or ("",), expires=ends)
+    starts = tuple(normal_prefix(it.strip().removesuffix("*")) for it in prefixes)
+    grant = Grant(name, granted, starts or ("",), expires=ends)
     with operating(folder, None, timeout) as operator:
         operator.issue_token(grant, out)
     rights = ", ".join(granted) + (f", until {utc(ends)}" if ends else "")
@@ -99,7 +100,9 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
     with operating(folder, None, timeout) as operator:
         operator.withdraw_token(name)
     say(f"The token {name} is withdrawn.")
-    if (node := name.removeprefix("node:")) != name:
+    if name.startswith("job:"):
+        say("Its identity can still read, for as long as the rules for sign-in admit it.")
+    elif (node := name.removeprefix("node:")) != name:
         say(f"{operator.deployment.node_file(node)} has a new one: restart {node} with it.")
     elif name in operator.record.tokens:
         say(f"{folder / name}.toml has a new one.")
@@ -107,9 +110,12 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
 
 def _told(name: str, use: TokenUse) -> str:
     about = "about " * (use.machines >= SAMPLE)
-    text = f"In the last day, {about}{count(use.machines, 'machine')} fetched with {name}"
-    if use.silent_mirrors:
-        text += f" (not counting {count(use.silent_mirrors, 'mirror')} that gave no answer)"
+    if name.startswith("job:") and not use.machines:  # see `Grant.counted_as`
+        text = f"Downloads by {name} are not counted (`keel who` lists them by package)"
+    else:
+        text = f"In the last day, {about}{count(use.machines, 'machine')} fetched with {name}"
+        if use.silent_mirrors:
+            text += f" (not counting {count(use.silent_mirrors, 'mirror')} that gave no answer)"
     if use.changes is None:
         return f"{text}. The log of changes cannot be read."
     more = " or more" * (use.changes >= MOST_CHANGES)

@@ -64,7 +64,7 @@ class Client:
     def __init__(
         self, config: ClientConfig, home: Path, *, timeout: float = 30.0, clock: Clock = SYSTEM
     ) -> None:
-        self._config = config
+        self._config, self._replicas = config, config.authorities
         self.link = self._link = Link(config, home, timeout, clock)
         self._cache, self.cache_bytes = Cache(home, config.cache_bytes), config.cache_bytes
         self._fetcher = Fetcher(self._link, self._cache, config.sources, self._is_allowed)
@@ -182,7 +182,9 @@ class Client:
 
     async def replicas(self) -> tuple[Peer, ...]:
         """Where writes go."""
-        return self._config.authorities or await find_replicas(self._link)
+        if not self._config.authorities:
+            self._replicas = await find_replicas(self._link, self._replicas, self.timeout)
+        return self._replicas
 
     async def refresh(self, *, current: bool = False) -> Statement:
         """The newest beat. With `current`, it tries for about 2 s for one that holds every write

@@ -1,13 +1,15 @@
 """Finding the replicas. Neither a mirror nor one replica chooses where a write token is sent."""
 
 import asyncio
+import time
+from collections.abc import Sequence
 
 from keelmirror.client.endpoints import in_order
 from keelmirror.client.freshness import Link
 from keelmirror.config import Peer
 from keelmirror.errors import KeelError
 from keelmirror.verify.roots import Root
-from keelmirror.wire.calls import NODE_FAILURES, describe
+from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.messages import decode
 from keelmirror.wire.replicas import REPLICAS, ReplicaList
 
@@ -15,18 +17,37 @@ MAX_MIRRORS = 4
 MAX_REPLICAS = 9
 MAX_ADDRESSES = 100
 PATIENCE = 2.0
+FIRST_PAUSE = 0.25
 
 
-async def find_replicas(link: Link) -> tuple[Peer, ...]:
-    """As a majority of the trusted root's keys have signed them."""
+class _NoAnswer(KeelError):
+    pass
+
+
+async def find_replicas(link: Link, last: Sequence[Peer], timeout: float) -> tuple[Peer, ...]:
+    """As a majority of the trusted root's keys have signed them. The `last` are asked too."""
+    deadline, pause = time.monotonic() + timeout, FIRST_PAUSE
+    while True:
+        try:
+            return await _ask_around(link, last)
+        except _NoAnswer:
+            if time.monotonic() + pause > deadline:
+                raise
+        await asyncio.sleep(pause)
+        pause = min(2 * pause, PATIENCE)
+
+
+async def _ask_around(link: Link, last: Sequence[Peer]) -> tuple[Peer, ...]:
     trouble, signed = "", dict[str, ReplicaList]()  # by the address that has answered
+    is_refused = True  # by all that have failed, so that asking again cannot help
 
     async def ask(url: str) -> ReplicaList:
-        nonlocal trouble
+        nonlocal trouble, is_refused
         try:
             return decode(await link.caller.read(url, REPLICAS, patience=PATIENCE), ReplicaList)
         except (*NODE_FAILURES, KeelError) as error:
             trouble = f"; {describe(error)}"
+            is_refused &= isinstance(error, HttpError) and error.status in (401, 403)
             return ReplicaList([])
 
     def follow(said: ReplicaList) -> None:
@@ -39,6 +60,7 @@ async def find_replicas(link: Link) -> tuple[Peer, ...]:
     waiting: set[asyncio.Task[ReplicaList]] = set()
     root = link.trusted.root
     try:
+        follow(ReplicaList([(peer.url, peer.name) for peer in last]))
         for mirror in in_order(link.mirrors)[:MAX_MIRRORS]:
             follow(await ask(mirror.url))
             while waiting:
@@ -58,7 +80,7 @@ async def find_replicas(link: Link) -> tuple[Peer, ...]:
             task.cancel()
         await asyncio.gather(*asking, return_exceptions=True)
     who = "no majority of the replicas" if signed else "no replica"
-    raise KeelError(
+    raise (KeelError if is_refused else _NoAnswer)(
         "cannot find the authority, which the configuration does not name:"
         f" {who} has signed their list{trouble}"
     )

@@ -247,6 +247,7 @@ class ReplicatedLog:
                 header, entries = await loop.run_in_executor(
                     thread, store.load, self._settings.replicas
                 )
+                await loop.run_in_executor(thread, store.keep_free_pages)
                 async with self._catalog_at_rest:
                     catalog = self._application.position()
                     current = store.disk is Disk.CURRENT

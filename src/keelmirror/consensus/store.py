@@ -1,8 +1,9 @@
 """A replica's log on disk, in SQLite, with a checksum on every row."""
 
 import logging
+import shutil
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,8 @@ from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal
 from keelmirror.errors import Damaged, KeelError
 
 FORMAT = 1
+FREE_BYTES = 768 << 10  # in the main file. The 10,000 beats that a log keeps take less
+JOURNAL_PAGES = 200  # after which it is used again from its start, well within its room
 ALONE = "There is no other replica: run `keel repair`, and restore a backup only if that fails"
 _HEADER_ROW = 0  # every other row's number is its entry's index
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
@@ -38,6 +41,7 @@ class LogStore:
             START  # what may have been confirmed, if this disk falls short of its marker
         )
         self._applied: Position | None = None  # if the marker says
+        self._has_saved = False  # since it was opened, and the last time without an error
         self.warning: str | None = None
         self._db: sqlite3.Connection | None = None
 
@@ -126,20 +130,38 @@ class LogStore:
         rows += [(entry.index, _pack(entry)) for entry in save.entries]
         if self._marker:
             self._mark(self._marker.before(save))
+        self._has_saved = False
         with self._db:
             self._db.execute("DELETE FROM log WHERE id <= ?", (save.header.base.index,))
             self._db.execute("DELETE FROM log WHERE id >= ?", (save.cut,))
             self._db.executemany("INSERT INTO log VALUES (?, ?)", rows)
+        self._has_saved = True
         if self._marker:
             self._mark(self._marker.after(save))
         if (size := self._journal.stat().st_size) != self._journal_size:
             self._journal_size = size
             keep_room(self._journal)  # so that revocations are still saved on a full disk
 
+    def keep_free_pages(self) -> None:
+        """For a full disk. Blocks past the file's end would not do: each checkpoint frees them."""
+        assert self._db
+        query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+        with suppress(sqlite3.OperationalError):
+            # They pass through the journal, and must not take its room.
+            has_room = shutil.disk_usage(self._path).free > 4 * FREE_BYTES
+            if has_room and self._db.execute(query).fetchone()[0] < FREE_BYTES // 2:
+                self._db.executescript(
+                    f"CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob({FREE_BYTES});"
+                    " PRAGMA wal_checkpoint; DROP TABLE room"
+                )
+
     def close(self) -> None:
         if self._db:
+            if self._has_saved:
+                with suppress(sqlite3.Error):
+                    _close_keeping_journal(self._db, self._path)
             self._db.close()
-            self._db = None
+            self._db, self._has_saved = None, False
 
     def _read(self) -> tuple[Header, list[LogEntry]]:
         self.close()
@@ -153,6 +175,7 @@ class LogStore:
             self._db = db = sqlite3.connect(self._path, check_same_thread=False)
             db.execute("PRAGMA journal_mode=WAL")
             db.execute("PRAGMA synchronous=FULL")
+            db.execute(f"PRAGMA wal_autocheckpoint={JOURNAL_PAGES}")
             db.execute("CREATE TABLE IF NOT EXISTS log (id INTEGER PRIMARY KEY, row BLOB)")
             if db.execute("PRAGMA quick_check").fetchone() != ("ok",):
                 raise Damaged(f"{self._path} is damaged: SQLite's own check fails")
@@ -170,6 +193,15 @@ class LogStore:
             raise Damaged(f"{self._path} is damaged: entries are missing")
         sync_folder(self._path.parent)
         return header, entries
+
+
+def _close_keeping_journal(db: sqlite3.Connection, path: Path) -> None:
+    """The last connection deletes the journal, and so its room, unless it can only read."""
+    with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as reader:
+        reader.execute("PRAGMA user_version").fetchall()
+        db.execute("PRAGMA wal_checkpoint(RESTART)")
+        db.execute("PRAGMA user_version=0")  # a write, which voids the journal's earlier pages
+        db.close()
 
 
 def _pack(value: object) -> bytes:

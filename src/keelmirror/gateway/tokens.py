@@ -25,6 +25,7 @@ STANDS_SECONDS = 2  # for tokens that expire. Any write to the catalog ends it a
 REMEMBERED = 20_000
 STRANGERS_AT_ONCE = 32  # so that a flood of wrong tokens stays away from the mirrors
 OPINIONS = 2  # before a token is turned away, since one mirror's clock may be wrong
+OPINION_SECONDS = 1  # for the second, so that a silent mirror prolongs no token
 
 
 class Reader(NamedTuple):
@@ -99,7 +100,8 @@ class Tokens:
             return unauthorized(str(error))
         except KeelError as error:
             return Problem(503, f"no mirror says whether that token may read: {error}")
-        caller, names, refusals = link.caller.showing(lambda _: shown), list[str](), list[str]()
+        caller, names = link.caller.showing(lambda _: shown), list[str]()
+        refusals: list[tuple[float, str]] = []  # each with when it stands alone
 
         async def ask(attempt: Attempt) -> None:
             try:
@@ -108,15 +110,18 @@ class Tokens:
             except HttpError as error:
                 if error.status not in (401, 403):
                     raise
-                refusals.append(error.detail)
+                refusals.append((time.monotonic() + OPINION_SECONDS, error.detail))
 
-        job = Until(lambda: bool(names) or len(refusals) >= OPINIONS, ask)
-        await (race := link.race(job, lambda _: True)).run(rounds=1)
+        def is_decided() -> bool:
+            is_late = any(due < time.monotonic() for due, _ in refusals)
+            return bool(names) or len(refusals) >= OPINIONS or is_late
+
+        await (race := link.race(Until(is_decided, ask), lambda _: True)).run(rounds=1)
         if not (names or refusals):
             return Problem(503, f"no mirror says whether that token may read: {race.trouble()}")
         self._known.pop(token, None)
         if not names:
-            return unauthorized(refusals[0])
+            return unauthorized(refusals[0][1])
         found = self._known[token] = Reader(shown, names[0], head.record, asked)
         if len(self._known) > REMEMBERED:
             self._known.popitem(last=False)

@@ -16,7 +16,7 @@ class Replacements(Packed, frozen=True):
 
     version: int = 0
     moves: Moves = {}
-    grants: dict[str, Grant] = {}  # of replicas' tokens, new and withdrawn, by id
+    grants: dict[str, Grant] = {}  # new and withdrawn, by id, of those that configurations have
 
 
 def _moves(setting: bytes | None) -> Moves:
@@ -26,6 +26,8 @@ def _moves(setting: bytes | None) -> Moves:
 class Membership:
     def __init__(self, config: NodeConfig) -> None:
         self._replicas = config.authorities
+        self._holders = {f"node:{peer.name}" for peer in self._replicas}
+        self._holders.update(grant.name for grant in config.grants.values())
         self.moved: dict[str, str] = {}  # from a configured URL to that replica's present one
         self.told = Replacements()  # by another node, while this one's catalog is behind
         self.sessions: dict[str, str] = {}  # by the id of a peer's session token, that of its own
@@ -41,7 +43,7 @@ class Membership:
 
     def read(self, version: int, moves: bytes | None, tokens: dict[str, bytes]) -> Replacements:
         """From a version's settings."""
-        holders = {f"node:{peer.name}" for peer in self._replicas}
+        holders = self._holders
         grants = {name: msgspec.json.decode(text, type=Grant) for name, text in tokens.items()}
         theirs = {identity: grant for identity, grant in grants.items() if grant.name in holders}
         return Replacements(version, _moves(moves), theirs)

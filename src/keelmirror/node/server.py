@@ -30,7 +30,6 @@ from keelmirror.node.process import run_until_signal
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
 from keelmirror.node.tls import Loop
 from keelmirror.node.watchdog import watch_loop
-from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import (
     LOGIN_SETTINGS,
@@ -87,9 +86,7 @@ def grant_of(signed_catalog: SignedCatalog, token: str, known_id: str = "") -> G
 
 
 def _has_expired(signed_catalog: SignedCatalog, grant: Grant) -> bool:
-    """By the newest beat too, so that a slow clock does not prolong it."""
-    dated = signed_catalog.beat.says.dated if signed_catalog.beat else 0
-    return 0 < 1000 * grant.expires <= max(dated, SYSTEM.wall())
+    return bool(grant.expires) and grant.expires <= signed_catalog.now()
 
 
 def bearer_token(request: web.Request) -> str:
@@ -125,6 +122,7 @@ class Server:
         self.connections = ConnectionTable()
         self._certificate_expires = 0
         self._granted_at: object = None  # the record of the version at which these were valid
+        self._told: object = None  # and what other nodes had said of tokens by then
         self._grants: dict[str, Grant] = {}
         self._identities = Identities(signed_catalog)
         self._open = OpenAnswers[tuple[str, Grant]]()
@@ -194,8 +192,9 @@ class Server:
     def _grant(self, token: str) -> Grant | None:
         if is_identity(token):
             return self._job_grant(token)
-        if (record := self.signed_catalog.view().record) is not self._granted_at:
-            self._granted_at, self._grants = record, {}
+        record, told = self.signed_catalog.view().record, self.signed_catalog.membership.told
+        if record is not self._granted_at or told is not self._told:
+            self._granted_at, self._told, self._grants = record, told, {}
         grant = self._grants.get(token) or grant_of(self.signed_catalog, token)
         if grant and not grant.expires:
             self._grants[token] = grant

@@ -148,8 +148,9 @@ class SignedCatalog:
         return (SYSTEM.wall() - self.beat_time()) / 1000 if self.beat else 0
 
     def now(self) -> float:
-        """The time in seconds, which a slow wall clock cannot put before the beats' dates."""
-        return time.time() - min(self.clock_error(), 0)
+        """In seconds. No wall clock can put it before the beats' dates, or after `date`."""
+        now = time.time() - min(self.clock_error(), 0)
+        return min(now, date / 1000) if (date := self.date()) else now
 
     async def beat_at(self, index: int = 0, version: int = 0) -> Beat:
         """Wait for a beat at or above an index and a version."""

@@ -1,0 +1,8 @@
+# client-brief-stall-hides-authority
+
+- **Found by:** an independent tester
+- **How it showed:** A second tester met `agent-write-fails-in-brief-stall`.
+- **Cause:** The replicas were sought once for each write, and only from a mirror's list. Since `client-one-replicas-list-gets-write-token`, a majority has to answer.
+- **Fix:** They are sought until the timeout, with growing pauses, and the last list that a majority signed is asked too. A refused token ends the search at once.
+- **Cost:** Without a majority, such a write fails after 30 s instead of 2 s.
+- **Test:** `tests/agent/test_publishing.py::test_the_replicas_are_asked_again_and_are_remembered`
