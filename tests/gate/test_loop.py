@@ -224,6 +224,14 @@ def test_an_ordinary_user_has_the_gate_and_hears_of_a_process_that_it_cannot_see
     assert "good/code" in result.stdout and "were not judged" in result.stderr
 
 
+@pytest.mark.mounts
+def test_a_file_is_found_below_a_chroot_among_other_mounts(gated):
+    (gated.folder / "root").mkdir(), (gated.folder / "app").mkdir()
+    inside = "mount --rbind / root; mount --rbind . root$PWD/app; unshare -R root cat $PWD/app"
+    assert gated.run("unshare", "-rm", "sh", "-ec", f"{inside}/good/code").stdout == "good/code\n"
+    assert not gated.run("unshare", "-rm", "sh", "-ec", f"{inside}/bad/code", code=3).stdout
+
+
 def test_a_nested_command_joins_the_gate_and_ends_with_its_own_refusal(gated):
     nested = " ".join(gated.launcher)
     script = f"{nested} cat bad/code; echo $?; {nested} grep Seccomp_filters /proc/self/status"

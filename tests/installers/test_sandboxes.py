@@ -62,3 +62,24 @@ def test_a_sandboxed_sync_of_a_member_is_judged_in_its_workspaces_environment(tr
     trial.revoke()
     assert is_refused(trial, f"{line} --inexact")
     assert not is_refused(trial, f"{line} --inexact; {BIN}/uv sync --frozen")
+
+
+@using("bun")
+def test_a_project_is_judged_below_a_sandboxs_chroot(js):
+    app, by_path = workspace(js), js.trial.folder / "bin/bun"
+    (root := js.trial.folder / "root").mkdir()
+    inside = f"mount --rbind / {root}; mount --bind . {root}{app}; unshare -R {root} -w {app}"
+    lines = [f"{inside} {by_path} install", f"{inside}/apps/web node -r {js.name} -e 0"]
+    assert not [it for it in lines if is_refused(js.trial, it)]
+    js.trial.revoke()
+    assert [it for it in lines if is_refused(js.trial, it)] == lines
+
+
+@using("bun")
+def test_whether_a_call_downloads_is_told_by_the_sandboxs_files(js):
+    js.write("main.js", "")
+    bun = f"env -i HOME=$HOME {js.trial.folder}/bin/bun main.js"
+    line = f"mount --bind . {js.trial.dist}; cd {js.trial.dist}; {bun}"
+    assert "lost keel's" in js.trial.run(*OWN_MOUNTS, "sh", "-ec", line, code=3).stderr
+    (js.project / "node_modules").mkdir()
+    assert not is_refused(js.trial, line)

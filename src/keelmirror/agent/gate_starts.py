@@ -76,7 +76,7 @@ class Start:
         """Raises Refused if it could download past that proxy, which its command was given.
         A launcher has prepared it, or the command that it works for, as npm publishes for pnpm 10.
         """
-        installer, call = self.installer, self.call
+        installer, call = self.installer, MountView(self._pid).reaching(self.call)
         if installer and PROXY in call.env and not is_prepared:
             await asyncio.to_thread(_check_start, installer, call)
         if installer and proxy and self._is_seen and installer.may_download(call):

@@ -20,9 +20,10 @@ class MountView:
     """The files as one process sees them."""
 
     def __init__(self, pid: int) -> None:
-        self._root = ""
+        self._root = self._top = ""  # the way to its root, and the kernel's name for that
         with suppress(OSError):  # it has ended
-            if os.readlink(f"/proc/{pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt"):
+            self._top = os.readlink(f"/proc/{pid}/root").rstrip("/")
+            if self._top or os.readlink(f"/proc/{pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt"):
                 self._root = f"/proc/{pid}/root"
 
     def reaching(self, call: Invocation) -> Invocation:
@@ -30,7 +31,7 @@ class MountView:
         if not self._root:
             return call
         return call._replace(
-            cwd=Path(f"{self._root}{call.cwd}"),
+            cwd=Path(self._root + str(call.cwd).removeprefix(self._top)),
             program=Path(self._reach(str(call.program))),
             arguments=[*map(self._reach, call.arguments)],
             env={name: self._reach(it) for name, it in call.env.items()},

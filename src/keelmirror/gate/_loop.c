@@ -134,6 +134,13 @@ static int reach(int pid, int folder, const char *name) {
     return errno = error, fd;
 }
 
+/* The kernel names a file from the top of its mounts, also for a process that has changed its root. */
+static const char *below_root(const char *link, const char *real) {
+    char root[PATH_MAX];
+    ssize_t size = readlink(link, root, sizeof root);
+    return size > 1 && !strncmp(real, root, size) && (real[size] == '/' || !real[size]) ? real + size : real;
+}
+
 /* 0 or an errno. With `as_missing`, or if it is, the name's folder is what has to be there. */
 static int find(int pid, int folder, char *name, int as_missing, struct found *found) {
     char link[32], real[PATH_MAX];
@@ -155,7 +162,8 @@ static int find(int pid, int folder, char *name, int as_missing, struct found *f
     struct stat ours;
     int is_ours = !stat(real, &ours) && ours.st_dev == found->status.st_dev && ours.st_ino == found->status.st_ino;
     int root = is_ours || !found->status.st_nlink ? 0 : snprintf(found->path, LONG_PATH, "/proc/%d/root", pid);
-    snprintf(found->path + root, LONG_PATH - root, "%s%s%s", real, *last && size > 1 ? "/" : "", last);
+    const char *own = root ? below_root(found->path, real) : real;
+    snprintf(found->path + root, LONG_PATH - root, "%s%s%s", own, *last && size > 1 ? "/" : "", last);
     return 0;
 }
 

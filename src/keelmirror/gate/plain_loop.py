@@ -282,4 +282,6 @@ def _path_of(pid: int, fd: int, status: os.stat_result, last: bytes) -> bytes:
     except OSError:
         is_ours = False
     root = b"" if is_ours or not status.st_nlink else b"/proc/%d/root" % pid
+    if root and (real + b"/").startswith((top := os.readlink(root)) + b"/"):
+        root, real = b"", root + real[len(top) :]
     return root + (os.path.join(real, last) if last else real)

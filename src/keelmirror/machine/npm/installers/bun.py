@@ -18,6 +18,7 @@ from keelmirror.machine.installer import (
 )
 from keelmirror.machine.npm.installers.certificates import bundle_for
 from keelmirror.machine.npm.installers.common import JsInstaller, tools_with
+from keelmirror.roots import real_path
 
 _ENTRY = re.compile(r"((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)([-+@_])")
 _EVALUATING = "-e", "--eval", "-p", "--print"
@@ -94,7 +95,7 @@ class Bun(JsInstaller):
             return False
         if words.has("--no-install") or (mode := words.value("--install")) == "disable":
             return False
-        folders = (it / "node_modules" for it in Path(os.path.realpath(code)).parents)
+        folders = (it / "node_modules" for it in Path(real_path(code)).parents)
         is_told = words.has("-i") or mode in ("force", "fallback")
         return is_told or not any(map(os.path.isdir, folders))
 
