@@ -187,3 +187,27 @@ def test_a_staging_folder_that_an_earlier_release_has_left_is_removed(it):
     it.write(".keel-staging-venv/tree/pyvenv.cfg", "")
     with_environment(it)
     assert not [*it.project.glob(".keel-staging*")]
+
+
+@pytest.mark.parametrize(
+    ("installer", "files", "question"),
+    [
+        ("pdm", ["pdm.lock", "pyproject.toml"], "info --python"),
+        ("pipenv", ["Pipfile.lock", "Pipfile"], "--py"),
+    ],
+)
+def test_a_revoked_package_that_another_installer_keeps_does_not_pass(
+    it, installer, files, question
+):
+    """Like the real ones, this stand-in opens no file of a package that is up to date."""
+    it.publish(bad := wheel(it.dist, it.name, "1.0.0"))
+    it.plain(sys.executable, "-m", "venv", "--without-pip", root := it.dist / "elsewhere")
+    unpack(bad, root / SITE)
+    for name in files:
+        it.write(name, "")
+    it.write(f"bin/{installer}", f'#!/bin/sh\n[ "$*" != "{question}" ] || echo {root}/bin/python\n')
+    (it.project / "bin" / installer).chmod(0o755)
+    it.env["PATH"] = f"{it.project}/bin:{it.env['PATH']}"
+    it.keel("install")
+    it.revoke()
+    assert it.victim in it.keel("install", code=3).stderr

@@ -185,6 +185,7 @@ PIP_CONF = "[global]\nindex-url = {url}\n"
         },
         {"web/requirements.txt": "{pin}\n", ".venv/pip.conf": PIP_CONF},
         {"requirements.txt": "{pin}\n", ".env311/pip.conf": PIP_CONF},
+        {"lists/requirements.txt": "{pin}\n", "env/pip.conf": PIP_CONF, "env/pyvenv.cfg": ""},
         {"job.py": SCRIPT},
     ],
 )
@@ -288,3 +289,20 @@ def test_an_unrecorded_package_of_another_registry_does_not_go_upstream(site, it
     it.write(path, text.replace("NAME", it.name).replace("URL", it.serve(it.dist)))
     assert it.name in it.keel("check", "node_modules").stdout
     assert not any(it.name in path for path in site.upstream.hits)
+
+
+@pytest.mark.parametrize(
+    ("index", "value", "is_public"),
+    [
+        ("${INDEX}", "", False),
+        ("${INDEX}", "https://team.test/simple", False),
+        ("${INDEX}", "https://pypi.org/simple", True),
+        ("https://${INDEX}@pypi.org/simple", "", True),
+    ],
+)
+def test_an_index_in_a_variable_counts_as_its_value_or_as_private(
+    site, it, index, value, is_public
+):
+    it.require(f"--index-url {index}", f"{it.name}==1.0")
+    it.keel("check", ".", "--allow-unknown-files", env={"INDEX": value})
+    assert any(it.name in path for path in site.upstream.hits) == is_public

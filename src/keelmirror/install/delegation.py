@@ -35,5 +35,6 @@ def command_for(support: Support, request: InstallRequest, name: str) -> Install
         tuple(argv),
         f"{name} is for {argv[0]} to install",
         {_UNDER_WAY: f"{outer}{lockfile}\n"},
+        environments={str(lockfile): ()},
         scripted_lockfiles=lambda: [lockfile] * (not request.ignore_scripts),
     )

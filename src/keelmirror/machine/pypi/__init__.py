@@ -69,9 +69,14 @@ class PyPISupport(Support):
 
     def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
         from keelmirror.machine.pypi.layout.environments import held_in
+        from keelmirror.machine.pypi.layout.other_installers import environment_of
 
-        environments = request.environments.items()
-        return [it for root, verified in environments for it in held_in(Path(root), verified)]
+        found: list[Holding] = []
+        for named, verified in request.environments.items():
+            if (root := Path(named)).name in self.other_lockfiles:  # which stands for its own
+                root = environment_of(request, root.name)
+            found += held_in(root, verified)
+        return found
 
     def routes(self) -> "Sequence[Route]":
         from keelmirror.machine.pypi.registry import ROUTES

@@ -1,12 +1,13 @@
 """Which indexes the packages of an environment may have come from. Their own files do not say."""
 
+import os
 import re
 from collections.abc import Mapping
 from contextlib import suppress
 from glob import glob
 from pathlib import Path
 
-from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
+from keelmirror.ecosystems.pins import READ_ERRORS, UNKNOWN_REGISTRY, by_identity, read_bytes
 from keelmirror.machine.pypi.projects import script_block
 from keelmirror.machine.pypi.requirements import decode
 from keelmirror.machine.settings_files import texts
@@ -20,6 +21,7 @@ _FILES = (
 # Of the environments that a list may be installed in.
 _ENVIRONMENT_FILES = (".venv/pip.conf", "venv/pip.conf", "$VIRTUAL_ENV/pip.conf")
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
+_EXPANDED = re.compile(r"\$\{?(\w++)\}?")
 _URL = re.compile(r"""https?://[^\s"',]+""")
 # An option or a setting with its further lines, or the `url` of a table of sources.
 _NAMING = re.compile(
@@ -36,8 +38,31 @@ def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
         own = decode(read_bytes(site))
         files += (own, script_block(own))
         beside = glob("*/pip.conf", root_dir=site.parent, include_hidden=True)
-        names = (*_ENVIRONMENT_FILES, *beside)
+        above = (it for folder in site.absolute().parents for it in _settings_below(folder))
+        names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
     named += (it for name, it in env.items() if _VARIABLE.fullmatch(name))
-    return ["https://pypi.org/simple", *(url for it in named for url in _URL.findall(it))]
+    urls = (url for it in named for url in _URL.findall(_expanded(it, env)))
+    return ["https://pypi.org/simple", *urls]
+
+
+def _expanded(text: str, env: Mapping[str, str]) -> str:
+    """A variable that is not set here may name any index elsewhere, unless it is for a login."""
+    text = re.sub(r"://[^/\s]*@", "://", text)
+    return _EXPANDED.sub(lambda it: env.get(it[1]) or f" {UNKNOWN_REGISTRY} ", text)
+
+
+def _settings_below(folder: Path) -> list[str]:
+    """Those of the environments in a folder."""
+    with suppress(OSError):
+        names = (f"{it}/pip.conf" for it in _environments_in(folder))
+        return [it for it in names if os.path.exists(folder / it)]
+    return []
+
+
+@by_identity
+def _environments_in(folder: Path) -> list[str]:
+    return [
+        os.path.dirname(it) for it in glob("*/pyvenv.cfg", root_dir=folder, include_hidden=True)
+    ]
