@@ -1,6 +1,5 @@
 """Open bugs of holds and revocations."""
 
-import shutil
 from hashlib import sha256
 
 import pytest
@@ -34,18 +33,3 @@ def test_an_advisory_reaches_the_copy_of_a_file_that_upstream_has_deleted(make_s
     site.upstream.after("/feed.json", 10)
     state = site.state("pkg:npm/copy@1.0.0")
     expect_fixed(state == "held", f"the copy is {state}")
-
-
-@pytest.mark.known_bug("intake-restart-believes-older-record")
-def test_an_older_record_ends_no_hold_after_intake_has_lost_its_folder(make_site):
-    site = make_site(feed="/feed.json")
-    later = advisory("MAL-1", "PyPI", "lib", ["1", "2"], modified="2025-01-02T00:00:00Z")
-    site.upstream.advisories = [later]
-    site.becomes("pkg:pypi/lib@2", "held")
-    site.cluster.kill("intake-0")
-    shutil.rmtree(site.cluster.node_config("intake-0").dir)
-    site.upstream.advisories = [advisory("MAL-1", "PyPI", "lib", ["1"])]
-    site.cluster.restart("intake-0")
-    site.upstream.after("/feed.json", 15)
-    state = site.state("pkg:pypi/lib@2")
-    expect_fixed(state == "held", f"it is {state}")

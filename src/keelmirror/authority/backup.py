@@ -34,7 +34,7 @@ from keelmirror.wire import messages, writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 
-FORMAT = 4
+FORMAT = 5
 LABEL = "keel-backup"
 ORIGIN = "origin.json"
 CATALOG_FILE = "catalog/current/data.mdb"

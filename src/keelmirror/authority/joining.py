@@ -5,8 +5,8 @@ from functools import reduce
 
 from msgspec.structs import replace
 
-from keelmirror.verify.leaves import EVERYTHING, Hold
-from keelmirror.wire.writes import Advise, DatedAdvise
+from keelmirror.verify.leaves import EVERYTHING, Hold, Project
+from keelmirror.wire.writes import Advise, AdviseFromRecords, DatedAdvise
 
 
 def joined(op: Advise, earlier: Advise | Hold) -> Advise:
@@ -25,4 +25,19 @@ def joined(op: Advise, earlier: Advise | Hold) -> Advise:
 def sparing_later(op: Advise, holds: Sequence[Hold]) -> Advise:
     """Holds that have changed since the op's feeds were read may come from a newer record."""
     is_late = isinstance(op, DatedAdvise) and any(it.since > op.seen for it in holds)
-    return reduce(joined, holds, op) if is_late else op
+    return reduce(joined, holds, op) if is_late or is_outdated(op, holds) else op
+
+
+def is_outdated(op: Advise, holds: Sequence[Hold]) -> bool:
+    """Whether some feed has given a newer record for these holds than it has for the op."""
+    dates = dict(op.dates) if isinstance(op, AdviseFromRecords) else {}
+    return any(dates.get(feed, at) < at for hold in holds for feed, at in hold.dates)
+
+
+def latest_dates(op: Advise, holds: Sequence[Hold]) -> tuple[tuple[int, int], ...]:
+    own = op.dates if isinstance(op, AdviseFromRecords) else ()
+    return tuple(dict(sorted([*own, *(it for hold in holds for it in hold.dates)])).items())
+
+
+def undated(project: Project) -> set[Hold]:
+    return {replace(it, dates=()) for it in project.holds}

@@ -21,7 +21,7 @@ from keelmirror.config import Peer
 from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import TOO_OLD, BadAnswer
-from keelmirror.node.membership import MEMBERSHIP, Replacements
+from keelmirror.node.membership import DIALBACK_FORMAT, MEMBERSHIP, Replacements
 from keelmirror.node.server import GRANT, bearer_token, reply, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import FORMAT
@@ -167,7 +167,10 @@ class Links:
         """Whether a peer is listening as 0.4.0 does, which takes nothing but a token in turn."""
         outbox = self._outboxes.get(peer)
         return bool(
-            outbox and outbox.heard.is_set() and outbox.whole_token and outbox.reads < FORMAT
+            outbox
+            and outbox.heard.is_set()
+            and outbox.whole_token
+            and outbox.reads < DIALBACK_FORMAT
         )
 
     def broadcast(self, kind: int, content: bytes) -> None:

@@ -16,6 +16,7 @@ from keelmirror.authority.epochs import Epochs, is_merging
 from keelmirror.authority.links import SIGNED, Links
 from keelmirror.authority.log_tail import log_path
 from keelmirror.authority.machine import CatalogTrouble, Machine, catalog_trouble
+from keelmirror.authority.migration import OLDEST_WRITTEN
 from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.signer import Signer
 from keelmirror.catalog import store
@@ -250,7 +251,9 @@ class Member:
                 log.warning("giving way, since a majority cannot read this release's format yet")
                 self.log.resign()
                 continue
-            self.sequencer = Sequencer(self.catalog_writer, self.log, after.term)
+            self.sequencer = Sequencer(
+                self.catalog_writer, self.log, after.term, self._all_upgraded
+            )
             try:
                 with catalog_trouble():
                     await self.sequencer.run()
@@ -258,10 +261,13 @@ class Member:
                 self.sequencer = self._leaving = None
             await asyncio.sleep(0)
 
+    def _all_upgraded(self) -> bool:
+        return self._links.count_readers(FORMAT) == len(self.settings.peers)
+
     def _may_write(self) -> bool:
         """An older replica stops at the first entry in a format that it does not know."""
         with catalog_trouble():
-            upgraded = self.catalog_writer.view().format >= FORMAT
+            upgraded = self.catalog_writer.view().format >= OLDEST_WRITTEN
         return upgraded or 1 + self._links.count_readers(FORMAT) >= self.settings.majority
 
     async def _heal(self, trouble: CatalogTrouble) -> None:

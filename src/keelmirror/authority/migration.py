@@ -5,16 +5,20 @@ owner. For format 2 it keeps files held that are published here, which advisorie
 1's second pass runs beside writes: it passes advisories on to the bytes, frees other files from
 revoked attachments, and conceals the audit log. A last pass, also beside writes, passes on to the
 bytes each revocation that awaits a second person, which 0.4.0 did not.
+
+Format 4 needs no conversion, so a leader goes on writing it until every replica reads the new one.
 """
 
 import os
 from collections.abc import Iterable, Iterator
 from itertools import groupby
+from typing import cast
 
 from msgspec.structs import astuple, replace
 
 from keelmirror.authority.marking import active, sweep
 from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.payload import Format
 from keelmirror.authority.stopping import with_hold
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
@@ -39,6 +43,7 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.wire.writes import ENTRY_FILES
 
+OLDEST_WRITTEN = 4  # of the formats. An earlier catalog is converted before any write
 PROGRESS = "catalog", "migration"  # the setting with the pass, and the key at which it goes on
 KEEPING = "catalog", "migration from 2"  # the key at which its pass goes on
 KEEPING_FILE = "catalog", "migration from 2, file"  # and the file, if that key's project has it
@@ -77,7 +82,13 @@ def blocks_writes(plan: Overlay) -> bool:
 
 
 def _is_older(plan: Overlay) -> bool:
-    return len(plan.view) > 0 and plan.view.format < FORMAT
+    return len(plan.view) > 0 and plan.view.format < OLDEST_WRITTEN
+
+
+def written_format(plan: Overlay) -> Format:
+    """The format that a node must know to apply this plan."""
+    stated = int(plan.setting(*FORMAT_SETTING) or 1)
+    return cast(Format, stated) if stated >= OLDEST_WRITTEN else FORMAT
 
 
 def set_format(plan: Overlay) -> None:

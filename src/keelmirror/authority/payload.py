@@ -7,9 +7,11 @@ from keelmirror.consensus.messages import START, Position
 from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import decode
 
+Format = Literal[1, 2, 3, 4, 5]
+
 
 class Payload(Packed, frozen=True):
-    format: Literal[1, 2, 3, 4]  # a replica must know this format of the catalog to apply it
+    format: Format  # a replica must know this format of the catalog to apply it
     lifetime: int  # of its beat: the leader's setting, so that all replicas sign the same bytes
     delta: bytes = b""
 

@@ -73,7 +73,15 @@ class WriteJob:
 
 
 class Sequencer:
-    def __init__(self, signed_catalog: SignedCatalog, log: ReplicatedLog, term: int) -> None:
+    def __init__(
+        self,
+        signed_catalog: SignedCatalog,
+        log: ReplicatedLog,
+        term: int,
+        all_upgraded: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """`all_upgraded`: whether every replica reads this release's format."""
+        self._all_upgraded = all_upgraded
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
         self._urgent: dict[WriteJob, asyncio.Event] = {}
         self._others: dict[WriteJob, asyncio.Event] = {}
@@ -229,6 +237,8 @@ class Sequencer:
         # Urgent jobs do not wait for others' work as well, but only every second entry is theirs.
         self._urgent_alone = bool(self._urgent) and not self._urgent_alone
         queues = [self._urgent] if self._urgent_alone else [self._urgent, self._others]
+        if migration.written_format(plan) < FORMAT and self._all_upgraded():
+            migration.set_format(plan)
         if migration.blocks_writes(plan):
             _take_part(plan, self._upkeep)
             for job in (*self._urgent, *self._others):
@@ -258,7 +268,8 @@ class Sequencer:
             log.save()
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
-        await self.log.propose(encode(Payload(FORMAT, lifetime, delta)), after)
+        payload = Payload(migration.written_format(plan), lifetime, delta)
+        await self.log.propose(encode(payload), after)
         if storing or any(job.deferral for job, _, _ in included):
             self.put_off_storing()
         for job, queue, done in included:

@@ -7,7 +7,7 @@ from operator import itemgetter
 from msgspec.structs import replace
 
 from keelmirror.authority import image_holds, images, overruling, sparing
-from keelmirror.authority.joining import sparing_later
+from keelmirror.authority.joining import latest_dates, sparing_later, undated
 from keelmirror.authority.marking import (
     active,
     add,
@@ -249,6 +249,10 @@ def _advise(plan: Overlay, step: AdviseStep, key: bytes, project: Project) -> No
     op = sparing_later(step.op, holds_of(project, step.op.id))
     if (changed := advised(project, op, plan.version)) == project:
         return
+    if undated(changed) == undated(project):  # which is no event for the audit log
+        plan.put(key, changed)
+        plan.files += 1
+        return
     plan.amend(key, changed)
     plan.files += cost_of(changed.holds)
     if earlier := holds_of(project, step.op.id):
@@ -337,8 +341,9 @@ def advised(project: Project, op: writes.Advise, version: int = 0) -> Project:
         hold = Hold(
             HoldSource.ADVISORY, op.id, op.reason or op.id, HoldStatus.ACTIVE, *scope, "", claimed
         )
-        same = (it for it in old if replace(it, since=0) == hold)
+        same = (it for it in old if replace(it, since=0, dates=()) == hold)
         new.append(next(same, replace(hold, since=version)))
+    new = [replace(it, dates=latest_dates(op, old)) for it in new]
     if set(new) == set(old):
         return project
     return replace(project, holds=(*(it for it in project.holds if it.id != op.id), *new))

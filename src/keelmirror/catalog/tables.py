@@ -25,7 +25,7 @@ from keelmirror.verify.leaves import (
     encode_value,
 )
 
-FORMAT = 4
+FORMAT = 5
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest
 INDEX_ROW = DIGEST_HINT + KEY_BYTES
 SUM_BYTES = 2  # rows of the index that start with the same such bytes share a checksum

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from prometheus_client import Counter
 
 from keelmirror.authority.alarm import repaired_at
-from keelmirror.authority.joining import joined
+from keelmirror.authority.joining import is_outdated, joined, undated
 from keelmirror.authority.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
@@ -21,15 +21,17 @@ from keelmirror.intake.namesakes import Namesakes
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
+from keelmirror.intake.signs import setting_name
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import EVERYTHING, Hold, HoldSource, Project, Range
-from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, DatedAdvise
+from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, AdviseFromRecords, DatedAdvise
 
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # projects. More are no fault of single advisories, or of a project that is full
+DATES_FORMAT = 5  # of the catalog, from which on holds have the dates of their records
 WATCH_SECONDS = 30
 RETRY_SECONDS = 2
 
@@ -68,6 +70,7 @@ class Adviser:
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
             url: {} for url in reconciler.config.feeds
         }
+        self._tags = {url: int(setting_name(url)[:8], 16) for url in self._records}
         self._unheard = set(self._records)
         self._ids = {url: FeedIds(reconciler.memory.folder, url) for url in self._records}
         self._pending: set[str] = set()  # ids that the catalog may not agree with
@@ -201,7 +204,7 @@ class Adviser:
                 followed, ends = project in self._index.followed, not (op.versions or op.ranges)
                 stage = 3 if ends else 2 if old else 0 if followed else 1
                 stages[stage].append((project.prefix, op))
-                if not (ends or (is_stale and old)):
+                if not (ends or (old and (is_stale or self._only_dates(project, op)))):
                     count += 1
                     listed.update([str(project)] * followed)
             if pace.due():
@@ -277,7 +280,11 @@ class Adviser:
         )
         for project in self._index.advised.get(name, ()):
             wanted.setdefault(project, Advise(project.ecosystem, project.project, name))
+        dates = self._dates(name)
         for project, op in wanted.items():
+            op = DatedAdvise(**asdict(op), seen=seen)
+            if dates:
+                op = AdviseFromRecords(**asdict(op), dates=dates)
             leaf = self._reconciler.project(project)
             leaf = leaf or Project(project.ecosystem, project.project, upstream=True)
             if not leaf.upstream and (op.versions or op.ranges):
@@ -291,7 +298,7 @@ class Adviser:
             op = self._bounded(op, project)
             if not is_stale and advised(leaf, op) == leaf:
                 continue
-            may_narrow = name in self._pending and not is_stale
+            may_narrow = name in self._pending and not is_stale and not is_outdated(op, old)
             if old and may_narrow:
                 self._deferred.add(name)  # until it agrees: a hold that has just changed stays
             if unsure or not may_narrow or any(it.since > seen for it in old):
@@ -300,7 +307,17 @@ class Adviser:
                 if unsure or not is_stale:
                     op = self._bounded(reduce(joined, old, op), project)
             if is_stale or advised(leaf, op) != leaf:
-                yield project, DatedAdvise(**asdict(op), seen=seen), old
+                yield project, op, old
+
+    def _dates(self, name: str) -> tuple[tuple[int, int], ...]:
+        if not (beat := self._catalog.beat) or beat.says.format < DATES_FORMAT:
+            return ()
+        records = ((url, by_id.get(name)) for url, by_id in self._records.items())
+        return tuple((self._tags[url], it.modified) for url, it in records if it and it.modified)
+
+    def _only_dates(self, project: Target, op: Advise) -> bool:
+        leaf = self._reconciler.project(project)
+        return bool(leaf and undated(advised(leaf, op)) == undated(leaf))
 
     def _bounded(self, op: Advise, project: Target) -> Advise:
         if _weight(op) <= MAX_HOLD_BYTES and len(op.versions) + len(op.ranges) <= MAX_ADVISED:

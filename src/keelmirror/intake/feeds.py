@@ -142,6 +142,7 @@ class Feed:
                     advisory = structs.replace(advisory, partial=True, withdrawn=0)
                 elif at is not None and 0 <= at <= self._latest:  # a wrong year must not freeze it
                     times[advisory.id] = at
+                    advisory = structs.replace(advisory, modified=at)
                 advisories.append(advisory)
         self._next.given = self._done.given | times
         return advisories

@@ -57,6 +57,7 @@ class Advisory(Packed, frozen=True):
     partial: bool = False  # it may name more than its claims, so it ends no hold
     suspicion: str = ""  # what it names and says, if it is not marked as malware but reads like it
     located: bool = False  # it names a repository, and so is not about the public registry
+    modified: int = 0  # nanoseconds since 1970, if it has a date that can be true
 
 
 class FeedBatch(NamedTuple):

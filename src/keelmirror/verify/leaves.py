@@ -14,7 +14,7 @@ from typing import Final
 
 import msgspec
 
-FORMAT: Final = 4  # of the catalog. Every beat names it, and a reader refuses a later one
+FORMAT: Final = 5  # of the catalog. Every beat names it, and a reader refuses a later one
 PROJECT_BYTES = 12
 RELEASE_BYTES = 18
 KEY_BYTES = 24
@@ -85,6 +85,8 @@ class Hold(Packed, frozen=True):
     claimed: bool = False
     since: int = 0  # the version of the catalog in which it was last placed, changed or ended
     proposer: str = ""  # a pseudonym of the token that wants it revoked, and may not alone
+    # Of an advisory on a project: a tag of each feed, and when its newest record was modified.
+    dates: tuple[tuple[int, int], ...] = ()
 
     @property
     def owner(self) -> tuple[HoldSource, str]:

@@ -193,6 +193,12 @@ class DatedAdvise(Advise, frozen=True):
     seen: Count = 0
 
 
+class AdviseFromRecords(DatedAdvise, frozen=True):
+    """It also only adds to holds that have later `dates`. Leaders of format 5 know it."""
+
+    dates: Annotated[tuple[tuple[int, int], ...], msgspec.Meta(max_length=1000)] = ()  # as Hold's
+
+
 class Removal(Op, frozen=True):
     """Hold a version or a file that its upstream has removed. With no reason, it has returned."""
 
@@ -232,6 +238,7 @@ IntakeOp = (
     | Adopt
     | Advise
     | DatedAdvise
+    | AdviseFromRecords
     | Removal
     | FeedRead
     | Inspected
