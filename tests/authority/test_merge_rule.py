@@ -158,6 +158,13 @@ def test_a_merge_makes_no_version_latest_that_neither_history_did(first, plain_a
         assert merged.tags("pad") == {"latest": "1.1.0", "next": "2.0.0"}
 
 
+def test_a_backport_takes_latest_from_no_higher_version(first):
+    first.write(npm("1.0.0"))
+    (second := first.copy("second")).write(npm("2.0.0", tag="latest"), now=NOW + 1)
+    first.write(npm("1.0.1"), now=NOW + 2)
+    assert [it.tags("pad") for it in both_ways(first, second)] == [{"latest": "2.0.0"}] * 2
+
+
 def test_the_change_of_a_tag_that_gives_way_is_listed(first):
     first.write(npm("1.0.0"), npm("2.0.0"))
     second = first.copy("second")
@@ -341,6 +348,16 @@ def test_no_earlier_release_or_revocation_gets_a_version_past_one_of_all(first, 
     earlier = [] if was_revoked else [hold("pkg:pypi/a@2"), release("pkg:pypi/a@2")]
     (second := first.copy("second")).write(add("a", "2"), *earlier, now=NOW + 1)
     first.write(Stop("revoke", "pkg:pypi/a@1", "malware", all_versions=True), now=NOW + 2)
+    assert [it.of("a", "12") for it in both_ways(first, second)] == [[REVOKED, HELD]] * 2
+
+
+@pytest.mark.parametrize("held", ["pkg:pypi/a", "pkg:pypi/a@2"])
+def test_nor_does_an_exemption_of_its_file(first, held):
+    first.write(add("a", "1"))
+    exempted = hold(held), release("pkg:pypi/a@2?file_name=a-2.tar.gz")
+    (second := first.copy("second")).write(add("a", "2"), *exempted, now=NOW + 1)
+    first.write(Stop("revoke", "pkg:pypi/a@1", "malware", all_versions=True), now=NOW + 2)
+    assert second.of("a", "2") == [ALLOWED]
     assert [it.of("a", "12") for it in both_ways(first, second)] == [[REVOKED, HELD]] * 2
 
 

@@ -110,11 +110,12 @@ def test_empty_replicas_that_are_vouched_for_go_on_from_the_restore(make_cluster
     restored, *empty, _ = names = cluster.names("authority")
     restored_onto_first(cluster, tmp_path, names)
     cluster.start(restored, *empty, wait=False)
+    version = eventually(lambda: status(cluster, restored).get("version"))
     for name in empty:
         eventually(lambda name=name: not cluster.keel("vouch", name, code=None).returncode)
     for name in empty:
         healthy(cluster, name)
-        assert status(cluster, name)["version"] >= status(cluster, restored)["version"]
+        assert status(cluster, name)["version"] >= version
     healthy(cluster, restored)
     fetch = "fetch", "pkg:pypi/kept@1.0", "--to", "out"
     eventually(lambda: not cluster.keel(*fetch, code=None).returncode)

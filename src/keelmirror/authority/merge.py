@@ -206,8 +206,8 @@ class Merge:
         held_around = any(ours_did.has_held(view, it) for it in wider)
         both = ours_did.concerns(view, key, their)
         latest, implied = None, merged_values.implied_latest
-        if both and type(their) is Project and type(seen) is Project and their.tags != seen.tags:
-            latest = implied(view, seen) or implied(other, their)
+        if both and type(their) is Project and type(seen) is Project:
+            latest = implied(view, seen, their) or implied(other, their, seen)
         return _Change(key, their, seen, histories, holds, both, held_around, latest)
 
     def _sparing(self, view: View, change: _Change) -> Iterator[Edit]:
@@ -265,11 +265,18 @@ def _keep_if_used(key: bytes, part: Entry, merged: Merged, plan: Overlay) -> Non
 
 def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None:
     at, release = plan.release(file, key)
-    if release.state is not State.REVOKED and not _is_held_by_a_person(release):
-        reason = "all versions were revoked while a restore lacked this one"
-        plan.put(at, with_hold(release, Hold(HoldSource.PERSON, "", reason, since=plan.version)))
+    if release.state is State.REVOKED:
+        return
+    reason = "all versions were revoked while a restore lacked this one"
+    old = next((it for it in active(_own_holds(release)) if it.source is HoldSource.PERSON), None)
+    if not (old and reason in old.reason):
+        reason = f"{reason}; {old.reason}"[:MAX_REASON] if old else reason
+        hold = replace(old or Hold(HoldSource.PERSON), reason=reason, since=plan.version)
+        plan.put(at, with_hold(release, hold))
         sweep(plan, Target.of(release))
         _note_held(merged, release)
+    if ended := [*filter(merged_holds.is_persons_exemption, _own_holds(plan.find(key, file)))]:
+        _end_exemptions(key, file, ended, merged, plan)
 
 
 def _end_exemptions(

@@ -43,11 +43,11 @@ class Histories(NamedTuple):
         return winner
 
 
-def implied_latest(view: View, project: Project) -> str | None:
-    """What `latest` means in a history that has not written it down."""
-    if "latest" in project.tags:
+def implied_latest(view: View, project: Project, other: Project) -> str | None:
+    """If only the other history has written `latest` down: that, or a higher one of this one's."""
+    if "latest" in project.tags or "latest" not in other.tags:
         return None
-    versions = ImpliedLatest(Target.of(project)).of(Overlay(view))
+    versions = {*ImpliedLatest(Target.of(project)).of(Overlay(view)), other.tags["latest"]}
     return ecosystem(project.ecosystem).implied_tags(project.tags, versions).get("latest")
 
 
