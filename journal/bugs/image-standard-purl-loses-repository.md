@@ -3,7 +3,7 @@
 - **Found by:** an independent tester
 - **How it showed:** `keel revoke` of a scanner's package URL spared an unpulled index's platforms. With a layer's digest, it revoked other repositories' images.
 - **Cause:** A fix of `image-revoke-rejects-standard-purl` took that URL for its bare digest, to which the rules for an unread image do not apply.
-- **Fix:** That fix is undone, since the bug that it caused was the worse. The URL is rejected again, which is a known issue. A sound fix must keep the repository, although the URL may have any gateway's host.
+- **Fix:** That fix is undone, since the bug that it caused was the worse. [A later fix](image-revoke-rejects-standard-purl.md) keeps the repository.
 - **Cost:** None known; not measured.
 - **Test:** tests/images/test_stops.py::test_a_scanners_package_url_with_a_layers_digest_revokes_no_image
 - **Attempt to break:** None yet.

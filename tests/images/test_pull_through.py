@@ -324,6 +324,25 @@ def test_a_revoked_digest_is_found_to_be_an_index_though_nobody_asks_for_it(
     assert "a backdoor" in ours.refusal(platform.path) and ours.served(other)
 
 
+@pytest.mark.parametrize("host", ["index.docker.io", "gateway.test:8443/docker.io"])
+def test_a_scanners_package_url_keeps_its_repository(agent, theirs, ours, repository, host):
+    own = repository.push(image(base := layer()))
+    whole = theirs.push(index(index(platform := image(base, layer()))))
+    url = f"pkg:oci/{theirs.name.split('/')[-1]}@{{}}?repository_url={host}/{theirs.name}&tag=v1"
+    assert "is a layer" in agent.cluster.revoke(url.format(base.digest), code=2)["message"]
+    agent.revoke(url.format(whole.digest), reason="a backdoor")
+    assert "revoked (a backdoor" in ours.refusal(platform.path) and repository.has_whole(own)
+
+
+def test_revoking_all_versions_reaches_into_an_unpulled_inner_index(
+    agent, theirs, ours, repository
+):
+    whole = theirs.push(index(index(platform := repository.push(image()))))
+    assert ours.served(whole)
+    agent.revoke(str(ours), "--all-versions", reason="a backdoor")
+    eventually(lambda: not repository.served(platform), 120)
+
+
 def test_a_short_name_is_the_companys_too_also_without_intake(make_cluster, hub):
     agent = RunningAgent(cluster := make_cluster(upstream=f"oci:docker.io={hub.registry.url}"))
     for name in ("pulled", "short"):

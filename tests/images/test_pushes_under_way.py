@@ -4,6 +4,7 @@ from tests.cluster.test_lost_bytes import restore
 from tests.cluster.test_restores import on_replica
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
+from tests.support.faults import valve_to
 from tests.support.images import Repository, image, index, layer
 
 
@@ -66,6 +67,23 @@ def test_nothing_is_called_unknown_while_the_catalog_may_be_old(make_cluster):
     finally:
         cluster.resume(*cluster.names("authority"))
     eventually(lambda: b"MANIFEST_BLOB_UNKNOWN" in app.put(index(absent)).body)
+
+
+def test_an_index_is_pushed_behind_a_mirror_that_is_cut_off(make_cluster):
+    cluster = make_cluster(mirrors=1, signers=0, max_age=900)
+    with valve_to(cluster.url("authority-0")) as uplink:
+        cluster.detour("mirror-0", {"authority-0": uplink.url})
+        config = {"KEEL_CONFIG": str(cluster.folder / "admin.toml")}  # which names the replica
+        app = Repository(RunningAgent(cluster, env=config), "app", cluster.admin_config.token)
+        assert app.has_whole(app.push(image(), "v1"))
+        uplink.holds = "all"
+        whole = index(image())
+        paths = whole.path, "manifests/v2"
+        assert [app.request("HEAD", it).status for it in paths] == [404, 404]
+        app.push(whole, "v2")
+        assert [app.request("HEAD", it).status for it in paths] == [412, 412]
+        uplink.holds = None
+        eventually(lambda: app.get("manifests/v2").body == whole.data, 300)
 
 
 def test_an_image_that_a_restore_has_lost_is_asked_for_again(make_cluster, tmp_path):

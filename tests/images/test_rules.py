@@ -13,7 +13,7 @@ from keelmirror.authority.steps import Objection, step_of
 from keelmirror.ecosystems.linked import tagged
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Blob, State, own_key
+from keelmirror.verify.leaves import Blob, Entry, State, own_key
 from keelmirror.wire.writes import Publish, PublishManifest, Stop
 from tests.authority.test_merge import History, both_ways
 from tests.support.images import image, index, layer
@@ -149,6 +149,21 @@ def test_a_stop_of_many_builds_is_sliced_and_takes_linear_work(tmp_path, monkeyp
             return next(reads)
 
     assert reads_for(800) < 6 * reads_for(200)
+
+
+def test_no_version_is_large_while_10_000_images_stop_with_their_layer(tmp_path, monkeypatch):
+    catalog, base, sizes = Offline(tmp_path / "catalog"), layer(), []
+    push(catalog, "a", image(base))
+    builds = [image(base, annotations={"n": str(n)}) for n in range(10_000)]
+    entries = (describe(Target("oci", "a"), "manifest", Blob.of(it.data)).entry for it in builds)
+    contents, put = read_manifest(builds[0].data).contents, catalog.put
+    catalog.write(*(PublishManifest(it, contents=contents) for it in entries))
+    monkeypatch.setattr(catalog, "put", lambda leaves: (sizes.append(len(leaves)), put(leaves)))
+    for action, state in ("hold", State.HELD), ("revoke", State.REVOKED):
+        catalog.write(Stop(action, base.digest, "why"))
+        manifests = [it for it in catalog.leaves("pkg:oci/a", Entry) if it.filename == "manifest"]
+        assert [it.state for it in manifests] == [state] * 10_001
+    assert max(sizes) <= marking.ENTRY_FILES
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -256,6 +256,31 @@ def test_a_held_image_says_whose_hold_it_is(agent, repository):
         decide(agent, "release", held)
 
 
+@pytest.mark.parametrize("place", ["&repository_url=a.test%2Fapp", "", "&repository_url=gw:1/{}"])
+def test_a_scanners_package_url_names_its_image(agent, repository, place):
+    pushed = repository.push(index(image()))
+    url = f"pkg:oci/{repository.name.split('/')[-1]}@{pushed.digest.replace(':', '%3A')}"
+    url += "?arch=amd64" + place.format(repository.name)
+    decide(agent, "hold", url)
+    assert not repository.served(*pushed.everything)
+    assert "a suspicion" in agent.cluster.keel("review", url, code=None).stdout
+    decide(agent, "release", url)
+    assert repository.has_whole(pushed)
+    agent.revoke(url, reason="mines coins")
+    for it in pushed.everything:
+        assert "mines coins" in repository.refusal(it.path)
+
+
+def test_a_pull_that_a_revocation_overtakes_is_told_the_reason(agent, repository):
+    pushed = repository.push(image(part := layer()))
+    agent.revoke(pushed.digest, reason="mines coins")
+    assert "mines coins" in repository.refusal(part.path)
+    assert (
+        repository.request("HEAD", part.path).status == repository.get(layer().path).status == 404
+    )
+    assert repository.has_whole(repository.push(image(part, layer())))
+
+
 def test_a_scanners_package_url_with_a_layers_digest_revokes_no_image(agent, repository):
     pushed = repository.push(image(base := layer()))
     url = f"pkg:oci/app@{base.digest}?repository_url=a.test%2Fapp"

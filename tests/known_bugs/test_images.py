@@ -11,15 +11,6 @@ from tests.support.known_bugs import expect_fixed
 __all__ = ["agent", "new_repository", "node", "repository", "site", "token"]
 
 
-@pytest.mark.known_bug("image-revoke-rejects-standard-purl")
-def test_a_scanners_package_url_names_its_image(agent, repository):
-    pushed = repository.push(image())
-    url = f"pkg:oci/app@{pushed.digest.replace(':', '%3A')}?arch=amd64&repository_url=a.test%2Fapp"
-    said = agent.cluster.keel("revoke", url, "--reason", "why", "--yes", "--wait", code=None)
-    expect_fixed(said.returncode == 0, said.stderr)
-    eventually(lambda: not repository.served(pushed))
-
-
 @pytest.mark.known_bug("image-unread-index-spares-platforms")
 def test_an_index_that_is_revoked_unread_stops_a_platforms_copy(agent, repository):
     whole = index(platform := repository.push(image()))

@@ -66,8 +66,8 @@ class AgentPublisher:
         uploads.append(Upload(entry, self.path, contents=contents))
         await self._saved(await self._writer.publish(uploads, tag=tag))
 
-    async def preview(self, entry: Entry) -> None:
-        await self._writer.write([Publish(entry)], preview=True)
+    async def preview(self, op: AnyOp) -> None:
+        await self._writer.write([op], preview=True)
 
     async def write(self, ops: Sequence[AnyOp]) -> web.Response:
         return await self._saved(await self._writer.write(ops))
@@ -103,7 +103,7 @@ async def require_publisher(request: web.Request, file: Entry) -> None:
         del _publishers[ended]
     if name not in _publishers:
         async with publisher(request, file.ecosystem) as it:
-            await it.preview(file)
+            await it.preview(Publish(file))
         _publishers.setdefault(name, time.monotonic() + PUBLISHER_SECONDS)
 
 

@@ -24,6 +24,7 @@ from keelmirror.ecosystems.linked import (
     file_by_digest,
     formerly_tagged,
     is_linked,
+    tagged,
     variants_below,
 )
 from keelmirror.ecosystems.targets import Target
@@ -203,6 +204,13 @@ def link(plan: Overlay, step: Add) -> None:
                 raise Objection("rejected", f"{subject.release} has {MAX_REFERRERS:,} referrers")
             links = replace(links, referrers=(*links.referrers, entry.digest))
             plan.put(key, replace(release, links=links))
+
+
+def require_tag_to_remove(plan: Overlay, target: Target, tag: str) -> None:
+    """Only for a preview: the removal itself may be sent twice."""
+    name = Target(target.ecosystem, target.project, tag)
+    if is_linked(target) and not (target.version or tagged(name, plan.owners(name.prefix))):
+        raise Objection("unlisted", str(name))
 
 
 def move_tag(plan: Overlay, target: Target, tag: str) -> None:

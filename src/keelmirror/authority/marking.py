@@ -15,6 +15,7 @@ from keelmirror.authority.sparing import was_spared
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
+    RELEASE_BYTES,
     Blob,
     Entry,
     FileRole,
@@ -146,8 +147,11 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
 def _mark_part(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") -> None:
     if ruling := images.part_ruling(plan, key, part, stopped):
         plan.amend(key, _in_state(part, ruling))
-    elif any(plan.containing(part.digest, key)):
+    elif user := next(plan.containing(part.digest, stopped[:RELEASE_BYTES] or key), None):
         drop_part(plan, key, part)
+        at, release = plan.release(part, key)  # for a pull that is under way
+        if user[1].state is State.REVOKED and not release.links and release.state is State.ALLOWED:
+            plan.put(at, replace(release, reason=user[1].reason))
     else:  # a push in several parts has yet to bring its manifest
         plan.amend(key, _in_state(part, images.of_bytes(plan, part.digest)))
 

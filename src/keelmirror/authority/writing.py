@@ -28,7 +28,15 @@ from keelmirror.authority.progress import FORGOTTEN, could_undo_others, is_forgo
 from keelmirror.authority.receipts import Backing, Copier
 from keelmirror.authority.second_person import SecondPersonRule, limit_of
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
-from keelmirror.authority.steps import Add, DescribeStep, Objection, Step, StopStep, step_of
+from keelmirror.authority.steps import (
+    Add,
+    DescribeStep,
+    Objection,
+    Step,
+    StopStep,
+    TagStep,
+    step_of,
+)
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.generic import UBIQUITOUS
@@ -307,6 +315,8 @@ class Writing:
                 step = step_of(op, grant, write.ops)
                 if type(step) is StopStep and step.op.all_versions:
                     await self._note_own(plan, position, step)
+                if type(step) is TagStep and write.preview:
+                    images.require_tag_to_remove(plan, step.target, step.tag)
                 if type(step) is Add and self._passed:
                     step = step._replace(passed=True)
                 if type(step) is Add and step.tag:

@@ -85,7 +85,7 @@ def revoke(
     timeout: float,
 ) -> None:
     """Revoke files for good, under every name that their bytes have."""
-    targets = gather(texts, lists, ecosystem)
+    targets = gather(texts, lists, ecosystem, stopping=True)
     for target in targets:
         if target.digest is None and target.version is None and not all_versions:
             raise UsageError(
@@ -140,7 +140,8 @@ def hold(
 
     A package URL without a version means the whole project, future releases too.
     """
-    targets, start = gather(texts, lists, ecosystem), 0 if dry_run else starting_version(seen)
+    targets = gather(texts, lists, ecosystem, stopping=True)
+    start = 0 if dry_run else starting_version(seen)
     doubts: list[Refusal] = []
     targets = with_builds(targets, timeout, stopping=True, doubts=None if dry_run else doubts)
     ops = [Stop("hold", str(it), reason) for it in targets]

@@ -37,7 +37,11 @@ ecosystem_option = click.option(
 
 
 def gather(
-    texts: Sequence[str], lists: Sequence[Path], ecosystem: str | None = None
+    texts: Sequence[str],
+    lists: Sequence[Path],
+    ecosystem: str | None = None,
+    *,
+    stopping: bool = False,
 ) -> list[Target]:
     """The targets named directly and in files, each once."""
     targets = [target for text in texts for target in read_line(text.strip(), ecosystem)]
@@ -45,6 +49,11 @@ def gather(
         targets += read_targets("/dev/stdin" if str(path) == "-" else path, ecosystem)
     if not targets:
         raise UsageError("name a target, such as pkg:pypi/requests@2.32.3")
+    if scanned := [it for it in targets if it.project and it.digest]:
+        from keelmirror.cli.scanned_images import located
+
+        meant = located(scanned, stopping)
+        targets = [meant.get(it, it) for it in targets]
     return list(dict.fromkeys(targets))
 
 

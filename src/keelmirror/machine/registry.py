@@ -58,6 +58,9 @@ class Publisher(Protocol):
 
     async def write(self, ops: Sequence[AnyOp]) -> web.Response: ...
 
+    async def preview(self, op: AnyOp) -> None:
+        """Raise as `write` would, and save nothing."""
+
 
 class Exchange(Protocol):
     """One request, and what the agent can do to answer it. Whatever is stopped raises Refused."""

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
 from keelmirror.ecosystems import BY_OTHERS_NAME, WITH_INSTALLERS, Ecosystem, ecosystem
+from keelmirror.ecosystems.oci.package_urls import read_standard_url
 from keelmirror.ecosystems.pins import Unreadable, read_text
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
@@ -101,6 +102,8 @@ def read_line(text: str, given: str | None = None) -> list[Target]:
     """A target, or a name with one version or several. Raises UsageError."""
     spelled_out = text[:7].lower().startswith(("pkg:", "sha256:"))
     try:
+        if "?" in text and (image := read_standard_url(text)):
+            return [image]
         if several := _PURL_WITH_SEVERAL.fullmatch(text):
             project = parse_target(several[1])
             return _releases(ecosystem(project.ecosystem), project.project, several[2])

@@ -1,5 +1,6 @@
 """Answering pulls: manifests and blobs."""
 
+import asyncio
 from contextlib import suppress
 
 from aiohttp import web
@@ -9,13 +10,15 @@ from keelmirror.ecosystems.linked import (
     MANIFEST,
     file_by_digest,
     is_stopped_unread,
+    is_tag,
     version_of,
 )
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.oci.manifests import read_manifest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, KeelError, Refused
+from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.machine.oci.names import (
+    Repository,
     leaves_of,
     refuse_namesake,
     repository,
@@ -25,9 +28,11 @@ from keelmirror.machine.oci.names import (
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.oci.staging import Staging
 from keelmirror.machine.registry import Exchange, Problem, json_answer
-from keelmirror.verify.leaves import Blob
+from keelmirror.verify.leaves import Blob, Release
+from keelmirror.wire.writes import Tag
 
 DIGEST_HEADER = "Docker-Content-Digest"
+LEADER_SECONDS = 30
 
 
 async def ping(exchange: Exchange) -> web.StreamResponse:
@@ -45,6 +50,29 @@ async def unsupported(exchange: Exchange) -> web.StreamResponse:
 
 async def manifest(exchange: Exchange) -> web.StreamResponse:
     place, reference = await repository(exchange), exchange.parts["reference"]
+    try:
+        return await _manifest(exchange, place, reference)
+    except Refused as error:
+        may_be_push = exchange.request.method == "HEAD" and not place.is_upstreams
+        release = Target(OCI.name, place.project.project, reference)
+        if may_be_push and error.cause is Cause.STALE and await _leader_lacks(exchange, release):
+            raise Problem(404, f"{release} is not in the catalog") from None
+        raise
+
+
+async def _leader_lacks(exchange: Exchange, release: Target) -> bool:
+    """A push need not wait for a mirror that lags: its token can preview a change of a tag."""
+    tag, version = (release.version, None) if is_tag(release) else ("latest", release.version)
+    with suppress(KeelError, Problem, web.HTTPException, TimeoutError):
+        async with asyncio.timeout(LEADER_SECONDS), exchange.publisher() as publisher:
+            try:
+                await publisher.preview(Tag(OCI.name, release.project, tag or "", version))
+            except Refused as error:
+                return error.cause is Cause.UNLISTED
+    return False
+
+
+async def _manifest(exchange: Exchange, place: Repository, reference: str) -> web.StreamResponse:
     if ":" not in reference:
         try:
             OCI.check_tag(reference)
@@ -94,6 +122,19 @@ async def _hide_if_lost(exchange: Exchange, digest: bytes) -> None:
 async def blob(exchange: Exchange) -> web.StreamResponse:
     place, digest = await repository(exchange), required_digest(exchange.parts["reference"])
     file = file_by_digest(place.project, digest, BLOB).with_digest(digest)
+    try:
+        return await _blob(exchange, place, file, digest)
+    except Refused as error:
+        for leaf in await leaves_of(exchange, file) if error.cause is Cause.UNLISTED else ():
+            if type(leaf) is Release and leaf.reason:
+                why, step = f"with its image: {leaf.reason}", "pull an allowed image"
+                raise Refused([Refusal(str(file), Cause.REVOKED, "revoked", why, step)]) from None
+        raise
+
+
+async def _blob(
+    exchange: Exchange, place: Repository, file: Target, digest: bytes
+) -> web.StreamResponse:
     headers = {DIGEST_HEADER: version_of(digest)}
     if place.is_upstreams:
         return await exchange.serve_exactly(file, headers)

@@ -162,6 +162,7 @@ async def _save(
     async def publish(staged: list[Staged]) -> None:
         blobs = [(InspectedArchive(it.entry, it.attachments), _path(it)) for it in staged]
         await publisher.publish_manifest(entry, contents, blobs, tag)
+        staging.promise(entry)  # for its index, should the mirrors lag
         # A failure keeps them, since a client may then send only the manifest again.
         for it in staged:
             staging.promise(it.entry)  # to any other push that has uploaded it
@@ -218,10 +219,9 @@ async def _completed(
     for file, blob in files:
         name = f"{file.filename} {file.version}"
         if file not in sizes:
-            if file.filename == BLOB and (
-                it := Staging(exchange.home, project).promised(blob.digest)
-            ):
-                staged, sizes[file] = [*staged, it], it.entry.size
+            it = Staging(exchange.home, project).promised(blob.digest)
+            if it and it.entry.filename == file.filename:
+                staged, sizes[file] = [*staged, *[it] * (file.filename == BLOB)], it.entry.size
             elif await sure_refusals(exchange, file):
                 raise OciProblem(400, "MANIFEST_BLOB_UNKNOWN", f"{project.project} has no {name}")
             else:

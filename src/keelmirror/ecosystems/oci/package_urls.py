@@ -1,0 +1,28 @@
+"""The standard package URL of an image, as scanners print it. Its repository is a qualifier."""
+
+from urllib.parse import parse_qsl
+
+from keelmirror.ecosystems.linked import digest_in
+from keelmirror.ecosystems.oci import OCI
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import KeelError
+
+_DOCKER_HUB = "docker.io", "index.docker.io", "registry-1.docker.io"
+
+
+def read_standard_url(text: str) -> Target | None:
+    """None for any other text. The target has a `digest`, since its repository is only a hint."""
+    start, _, query = text.partition("?")
+    qualifiers = {key.lower(): value for key, value in parse_qsl(query)}
+    if not start.lower().startswith("pkg:oci/") or not qualifiers or "file_name" in qualifiers:
+        return None
+    named = parse_target(start)
+    if not (digest := digest_in(named.version)):
+        raise KeelError("with qualifiers, an image's package URL needs @sha256:HEX")
+    place = qualifiers.get("repository_url", "").lower().rpartition("://")[2].strip("/")
+    if not f"/{place}".endswith(f"/{named.project}"):
+        place = f"{place}/{named.project}".lstrip("/")
+    host, _, path = place.partition("/")
+    if host in _DOCKER_HUB:
+        place = f"docker.io/{path if '/' in path else f'library/{path}'}"
+    return Target(OCI.name, OCI.normalize(place), named.version, digest=digest)
