@@ -133,6 +133,13 @@ class Server:
         self.route("GET", incidents.MEMBERS, "read", self._mirrors)
         self.route("GET", incidents.WHOAMI, None, self._whoami)
 
+    def _awaits_listing(self) -> bool:
+        """`keel who` and `--wait` ask only listed mirrors, so no other may serve a machine."""
+        if not (name := self.signed_catalog.config.name).startswith(JOINED):
+            return False
+        joined = read_joined(self.signed_catalog.view().setting(CLUSTER_SETTINGS, JOINED_SETTING))
+        return any(it.state == "starting" and it.peer.name == name for it in joined.values())
+
     def route(
         self,
         method: str,
@@ -166,6 +173,8 @@ class Server:
                 raise web.HTTPForbidden(text=f"this token lacks the scope {scope}")
             if not (always or self.serving()):
                 raise web.HTTPServiceUnavailable(text="catching up")
+            if scope == "read" and not always and self._awaits_listing():
+                raise web.HTTPServiceUnavailable(text="the leader has not listed this mirror yet")
             request[GRANT] = grant
             try:
                 return await handler(request)
