@@ -25,6 +25,13 @@ def test_a_machine_counts_once_however_many_mirrors_it_uses(machines):
     assert all(len(it.samples.get("new", ())) < 2 * SAMPLE for it in mirrors)
 
 
+def test_a_host_counts_for_each_release_that_its_users_have():
+    census = Census({})
+    for seen, software in enumerate(["old", "new"], 1):
+        census.note(software, 7, seen)
+    assert census.counts() == {"old": 1, "new": 1}
+
+
 def test_status_counts_the_machines_of_every_mirror_and_worker(make_cluster, tmp_path):
     cluster = make_cluster(mirrors=2, workers=3)
     cluster.publish(wheel(tmp_path))
@@ -36,7 +43,7 @@ def test_status_counts_the_machines_of_every_mirror_and_worker(make_cluster, tmp
         }
         cluster.keel("fetch", "pkg:pypi/demo@1.0", "--to", "out", home=f"h{number}", env=env)
     eventually(lambda: cluster.status()["machines"] == {__version__: before + 5})
-    assert f"{before + 5} with {__version__}" in cluster.keel("status").stdout
+    assert f"{before + 5} with {__version__} (last at 2" in cluster.keel("status").stdout
 
 
 async def test_no_worker_counts_fewer_machines_than_another_has_just_told(tmp_path):

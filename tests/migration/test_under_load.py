@@ -95,11 +95,14 @@ def test_no_install_fails_and_no_write_is_lost(make_previous, replicas):
         assert software(new, "authority") == {"0.4.0"}
         # A machine that was forgotten shows before the step that would shut it out.
         forgotten = {"KEEL_MACHINE": "forgotten"}
+        upgraded = new.status()["machines"].get("0.4.0", 0)
         assert answer(old, "pkg:pypi/steady@1.0", env=forgotten).state == "allowed"
         machines = new.status()["machines"]
-        assert machines["0.4.0"] == 1 and machines[__version__] >= 1
+        assert machines["0.4.0"] == upgraded + 1 and machines[__version__] >= 1
         assert answer(new, "pkg:pypi/steady@1.0", env=forgotten).state == "allowed"
-        assert "0.4.0" not in new.status()["machines"]
+        after = new.status()  # another user of that host may still have the old one
+        assert after["machines"]["0.4.0"] == upgraded + 1
+        assert after["last_fetched"]["0.4.0"] <= after["last_fetched"][__version__]
 
         last = leader(new)
         for name in sorted(new.names("authority"), key=lambda name: name == last):

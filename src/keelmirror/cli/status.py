@@ -11,6 +11,7 @@ from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, count, finish, say, table
 from keelmirror.errors import Cause, inert
 from keelmirror.node.health import STORES_DIFFER, Health, survey
+from keelmirror.wire.incidents import utc
 
 
 @click.command()
@@ -23,7 +24,7 @@ def status(strict: bool, as_json: bool, timeout: float) -> None:
     """Show the nodes, their software, the leader, lag, the newest beat's age, and warnings.
 
     It also counts the machines that fetched in the last day, by their software. A count above 500
-    is an estimate, and may include machines that have been upgraded since.
+    is an estimate. A machine counts for each release that it has used.
     """
     config = current_config("inspect", timeout).config
     health = uvloop.run(survey(config, timeout))
@@ -47,7 +48,8 @@ def _lines(health: Health, asked_replicas: bool) -> list[str]:
         rows.append(["-" if cell is None else inert(cell) for cell in cells])
     leader = health.leader or ("none" if asked_replicas else "not known to the mirrors")
     expires = time.strftime("%Y-%m-%d", time.gmtime(min(health.root_expires or 0, 1 << 37)))
-    machines = [f"{number:,} with {inert(name)}" for name, number in health.machines.items()]
+    last = {name: f" (last at {utc(when)})" for name, when in health.last_fetched.items()}
+    machines = [f"{n:,} with {inert(it)}{last.get(it, '')}" for it, n in health.machines.items()]
     return [
         *table(rows),
         "",

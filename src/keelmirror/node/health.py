@@ -13,7 +13,7 @@ from keelmirror.errors import TOO_OLD, BadAnswer
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.verify.beats import lifetime_ms, period
 from keelmirror.wire.calls import NODE_FAILURES, describe
-from keelmirror.wire.census import CENSUS, Census
+from keelmirror.wire.census import CENSUS, SAMPLE, Census
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import STATUS, Status, decode
 
@@ -52,6 +52,7 @@ class Health(msgspec.Struct):
     nodes: list[NodeHealth]
     warnings: list[str]
     machines: dict[str, int] = {}  # that have fetched in the last day, by their software
+    last_fetched: dict[str, int] = {}  # when, of each software whose count is exact
 
 
 def read_status(raw: bytes) -> Status:
@@ -108,6 +109,11 @@ async def survey(config: ClientConfig, timeout: float) -> Health:
     mirrors = [node.url for node in health.nodes if node.role == "mirror" and not node.error]
     census, _ = await take_census(config, mirrors, CENSUS, timeout)
     health.machines = {name or UNSAID_SOFTWARE: count for name, count in census.counts().items()}
+    health.last_fetched = {
+        name or UNSAID_SOFTWARE: max(sample.values()) // 1000
+        for name, sample in census.samples.items()
+        if 0 < len(sample) < SAMPLE
+    }
     return health
 
 

@@ -1,6 +1,5 @@
 """Counting machines by their software, in a size that does not grow with their number."""
 
-from collections import Counter
 from collections.abc import Iterable
 from typing import ClassVar
 
@@ -41,14 +40,13 @@ class Census(Packed, frozen=True):
     def counts(self) -> dict[str, int]:
         """Of a joined census: exact below SAMPLE, and an estimate above.
 
-        A machine that is in two samples counts for the software that it had last.
+        A machine counts for each release that it had, since its users may have different ones.
         """
-        seen = sorted((at, it, name) for name, s in self.samples.items() for it, at in s.items())
-        counts = Counter({machine: software for _, machine, software in seen}.values())
-        for software, sample in self.samples.items():
-            if len(sample) >= SAMPLE:
-                counts[software] = counts[software] * HASHES // max(sample)
-        return dict(sorted((+counts).items()))
+        return {
+            software: len(sample) * HASHES // max(sample) if len(sample) >= SAMPLE else len(sample)
+            for software, sample in sorted(self.samples.items())
+            if sample
+        }
 
 
 class TokenCensus(Census, frozen=True):
