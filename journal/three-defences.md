@@ -53,3 +53,17 @@ The rejected options were reasoned about, and not built. The time that this chan
 - pnpm 10 cannot remove another package while a stopped one is locked, as pnpm 12 already could not.
 - An install of listed packages below `env -i`, or with its source in `NO_PROXY`, is refused.
 - mkdir and rename stay paused, so they can still fail with EINTR. The gate learns from them what an unknown installer has laid, and where a project has gone.
+
+## Valid work that stays refused
+
+An independent tester named five tests that ask for less valid work than before. Each was looked at again.
+
+| Work | Why it is not back |
+|---|---|
+| uv or Poetry below `env -i`, leaving out a stopped package | It would download past the catalog, and the gate cannot give a started program its proxy back. Letting uv start with `--offline` was tried: it then installed a wheel that the catalog lacks from the user's cache |
+| An offline install right after a hold has ended | The hold took the package out of the cache. Keeping it there gives up the first defence, and a copy set aside would need its rows in each installer's index put back |
+| A Python that the kernel hides | [No way to see it is safe](open/run-worker-that-drops-root-is-denied.md) |
+| pnpm 10 removing another package while a stopped one is locked | It fetches what its store lacks, and the stop took that out. Removing or updating the stopped package works |
+| Committed sources in a node_modules that are not `private` | They look just like a committed copy of the release, whose bytes no mirror gives out for a comparison |
+
+`bun remove other` in a workspace can exit 0 beside a stopped package. That stays so: a removal is no install, and the gate denies the package's files.
