@@ -184,3 +184,18 @@ def test_pip_locks_nothing_past_the_catalog(trial):
     py = Python(trial, "pip")
     command = "env", "-i", py.python, "-m", "pip", "lock", "-i", py.index(), "a"
     assert "lost keel's" in trial.run(*command, code=3).stderr
+
+
+def test_a_uv_with_only_the_proxy_takes_only_allowed_packages_from_the_users_cache(trial):
+    py, good, unlisted = Python(trial, "uv"), f"{trial.name}good", f"{trial.name}other"
+    py.bad_wheel(), py.publish(wheel(trial.dist, good))
+    command = "env", "-i", f"HOME={trial.user}", BIN / "uv", "pip", "install", "-i", py.index()
+    (folder := py.other / "simple" / unlisted).mkdir()
+    wheel(folder, unlisted)
+    trial.plain(*command, py.name, good, unlisted)
+    trial.revoke()
+    as_tox = 'env -i http_proxy=$http_proxy https_proxy=$https_proxy "$@"'
+    for name, code in ((good, 0), (py.name, 3), (unlisted, 5)):
+        py.reset()
+        trial.run("sh", "-c", as_tox, "sh", *command[2:], "--offline", name, code=code)
+        assert (py.site / name / "__init__.py").exists() == (not code)

@@ -12,7 +12,7 @@ from functools import lru_cache
 from pathlib import Path
 
 from keelmirror.agent.callers import Process, installer_of
-from keelmirror.agent.downloads import Download, is_taking
+from keelmirror.agent.downloads import Download, call_of_reader, is_taking
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
 from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
@@ -49,15 +49,17 @@ def is_bystander(pid: int) -> bool:
     return False
 
 
-def download_at(path: Path, digest: bytes, pid: int, since: int, is_new: bool) -> Download | None:
+def download_at(
+    path: Path, digest: bytes, pid: int, proxy: str, since: int, is_new: bool
+) -> Download | None:
     """If it is one, and that process is its installer. `since` is when the command began."""
     taker = found.lastgroup if (found := _PLACES.fullmatch(str(path))) else None
     with suppress(*READ_ERRORS, zipfile.BadZipFile):  # or the process has ended
-        if taker and is_taking(call := Process(pid).call, taker.removesuffix("_build")):
+        if taker and is_taking(call := call_of_reader(pid, proxy), taker.removesuffix("_build")):
             if taker == "poetry":
                 return Download(_of_poetry(path, call, is_new))
             return Download(_pin(taker, path, digest, since))
-        if _is_from_a_repository(path) and is_taking(Process(pid).call, "mvn", "gradle"):
+        if _is_from_a_repository(path) and is_taking(call_of_reader(pid, proxy), "mvn", "gradle"):
             return Download(Pin(artifact_at(path), (digest,)))
     return None
 

@@ -9,8 +9,7 @@ from pathlib import Path
 from keelmirror.agent import copies, downloads
 from keelmirror.agent.cached_archives import download_at, is_in_a_cache
 from keelmirror.agent.caches import OTHER
-from keelmirror.agent.callers import Process
-from keelmirror.agent.downloads import Download, is_taking, taker_of
+from keelmirror.agent.downloads import Download, call_of_reader, is_taking, taker_of
 from keelmirror.agent.gate_verdicts import Verdicts
 from keelmirror.agent.restores import read_file
 from keelmirror.ecosystems.pins import Holding
@@ -49,11 +48,13 @@ class DownloadVetting:
         below = str(path).removeprefix(self._private)
         return below != str(path) and below.split("/")[1:2] != [OTHER]
 
-    async def of_unpacked(self, holding: Holding, pid: int) -> tuple[bool, Refusal | None]:
+    async def of_unpacked(
+        self, holding: Holding, pid: int, proxy: str
+    ) -> tuple[bool, Refusal | None]:
         """Whether that process is its installer, and then the refusal."""
         place, taker, call, download = holding.path, taker_of(holding.path), None, None
         with suppress(OSError):  # it has ended
-            call = Process(pid).call
+            call = call_of_reader(pid, proxy)
         if not (call and is_taking(call, taker)):
             return False, None
         with suppress(*copies.ERRORS):  # it is still being written
@@ -73,11 +74,11 @@ class DownloadVetting:
         return not self._is_private(archive) and is_in_a_cache(archive)
 
     async def of_archive(
-        self, path: Path, digest: bytes, pid: int, since: int, is_new: bool = False
+        self, path: Path, digest: bytes, pid: int, proxy: str, since: int, is_new: bool = False
     ) -> Refusal | None:
         if not self.may_vet(path):
             return None
-        download = await asyncio.to_thread(download_at, path, digest, pid, since, is_new)
+        download = await asyncio.to_thread(download_at, path, digest, pid, proxy, since, is_new)
         return await self._refusal(path, download)
 
     def _edit_in(self, crate: Holding) -> Refusal | None:

@@ -7,14 +7,14 @@ import base64
 import hashlib
 import re
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
 
 from keelmirror.agent import copies
-from keelmirror.agent.callers import installer_of
+from keelmirror.agent.callers import Process, installer_of
 from keelmirror.ecosystems.golang.paths import DOWNLOADS, file_of, matches, path_of
 from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of, read_bytes
@@ -42,6 +42,25 @@ class Download(NamedTuple):
 def taker_of(place: Path) -> str:
     """The installer in whose cache an unpacked package lies, if any."""
     return (found.lastgroup or "") if (found := _PLACES.fullmatch(str(place))) else ""
+
+
+def has_proxy(env: Mapping[str, str], proxy: str) -> bool:
+    """A tool such as tox passes on only the usual variables."""
+    return PROXY in env or proxy in (
+        env.get("https_proxy"),
+        env.get("HTTPS_PROXY"),
+        env.get("PIP_PROXY"),
+    )
+
+
+def call_of_reader(pid: int, proxy: str) -> Invocation:
+    """`proxy` is its command's. One that may start without keel's variables is vetted as if it
+    had them.
+    """
+    call = Process(pid).call
+    if proxy and (has_proxy(call.env, proxy) or "--no-index" in call.arguments):
+        return call._replace(env={PROXY: proxy, **call.env})
+    return call
 
 
 def is_taking(call: Invocation, *installers: str) -> bool:

@@ -71,7 +71,9 @@ class ArchiveJudge:
             refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])
         if not (refusal or failure):
             reader, since = question["by"], question["since"]
-            refusal = await self._vetting.of_archive(named, digest, reader, since, is_new)
+            refusal = await self._vetting.of_archive(
+                named, digest, reader, question["proxy"], since, is_new
+            )
         if (restores := self._verdicts.service.restores) and not refusal:
             await restores.opened(path, named.name, pins)
             if named.suffix == ".zip":  # Yarn's

@@ -111,12 +111,16 @@ class FolderJudge:
                 is_vetted, (digest,) = not is_bystander(pid), holding.pins[0].digests
                 is_due = self._vetting.is_due_by_maven(holding)
                 refusal = (
-                    await self._vetting.of_archive(holding.path, digest, pid, 0) if is_due else None
+                    await self._vetting.of_archive(holding.path, digest, pid, question["proxy"], 0)
+                    if is_due
+                    else None
                 )
             elif _is_from_own_store(holding, question):
                 refusal = await self._vetting.of_laid(holding)
             else:
-                is_vetted, refusal = await self._vetting.of_unpacked(holding, question["by"])
+                is_vetted, refusal = await self._vetting.of_unpacked(
+                    holding, pid, question["proxy"]
+                )
             if refusal:
                 stops.append(
                     told_stop(refusal, holding) | {"place": str(holding.path), "foreign": True}

@@ -3,13 +3,13 @@
 import asyncio
 import fnmatch
 import os
-from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import TypedDict
 
 from keelmirror.agent.cache_misses import is_offline
 from keelmirror.agent.callers import Process, call_of, installer_of
+from keelmirror.agent.downloads import has_proxy
 from keelmirror.agent.gate_verdicts import Source, Verdicts
 from keelmirror.agent.leftovers import destinations_of
 from keelmirror.agent.mount_views import MountView
@@ -119,7 +119,7 @@ class Start:
 
 def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
     name = (installer.commands or [call.name])[0]
-    if not _has_proxy(call.env, proxy):
+    if not has_proxy(call.env, proxy):
         why = "it has lost keel's variables, so it would download past the catalog"
         step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
         raise unsafe(f"this {name}", why, step)
@@ -143,15 +143,6 @@ def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
             raise past_its_shim(
                 name, f"its NO_PROXY has {entry}, which covers a source of packages"
             )
-
-
-def _has_proxy(env: Mapping[str, str], proxy: str) -> bool:
-    """A tool such as tox passes on only the usual variables."""
-    return PROXY in env or proxy in (
-        env.get("https_proxy"),
-        env.get("HTTPS_PROXY"),
-        env.get("PIP_PROXY"),
-    )
 
 
 def _check_start(installer: Installer, call: Invocation) -> None:

@@ -97,7 +97,8 @@ class GateJudge:
         if is_note or marks.is_description(path):
             for command in self._commands_above(pid):
                 command.consulted.setdefault(command_line(pid), set()).add(folder)
-            return True
+            stop = self._stop_of(path, folder, pid) if marks.precedes_uvs_links(path) else None
+            return not (stop and stop.is_foreign and self._deny(stop, pid))
         stop = self._stop_of(path, folder, pid)
         if not stop or not os.path.lexists(path) or self._movers.is_copying(path, pid):
             return True
@@ -121,7 +122,7 @@ class GateJudge:
         if not (call := call_of_installer(program, line)):
             return True
         command = self._command(pid)
-        facts = {"by": pid, "launched": self._has_launcher(pid), "proxy": command.proxy}
+        facts = {"by": pid, "launched": self._has_launcher(pid)}
         answer = self._ask({"starting": call} | facts, command)
         self._started[pid] = now, answer["installs"]
         if answer["caught up"]:
@@ -303,8 +304,9 @@ class GateJudge:
         return list(self._ask({"folders": keys, "left": left}, command)["folders"])
 
     def _ask(self, question: Message, command: Command) -> Message:
-        facts = {"since": command.since, "pid": command.pid, "own store": command.has_own_store}
-        answer = self._agent.ask(question | facts | {"gate": os.getpid(), "mounts": self._mounts})
+        facts: Message = {"since": command.since, "pid": command.pid, "proxy": command.proxy}
+        facts |= {"own store": command.has_own_store, "gate": os.getpid(), "mounts": self._mounts}
+        answer = self._agent.ask(question | facts)
         if "error" in answer:
             raise OSError(answer["error"])
         record = answer["record"]

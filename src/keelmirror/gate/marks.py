@@ -91,6 +91,11 @@ def is_description(path: str) -> bool:
     return is_in_metadata(folder)
 
 
+def precedes_uvs_links(path: str) -> bool:
+    """uv reads this before it links a wheel's files from a cache of the user's, and opens none."""
+    return path.endswith(".dist-info/WHEEL") and "/archive-v" in path and "/run/caches/" not in path
+
+
 def is_in_metadata(folder: str) -> bool:
     return any(it in f"{folder}/" for it in (".dist-info/", ".egg-info/", ".egg/EGG-INFO/"))
 
