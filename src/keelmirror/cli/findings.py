@@ -44,10 +44,11 @@ def explanation(stops: Stops) -> list[str]:
     lines = []
     for target, verdict in stops.verdicts.items():
         findings = sorted(merged(stops.findings[target]), key=_order)
-        nothing = "" if findings else ", with no revocation or hold"
+        nothing = "" if findings or verdict.spellings else ", with no revocation or hold"
         why = f", since {verdict.reason}" if verdict.bundled else nothing
         lines.append(f"{target}: {verdict.text}{why}")
         lines += [f"  {it.standing:9}  {_line(it)}" for it in findings]
+        lines += [f"  another spelling, {it}: {state}" for it, state in verdict.spellings.items()]
     return lines
 
 

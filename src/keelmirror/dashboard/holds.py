@@ -13,6 +13,7 @@ from keelmirror.errors import KeelError, UsageError
 from keelmirror.incident.results import DONE, RESULTS, results
 from keelmirror.node.series import project_leaves
 from keelmirror.node.signed_catalog import SignedCatalog
+from keelmirror.node.spellings import other_spellings
 from keelmirror.verify.beats import Count
 from keelmirror.verify.leaves import own_key
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
@@ -59,7 +60,11 @@ async def save_hold(
     result = min(results(ops, outcome), key=_SHOWN_FIRST.index)
     if result == "blocked" and asked.action == "release" and len(outcome.unheld) < len(ops):
         return {"done": True, "result": f"its hold has ended, but it is {RESULTS[result]}"}
-    return {"done": result in _DONE, "result": RESULTS[result].format(DONE[asked.action])}
+    said = RESULTS[result].format(DONE[asked.action])
+    if asked.action == "hold" and (others := other_spellings(signed_catalog.view(), target)):
+        names = " or ".join(map(str, others))
+        return {"done": False, "result": f"{said}. This does not hold {names}"}
+    return {"done": result in _DONE, "result": said}
 
 
 async def _current_view(writer: Writer, signed_catalog: SignedCatalog) -> View:

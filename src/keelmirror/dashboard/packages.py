@@ -10,9 +10,9 @@ from keelmirror.dashboard.ordering import in_order, target_order
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.series import and_builds
-from keelmirror.node.stops import is_published_here, read_stops
+from keelmirror.node.stops import is_published_here, read_stops, states_of_spellings
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import Entry, HoldSource, State
+from keelmirror.verify.leaves import Entry, HoldSource, Release, State
 from keelmirror.wire.incidents import Finding, merged
 
 MAX_IN_REVIEW = 1000
@@ -32,7 +32,10 @@ async def describe_package(view: View, store: BlobStore, target: Target) -> Fiel
     )
     files: list[tuple[Target, Fields]] = []
     pace = TimeSlicer()
+    tags = defaultdict[str, list[str]](list)  # by the image that they point to
     for part, leaf in rows:
+        if type(leaf) is Release and leaf.links and leaf.links.points_to and part.includes(leaf):
+            tags[leaf.links.points_to].append(leaf.version)
         if type(leaf) is Entry and part.names(leaf) and not leaf.dropped:
             fields = _file_fields(leaf)
             if leaf.bundles and (said := await as_installed(view, store, Target.of(leaf))).bundled:
@@ -53,6 +56,8 @@ async def describe_package(view: View, store: BlobStore, target: Target) -> Fiel
         "state": summary.text,
         "bundles": summary.bundled and {"target": summary.bundled, "reason": summary.reason},
         "stops": await _grouped(findings),
+        "spellings": await states_of_spellings(view, target),
+        "tags": {version: sorted(names) for version, names in tags.items()},
         "series": target.is_series,
         "published_here": is_published_here(view, target),
         "releasable": any(_is_ended(it, part) for it in people for part in parts),

@@ -131,4 +131,10 @@ async def _subject(view: View, event: StopEvent, text: str) -> Fields:
             return stop_fields(finding)
         fields = stop_fields(finding)
     state = page.summary.text
+    holders = {it.target for it in page.findings if it.standing == "held"}
+    is_others = not any(
+        event.reason in it.hold.reason for it in page.findings if it.standing == "held"
+    )
+    if event.action == "hold" and state == "held" and is_others and holders and text not in holders:
+        state = "held by another hold"
     return fields | {"now": state if state != _AFTER[event.action] else ""}

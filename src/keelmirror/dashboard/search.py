@@ -7,15 +7,15 @@ from itertools import islice
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from msgspec.structs import replace
-
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
+from keelmirror.dashboard.artifacts import image_references, images_by_short_digest, plain_files
 from keelmirror.dashboard.pasted import other_meanings
 from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
 from keelmirror.node.bundled import as_installed
+from keelmirror.node.spellings import other_spellings
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, Project, own_key
 
@@ -58,13 +58,20 @@ async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
 
 
 async def find_targets(view: View, typed: str) -> list[Target]:
+    if images := await images_by_short_digest(view, typed):
+        return images
     if _DIGEST.fullmatch(typed) or typed.lower().startswith("sha256:"):
         return [parse_target("sha256:" + typed.rpartition(":")[2])]
     if typed.lower().startswith("pkg:"):
         with suppress(KeelError):  # half of one is read as a part of a name
             target = parse_target(typed)
-            names = _listed_as(view, target.whole) if target.project else []
-            return [replace(target, project=it) for it in names] or [target]
+            others = other_spellings(view, target)
+            if others and target.project in _listed_as(view, target.whole):
+                return [target, *others]
+            # A name in another case may be another package, which can be held before it enters.
+            same = (_alike(it.ecosystem, it.project) for it in others)
+            is_same = others and _alike(target.ecosystem, target.project) in same
+            return others if is_same else [*others, target]
     text, readings = unquote(typed), _all_readings(typed)
     if typed.lower().startswith("pkg:") and not _ecosystem_of(text)[0]:
         parse_target(typed)  # to say what is wrong with it
@@ -124,6 +131,8 @@ def _readings(kinds: list[Ecosystem], text: str) -> Iterator[_Reading]:
     text = _CONSTRAINT.sub("", _EXTRAS.sub("", text)).strip()
     for kind in kinds:
         yield _Reading(kind, text)
+        if kind.by_digest:
+            yield from (_Reading(kind, *it) for it in image_references(text))
         for separator in dict.fromkeys((kind.pin_separator, "==", "@", " ")):
             pieces = text.split(separator, MAX_PIECES)
             for end in range(len(pieces) - 1, 0, -1):
@@ -139,7 +148,7 @@ def _named(view: View, readings: list[_Reading]) -> list[Target]:
     found: dict[Target, None] = {}
     for kind, name, version in readings:
         with suppress(KeelError):
-            if is_exact := bool(version and kind.is_exact(version)):
+            if is_exact := bool(version and (kind.by_digest or kind.is_exact(version))):
                 kind.check_version(version)
             for listed in _listed_as(view, Target(kind.name, kind.normalize(name))):
                 found[Target(kind.name, listed, version if is_exact else None)] = None
@@ -147,16 +156,10 @@ def _named(view: View, readings: list[_Reading]) -> list[Target]:
 
 
 def _listed_as(view: View, project: Target) -> list[str]:
-    """Its own name if the catalog has that, or else those that its registry takes for the same."""
-    kind, name = project.ecosystem, project.project
+    """Its own name if the catalog has that, or else its other spellings."""
     if any(type(it) is Project and project.concerns(it) for it in view.at(own_key(project.prefix))):
-        return [name]
-    if not (letters := ECOSYSTEMS[kind].alike):
-        return []
-    start, *others = _alike(kind, name).split(letters[0])
-    similar = (it for letter in letters for it in view.projects(f"{kind}/{start}{letter}"))
-    names = (it[len(kind) + 1 :] for it in (similar if others else ()))
-    return [it for it in names if _alike(kind, it) == _alike(kind, name)]
+        return [project.project]
+    return [it.project for it in other_spellings(view, project)]
 
 
 def _alike(kind: str, text: str) -> str:
@@ -189,7 +192,7 @@ async def _files(view: View, text: str) -> list[Target]:
     ends = tuple(filter(None, (_PUNCTUATION.sub("", stem) for stem in stems)))
     # Projects of different scopes or groups have files of one name. A registry's address has all.
     has_name = any(_PUNCTUATION.sub("", it) in ends for it in _IN_REGISTRY.findall(path))
-    found, likely, pace = [], [], TimeSlicer()
+    found, likely, pace = await plain_files(view, filename), [], TimeSlicer()
     for kind in ECOSYSTEMS.values() if ends and _EXTENSION.search(filename) else ():
         candidates: list[str] = []
         for names in _strides(view, kind.name):

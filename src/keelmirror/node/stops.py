@@ -8,11 +8,19 @@ from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.linked import MANIFEST, digest_in, file_by_digest, is_linked, links_in
+from keelmirror.ecosystems.linked import (
+    MANIFEST,
+    digest_in,
+    file_by_digest,
+    is_linked,
+    is_tag,
+    links_in,
+)
 from keelmirror.ecosystems.targets import Target
 from keelmirror.node.audit_log import subject
 from keelmirror.node.coverage import Coverage, is_admitted
 from keelmirror.node.series import and_builds, standing_for
+from keelmirror.node.spellings import other_spellings
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import (
     RELEASE_BYTES,
@@ -45,6 +53,7 @@ async def read_stops(
     parts = await and_builds(view, target) if target else []
     if target and not start:
         page.summary = await summarize_together(view, parts)
+        page.summary.spellings = await states_of_spellings(view, target)
     if target and target.project and not start:
         page.findings += await reader.around(parts)
         shown = {it.hold.owner for it in page.findings if it.standing == "held"}
@@ -71,9 +80,18 @@ async def read_stops(
     return page
 
 
+async def states_of_spellings(view: View, target: Target) -> dict[str, str]:
+    return {
+        str(it): (await summarize_together(view, await and_builds(view, it))).text
+        for it in other_spellings(view, target)
+    }
+
+
 async def summarize_together(view: View, parts: Sequence[Target]) -> Summary:
     """Of a target and its builds."""
     each = [await summarize(view, it) for it in parts]
+    if any(map(is_tag, parts)):  # no hold on a tag makes its revoked image releasable
+        each = [it for it in each if it.state is State.REVOKED] or each
     if len(parts) == 1:
         holds = _advisories_on_series(view, parts[0])
         if holds and each[0].state not in (State.REVOKED, State.HELD):

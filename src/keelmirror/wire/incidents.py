@@ -193,6 +193,7 @@ class Summary(msgspec.Struct):
     reason: str
     partly: bool  # some of it is stopped, and some is not
     bundled: str = ""  # the stopped package in it, if that alone stops it
+    spellings: dict[str, str] = {}  # what else it may have meant, and the state of each
 
     @property
     def text(self) -> str:

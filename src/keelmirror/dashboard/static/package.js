@@ -34,7 +34,7 @@ export function packageView(target) {
   );
 }
 
-function reasons({ state: standing, stops, bundles, published_here: publishedHere }) {
+function reasons({ state: standing, stops, bundles, spellings, published_here: publishedHere }) {
   const item = (stop) => {
     const key = `${stop.state} ${stop.scope} ${stop.source} ${stop.reason}`;
     const subject = (target) => make("p.subject", { "data-key": target }, targetLink(target));
@@ -46,11 +46,13 @@ function reasons({ state: standing, stops, bundles, published_here: publishedHer
     );
   };
   const bundled = bundles && [make("h3", `Why ${standing === "refused" ? "" : "a part of "}it is refused`), reason(bundles.reason), make("p.subject", targetLink(bundles.target))];
-  if (!stops.length) return bundled || allClear("It has no revocation or hold.");
+  const others = Object.entries(spellings).map(([target, said]) => make("p.subject", targetLink(target), " ", pill(said)));
+  const spelled = others.length > 0 && [make("h3", "The catalog has it in another spelling"), others];
+  if (!stops.length) return bundled || spelled || allClear("It has no revocation or hold.");
   const heading = stops.some(isInForce) ? "Why it is stopped" : "Holds that no longer stop it";
   const spared = publishedHere && stops.some((stop) => stop.source && stop.source !== "a person")
     && remark("Advisories and removals are about the public package of this name. They spare the files that are published here.");
-  return [bundled, make("h3", heading), spared, paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item)))];
+  return [bundled, make("h3", heading), spared, paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item))), spelled];
 }
 
 function reach(history, isCurrent, found) {
@@ -71,24 +73,30 @@ function earlier({ events, older }) {
   ];
 }
 
+const isLayer = (file) => file.release.startsWith("pkg:oci/") && file.filename === "blob";
+
 const tallies = new WeakMap(); // tens of thousands of files are too many to count at each drawing
 
 function tally(files) {
   if (!tallies.has(files)) {
-    tallies.set(files, { versions: new Set(files.map((file) => file.release)).size, byState: Map.groupBy(files, (file) => file.state) });
+    tallies.set(files, { versions: new Set(files.filter((file) => !isLayer(file)).map((file) => file.release)).size, byState: Map.groupBy(files, (file) => file.state) });
   }
   return tallies.get(files);
 }
 
-function filesCard({ target, files }) {
+function filesCard({ target, files, tags }) {
   if (!files.length) return null;
+  const tagsOf = (file) => (Object.hasOwn(tags, file.version) ? tags[file.version].join(", ") : "");
   const { versions, byState } = tally(files);
   const only = byState.has(address().state) ? address().state : undefined;
-  const [box, listed] = filtered("files", only ? byState.get(only) : files, (file) => `${file.version} ${file.filename} ${file.sha256}`);
+  const [box, listed] = filtered("files", only ? byState.get(only) : files, (file) => `${file.version} ${file.filename} ${file.sha256} ${tagsOf(file)}`);
   const choice = (name, total) => button(`${number(total)} ${name ?? "in all"}`, () => narrow("state", name), { "aria-pressed": String(name === only) });
   const row = (file) => [
     `${file.release} ${file.filename}`,
-    make("a", { href: href({ target: file.release }) }, make("b", file.version)),
+    [
+      make("a", { href: href({ target: file.release }) }, make("b", file.version)),
+      tagsOf(file) && remark(`tagged ${tagsOf(file)}`), isLayer(file) && remark("a layer or a configuration"),
+    ],
     [make("code", file.filename), file.reason && remark(make("bdi", file.reason))],
     pill(file.state), file.size ? size(file.size) : "–", make("time", file.published ? iso(file.published).slice(0, 10) : "–"),
   ];
