@@ -247,3 +247,33 @@ def test_a_project_that_its_upstream_has_come_to_redirect_is_undecided(make_site
     assert "--upstream-names" in site.fetch("pkg:pypi/lib@2", code=3).stdout
     with_vendor(site, team, "--upstream-names=pypi:vendor=acme-*")
     site.fetch("pkg:pypi/lib@2")
+
+
+def test_a_vendors_build_is_not_listed_as_public_without_a_comparison(make_site, team):
+    site = make_site(refresh=3600)
+    for version in ("2.0", "3.0"):
+        site.upstream.add_python("tensors", version)
+    team.add_python("tensors", "2.0+cpu"), team.add_python("own")
+    site.upstream.twists["/simple/(tensors/)?$"] = lambda _: Said(503)
+    with_vendor(site, team)
+
+    def status(name, index=site.upstream):
+        return site.agent.get(f"{index.url}/simple/{name}/", Accept="text/html").status
+
+    assert status("tensors", team) == 200
+    assert status("tensors") == 503
+    site.upstream.twists.clear()
+    eventually(lambda: is_undecided(site, "tensors"))
+    eventually(lambda: status("own") == 200)
+    site.fetch("pkg:pypi/tensors@2.0%2Bcpu")
+    site.cluster.kill("intake-0")
+    assert status("tensors") in (403, 503)
+    own = site.python("pip", "-i", f"{team.url}/simple", "tensors")
+    assert (own / "tensors-2.0+cpu.dist-info").is_dir()
+
+
+def test_a_maven_group_with_slashes_is_no_name(make_site, team):
+    site = make_site()
+    up = "up", "--dir", site.cluster.folder, f"--upstream=maven:team={team.url}/maven"
+    assert "com.acme" in site.keel(*up, "--upstream-names=maven:team=com/acme", code=2).output
+    site.keel(*up, "--upstream-names=maven:team=com.acme:lib,junit/junit")

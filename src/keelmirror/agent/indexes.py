@@ -140,6 +140,8 @@ class Indexes:
         if batch and starts and max(starts) <= began and source in ("", leaf.source):
             undecided = await asyncio.shield(batch)
             return None if source else undecided.get(project)
+        if source == AT_DEFAULT:
+            return await self._client.upstream.objection_at_default(project)
         return (await self._client.upstream.revalidate([project], source)).get(project)
 
     def _is_settled(self, project: Target, leaves: list[Leaf]) -> bool:

@@ -37,6 +37,7 @@ from keelmirror.wire.writes import (
     MAX_FILE_BYTES,
     Announce,
     AnyOp,
+    Compared,
     FeedRead,
     ProblemKind,
     Set,
@@ -159,7 +160,9 @@ class Edit(NamedTuple):
     change: Callable[["DeltaPlan"], object]
 
 
-IntakeStep = Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | InspectedStep
+IntakeStep = (
+    Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | Compared | InspectedStep
+)
 SettingStep = Rotate | Set | SignIn | SignOut
 Step = (
     IntakeStep
@@ -253,7 +256,7 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
         size = len(encode(op)) + len(op.notices) * (64 + len(op.project))
         if size > writes.MAX_LEAF_BYTES:
             raise KeelError(f"what upstream says of {op.project[:300]} is too large")
-    if isinstance(op, FeedRead | Announce):
+    if isinstance(op, FeedRead | Compared | Announce):
         return op
     if isinstance(op, writes.Describe) and (page := op.document):
         _check_blob(op.project, "page", page, MAX_DOCUMENT)

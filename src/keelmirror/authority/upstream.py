@@ -50,7 +50,7 @@ from keelmirror.verify.leaves import (
     Tombstone,
     tombstone_key,
 )
-from keelmirror.verify.seals import FEED_SETTINGS, INTAKE_SETTINGS
+from keelmirror.verify.seals import COMPARISON_SETTINGS, FEED_SETTINGS, INTAKE_SETTINGS
 from keelmirror.verify.verdict import is_revoked, is_stopped
 from keelmirror.wire import writes
 from keelmirror.wire.messages import encode
@@ -61,6 +61,9 @@ COMPARED_FILES = 10_000
 def take(plan: Overlay, step: IntakeStep, now: int) -> None:
     if isinstance(step, writes.FeedRead):
         plan.put_setting(FEED_SETTINGS, step.feed, b"read")
+        return
+    if isinstance(step, writes.Compared):
+        plan.put_setting(COMPARISON_SETTINGS, step.project, step.outcome.encode())
         return
     if isinstance(step, writes.Announce):
         plan.put_setting(INTAKE_SETTINGS, step.node, encode(step.announcement))

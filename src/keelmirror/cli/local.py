@@ -30,7 +30,7 @@ from keelmirror.config import (
     parse_upstream,
     passed_over,
 )
-from keelmirror.ecosystems.reserving import check_reserved, upstream_names
+from keelmirror.ecosystems.reserving import check_reserved, check_upstream_names, upstream_names
 from keelmirror.errors import KeelError, UsageError
 
 
@@ -199,6 +199,7 @@ def _intake(old: IntakeConfig | None, given: dict[str, Any]) -> IntakeConfig:
     try:
         config = replace(old, **{"upstream_names": names} | given).checked()
         upstream_names(config)
+        check_upstream_names(given.get("upstream_names", {}))
         check_reserved(given.get("reserved", ()))
     except KeelError as error:
         raise UsageError(str(error)) from None

@@ -4,7 +4,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import State
 from keelmirror.verify.verdict import Verdict
-from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, UNDECIDED
+from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, NOT_COMPARED, UNDECIDED
 
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
@@ -51,6 +51,9 @@ def unavailable(target: Target, what: str, trouble: str, position: int = -1) -> 
 
 def undecided(target: Target, why: str, position: int = -1) -> Refusal | None:
     """If that is what intake says of it."""
+    if why.startswith(NOT_COMPARED):
+        step = "try again, or say whose name it is with `keel up --upstream-names`"
+        return Refusal(str(target.release), Cause.UNAVAILABLE, "unavailable", why, step, position)
     if not why.startswith(UNDECIDED):
         return None
     reason, _, step = why.partition(NEXT_STEP)

@@ -19,8 +19,9 @@ from keelmirror.ecosystems.linked import is_tag, tagged
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import BadAnswer, Cause, KeelError, Refusal, Refused
 from keelmirror.verify.beats import Statement, period
-from keelmirror.verify.leaves import Project, Setting, State, settings_prefix
+from keelmirror.verify.leaves import Project, Setting, State, setting_key, settings_prefix
 from keelmirror.verify.seals import (
+    COMPARISON_SETTINGS,
     INTAKE_SETTINGS,
     Announcement,
     Seal,
@@ -34,6 +35,7 @@ from keelmirror.wire.messages import MAX_BATCH, decode, encode
 from keelmirror.wire.wants import (
     ANSWER_FRAMES,
     AT_DEFAULT,
+    COMPARING,
     MAYBE_ELSEWHERE,
     NEXT_STEP,
     WANT,
@@ -116,10 +118,11 @@ class Upstream:
             self._announced = record, [decode(it.value, Announcement) for it in settings]
         return self._announced[1]
 
-    async def _settings(self, group: str) -> tuple[bytes, list[Setting]]:
+    async def _settings(self, group: str, name: str = "") -> tuple[bytes, list[Setting]]:
         """With the record at which they are proved."""
         evidence, patience = self._fetcher.begin(), Patience(self._link.timeout)
-        if not await self._fetcher.prove([prefix := settings_prefix(group)], evidence, patience):
+        prefix = setting_key(group, name) if name else settings_prefix(group)
+        if not await self._fetcher.prove([prefix], evidence, patience):
             reason = f"no mirror proved which upstreams there are: {patience.trouble}"
             step = "try again, and check `keel status`"
             raise Refused([Refusal("intake", Cause.UNAVAILABLE, "unavailable", reason, step)])
@@ -182,6 +185,20 @@ class Upstream:
                 min(2 * self._rest, MAX_REST_SECONDS),
             )
         return {}
+
+    async def objection_at_default(self, project: Target) -> Refusal | None:
+        """Why a named upstream's project is not to be listed in the default upstream's name.
+
+        It waits for a first comparison. The catalog has the last one, should intake not answer.
+        """
+        end = time.monotonic() + self._link.timeout
+        while no := (await self.revalidate([project], AT_DEFAULT)).get(project):
+            if no.reason != COMPARING or time.monotonic() >= end:
+                return no
+        _, settings = await self._settings(COMPARISON_SETTINGS, name := str(project))
+        return undecided(
+            project, next((it.value.decode() for it in settings if it.name == name), "")
+        )
 
     async def bring(self, lookup: Lookup, *, even_held: bool = False) -> None:
         """Have what a lookup has proved lacking listed or admitted, and prove it again."""

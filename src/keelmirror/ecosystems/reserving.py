@@ -63,6 +63,16 @@ def upstream_names(config: IntakeConfig) -> dict[str, Names]:
     return {key: Names(key.partition(":")[0], it) for key, it in config.upstream_names.items()}
 
 
+def check_upstream_names(names: dict[str, tuple[str, ...]]) -> None:
+    """For new settings: also refuse what is a name only in form, such as Maven's com/acme."""
+    for key, patterns in names.items():
+        for name in (it.strip() for it in patterns if "*" not in it):
+            try:
+                name_start(key.partition(":")[0], name)
+            except KeelError as error:
+                raise KeelError(f"upstream-names: {name!r} covers nothing: {error}") from None
+
+
 def as_saved(config: IntakeConfig) -> tuple[IntakeConfig, list[str]]:
     """Settings that an earlier release took, with a warning for each pattern that has an inner `*`.
 

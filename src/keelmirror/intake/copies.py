@@ -22,10 +22,13 @@ from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
 from keelmirror.verify.verdict import is_revoked
-from keelmirror.wire.wants import NEXT_STEP, UNDECIDED
-from keelmirror.wire.writes import Adopt, AnyOp
+from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED
+from keelmirror.wire.writes import Adopt, AnyOp, Compared
 
+CATALOG_FORMAT = 5  # whose leaders know the op Compared
+APPLY_SECONDS = 5.0
 COMPARED_SECONDS = 60.0  # for which a comparison serves listings, and a list of names is kept
 UNLISTED_SECONDS = 3600.0  # the same for a name that the list lacks, since the list is large
 
@@ -50,6 +53,7 @@ class Copies:
         self.asked_there: set[Target] = set()  # at the default upstream, by an installer
         self._own_until: dict[Target, float] = {}
         self._undecided: dict[Target, str] = {}  # by the last comparison that got to its end
+        self._recorded = 0  # the index of a beat with every outcome that this node has saved
         self._settling: Flights[int] = Flights(0)
         self._reading: Flights[frozenset[str]] = Flights(0)
         self._lists: dict[str, tuple[float, frozenset[str]]] = {}  # by ecosystem, with their expiry
@@ -66,17 +70,38 @@ class Copies:
             )
 
     async def for_listing(self, project: Target, seconds: float, *, asked_there: bool) -> int:
-        """As `settle`. A named upstream's listing does not depend on the default one's answer."""
+        """Returns the index of a beat that has the outcome. Only a listing in the default
+        upstream's name depends on that one's answer, and only until it has once been compared.
+        """
+        is_due = asked_there and self._outcome(project).startswith(NOT_COMPARED)
         if asked_there and project not in self.asked_there:
             self.asked_there.add(project)
-        elif time.monotonic() < self._own_until.get(project, -math.inf):
-            return 0
-        with suppress(KeelError, TimeoutError):
+        elif time.monotonic() < self._own_until.get(project, -math.inf) and not is_due:
+            return self._recorded
+        try:
             async with asyncio.timeout(seconds):
-                return await self.settle(project)
+                return max(await self.settle(project), self._recorded)
+        except TimeoutError:
+            failure = COMPARING
+        except KeelError as error:
+            failure = f"{NOT_COMPARED}{error}"
         if why := self._undecided.get(project):
             raise Undecided(why)
-        return 0
+        if asked_there and (outcome := self._outcome(project)) != COMPARED:
+            self._own_until.pop(project, None)
+            raise Undecided(outcome if outcome.startswith(UNDECIDED) else failure)
+        return self._recorded
+
+    def _outcome(self, project: Target) -> str:
+        view = self._reconciler.signed_catalog.view()
+        return (view.setting(COMPARISON_SETTINGS, str(project)) or b"").decode()
+
+    async def _record(self, project: Target, outcome: str) -> None:
+        """In the catalog, where machines find it while intake is down."""
+        catalog, op = self._reconciler.signed_catalog, Compared(str(project), outcome[:1000])
+        if catalog.view().format >= CATALOG_FORMAT and op.outcome != self._outcome(project):
+            self._recorded = max(await self._saver.save([op]), self._recorded)
+            await catalog.briefly(APPLY_SECONDS, self._recorded)
 
     async def settle(self, project: Target, found_at: str = "") -> int:
         """Returns the index of a beat at which the default upstream has the project, or else 0.
@@ -88,7 +113,10 @@ class Copies:
         named = self._registries.named(project.ecosystem, (leaf and leaf.source) or found_at)
         default = self._registries.named(project.ecosystem, "")
         if not (named and default) or named is default or self._registries.owners(project):
+            await self._record(project, "")
             return 0
+
+        asked_there = project in self.asked_there
 
         async def settle() -> int:
             work = self._compare if named.may_have(project.project) else self._move
@@ -97,17 +125,27 @@ class Copies:
             except Undecided as error:
                 self._undecided[project] = str(error)
                 self._reconciler.memory.alert(f"hidden {project}", str(error))
+                with suppress(KeelError):  # the refusal stands, and the next one is recorded
+                    await self._record(project, str(error))
                 raise
             self._undecided.pop(project, None)
+            if asked_there:
+                try:
+                    await self._record(project, COMPARED if self._outcome(project) else "")
+                except KeelError:
+                    self._own_until.pop(project, None)
+                    raise
             return index
 
-        return await self._settling.run((project, project in self.asked_there), settle)
+        return await self._settling.run((project, asked_there), settle)
 
     async def _compare(self, project: Target, named: Followed, default: Followed) -> int:
         """What is behind a login is the company's own, and so is what only shares its name."""
         registry, name = named.registry, project.project
         if registry.logs_in or isinstance(registry.protocol, AddressedUpstream):
             return 0
+        if project in self.asked_there and not self._outcome(project):
+            await self._record(project, f"{NOT_COMPARED}intake has not finished comparing them")
         listed = await self._reading.run(project.ecosystem, lambda: self._names_of(default))
         if not (name in listed if listed else project in self.asked_there):
             self._own_until[project] = time.monotonic() + UNLISTED_SECONDS

@@ -10,6 +10,9 @@ from keelmirror.verify.roots import is_signed
 INTAKE_SETTINGS = "intake"  # an Announcement for each intake node, by its name
 # One for each feed that has been read whole, and for each sign of an upstream.
 FEED_SETTINGS = "feeds"
+# For a named upstream's project: COMPARED, or why it is not listed in the default upstream's name.
+COMPARISON_SETTINGS = "comparisons"
+COMPARED = "compared"
 
 
 class UpstreamAddress(Packed, frozen=True):

@@ -18,6 +18,8 @@ PERMIT = "/v1/permit"  # GET, of a replica; Permit
 
 AT_DEFAULT = "-"  # a Want's source, for the default upstream or its public registry
 UNDECIDED = "two upstreams differ: "  # begins the `why` of a miss that the operator has to settle
+NOT_COMPARED = "two upstreams are not compared: "  # begins one for a comparison that has failed
+COMPARING = f"{NOT_COMPARED}the default upstream has not answered yet"  # so ask again
 NEXT_STEP = "; next: "  # within any `why`
 MAYBE_ELSEWHERE = "check the name; if only"  # begins a next step that installers' users are shown
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out

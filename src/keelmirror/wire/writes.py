@@ -214,6 +214,13 @@ class FeedRead(Op, frozen=True):
     feed: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]  # a hash of its URL and the sign
 
 
+class Compared(Op, frozen=True):
+    """Record how a named upstream's project compares with the default upstream's. From format 5."""
+
+    project: Annotated[str, msgspec.Meta(max_length=1000)]
+    outcome: Annotated[str, msgspec.Meta(max_length=1000)]
+
+
 class Inspected(Op, frozen=True):
     """Record that an admitted file's manifest names exactly what it bundles."""
 
@@ -241,6 +248,7 @@ IntakeOp = (
     | AdviseFromRecords
     | Removal
     | FeedRead
+    | Compared
     | Inspected
 )
 AnyOp = Publish | PublishManifest | Reveal | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
