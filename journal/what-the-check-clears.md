@@ -33,3 +33,9 @@ The check cannot know that, so the wheel counts. The check remembers only that w
 
 Packages inside an sdist are mostly test data, and `keel run` must not refuse the sdist for them. A first fix listed the places that mark a bundle, and a tester
 found three more. Now the check searches any such archive that has packages in it, as it would the unpacked folder. Garbled ones there are named as skipped.
+
+## A package without a record
+
+The first rule called an installed npm package public unless something beside it said otherwise. A tester at once showed three sound kinds of tree that then failed,
+or leaked a name: local tarballs, workspace members and bundled packages. Now it takes evidence: a registry's entry in Yarn's notes or the lockfile, or a place
+at the top of a project's own `node_modules` that has no record at all.

@@ -111,7 +111,9 @@ def unpack(path, folder):
         archive.extractall(folder)
 
 
-@pytest.mark.parametrize("way", ["path", "addsitedir", "system", "egg", "egg elsewhere"])
+@pytest.mark.parametrize(
+    "way", ["path", "addsitedir", "system", "egg", "egg elsewhere", "first", "wheel"]
+)
 def test_a_revoked_package_anywhere_on_the_import_path_does_not_pass(it, way):
     with_environment(it)
     it.publish(bad := wheel(it.dist, it.name, "1.0.0"), wheel(it.dist, it.name, "2.0.0"))
@@ -126,12 +128,16 @@ def test_a_revoked_package_anywhere_on_the_import_path_does_not_pass(it, way):
         it.write(".venv/pyvenv.cfg", f"home = {base}/bin\ninclude-system-site-packages = true\n")
     else:
         line = f"import site; site.addsitedir('{folder}')" if way == "addsitedir" else folder
+        line = {"first": f"import sys; sys.path.insert(0, '{folder}')", "wheel": bad}.get(way, line)
         (it.site / "more.pth").write_text(f"{line}\n")
     it.python(f"import {it.name}")
     it.keel("install")
     it.revoke()
     assert it.victim in it.keel("install", code=3).stderr
     assert it.victim in it.keel("check", ".", code=3).stderr
+    if way == "first":
+        unpack(wheel(it.dist, it.name, "2.0.0"), it.site)
+        it.keel("check", ".", code=3)
     if way in ("path", "addsitedir"):  # the environment's own release hides it
         it.require(f"{it.name}==2.0.0")
         it.keel("install")
@@ -152,13 +158,16 @@ def test_an_unlisted_wheel_that_is_revoked_by_its_digest_does_not_pass(
     assert it.victim in it.keel("install", *options, code=3).stderr
 
 
-@pytest.mark.parametrize("where", ["variable", "include"])
+@pytest.mark.parametrize("where", ["variable", "include", "another list"])
 def test_the_name_of_a_private_package_that_stays_does_not_go_upstream(site, it, where):
     with_environment(it)
     unpack(wheel(it.dist, private := f"{it.name}private"), it.site)
     index = f"{it.serve(it.dist)}/simple"
     if where == "variable":
         it.env["PIP_EXTRA_INDEX_URL"] = index
+    elif where == "another list":
+        it.write("requirements-dev.txt", f"--index-url {index}\n")
+        it.keel("check", ".venv", "--allow-unknown-files")
     else:
         it.write("lists/index.txt", f"--extra-index-url {index}\n")
         it.require("-r lists/index.txt", (it.project / "requirements.txt").read_text())

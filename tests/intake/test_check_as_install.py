@@ -10,6 +10,7 @@ from hashlib import sha256
 
 import pytest
 
+from tests.intake.test_check_origins import install
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel
 from tests.support.python_projects import LINUX, SITE, PythonProject
 
@@ -306,3 +307,35 @@ def test_an_index_in_a_variable_counts_as_its_value_or_as_private(
     it.require(f"--index-url {index}", f"{it.name}==1.0")
     it.keel("check", ".", "--allow-unknown-files", env={"INDEX": value})
     assert any(it.name in path for path in site.upstream.hits) == is_public
+
+
+@pytest.mark.parametrize(
+    "place",
+    [
+        "packages/a/node_modules",
+        "node_modules/outer/test/node_modules",
+        "node_modules/outer/node_modules",
+        "lib/node_modules",
+    ],
+)
+def test_a_package_that_may_be_no_download_passes_and_does_not_go_upstream(site, it, place):
+    if place.startswith("packages"):
+        it.write("package.json", '{"workspaces": ["packages/*"]}')
+    it.write(f"{place}/{it.name}/package.json", json.dumps({"name": it.name, "version": "1.0.0"}))
+    assert it.name in it.keel("check", ".").stdout
+    assert not any(it.name in path for path in site.upstream.hits)
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm"])
+def test_an_installed_local_tarball_passes_and_does_not_go_upstream(site, it, installer):
+    needs = {it.name: f"file:{npm_tarball(it.dist, it.name)}"}
+    it.keel("check", install(it.folder, site.upstream, needs, installer))
+    assert not any(it.name in path for path in site.upstream.hits)
+
+
+def test_made_up_packages_in_an_sdist_are_no_fault(site, it):
+    files = {f"app-1.0/tests/{it.name}-0.1.dist-info/METADATA": f"Name: {it.name}\nVersion: 0.1\n"}
+    files["app-1.0/PKG-INFO"] = "Name: app\nVersion: 1.0\n"
+    (it.project / "app-1.0.tar.gz").write_bytes(tar_bytes(files))
+    it.keel("check", ".")
+    assert not any(it.name in path for path in site.upstream.hits)

@@ -252,7 +252,14 @@ class _Search:
         notes: list[Unread | Skipped] = [*unread, *skipped]
         for note in notes:
             self._note([type(note)(path, f"{note.path}: {note.cause}".replace(f"{root}/", ""))])
-        return [pin for holding in holdings for pin in holding.pins]
+        pins = [pin for holding in holdings for pin in holding.pins]
+        # In a package they may be test data, which counts if it is stopped, and need not be listed.
+        return [
+            Pin(it.release, it.digests, tags=it.tags, local=True)
+            if is_package and it.installed
+            else it
+            for it in pins
+        ]
 
     def _walk(self, top: _Folder, root: Path) -> None:
         pending = [top]

@@ -16,12 +16,12 @@ from keelmirror.ecosystems.pins import (
     Skipped,
     Unread,
     cause_of,
-    guarded,
     read_bytes,
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.machine.known import unknown
 from keelmirror.machine.npm.checking import LOCKFILES
+from keelmirror.machine.npm.holdings import locked
 from keelmirror.machine.npm.installed import installed_releases, stated_release
 from keelmirror.machine.npm.lockfiles import Lock, read_package_lock, read_pnpm_lock
 from keelmirror.machine.npm.origins import registries_of_all
@@ -63,32 +63,52 @@ def read_modules(folder: Path, seen: set[tuple[int, int]]) -> Reading:
                 pins[pin.release] = [*others, located]
     recorded = {pin.release for lock in locks for pin in (*lock.pins, *lock.others)}
     if unrecorded := [it for it in pins if it and it not in recorded]:
-        pins |= {it.release: [it] for it in _with_origins(folder, unrecorded, bool(locks))}
+        pins |= {it.release: [it] for it in _with_origins(folder, unrecorded)}
     yield from (Unread(folder, cause) for cause in faults)
     distinct = dict.fromkeys(pin for each in pins.values() for pin in each)
     yield Holding(folder, tuple(distinct), f"delete {folder}, and install again")
 
 
-def _with_origins(folder: Path, releases: list[Target], has_record: bool) -> Iterator[Pin]:
+def _with_origins(folder: Path, releases: list[Target]) -> Iterator[Pin]:
     """Where packages without a recorded hash are from: by Yarn's notes, a lockfile or the settings.
 
-    One that the notes and lockfiles leave out may be bundled or from git, and so be private.
+    Any other may be bundled, from git or from a local file, and so be private.
     """
-    project, noted = Path(os.path.abspath(folder)).parent, defaultdict[Target | None, set[str]](set)
-    for url in text_map(settings(folder / ".yarn-integrity").get("lockfileEntries")).values():
-        noted[release_in_url(url)].add(url)
-    for kind, read in LOCKFILES.items():
-        if os.path.isfile(project / kind):
-            has_record = True
-            for found in guarded(project / kind, read):
-                for pin in found.pins if isinstance(found, Holding) else ():
-                    noted[pin.release].update(pin.urls)
-    known = [] if has_record or noted else registries_of_all(project)
+    folder = Path(os.path.abspath(folder))
+    noted = _noted_origins(folder)
+    known = registries_of_all(folder.parent) if _has_only_settings(folder) else []
+    manifest = settings(folder.parent / "package.json") if known else {}
+    specs = {name: it for table in manifest.values() for name, it in text_map(table).items()}
     for release in releases:
-        scope = release.project.rpartition("/")[0]
-        named = {it.get(scope) or it.get("", "") for it in known}
+        name, scope = release.project, release.project.rpartition("/")[0]
+        is_download = os.path.isdir(folder / name) and not {":", "/"} & {*specs.get(name, "")}
+        named = {it.get(scope) or it.get("", "") for it in known if is_download}
         urls = noted.get(release, named or {UNKNOWN_REGISTRY})
         yield Pin(release, urls=tuple(sorted(urls - {""})), installed=True, unhashed=True)
+
+
+def _noted_origins(folder: Path) -> dict[Target | None, set[str]]:
+    """Of the registries' packages. One of the default registry may have no address."""
+    noted = defaultdict[Target | None, set[str]](set)
+    for url in text_map(settings(folder / ".yarn-integrity").get("lockfileEntries")).values():
+        if url.startswith(("https://", "http://")):
+            noted[release_in_url(url)].add(url)
+    for kind, read in LOCKFILES.items():
+        with suppress(*READ_ERRORS):
+            downloads = {it.release for it in locked(folder.parent / kind, kind)[1].pins}
+            holding = next(it for it in read(folder.parent / kind) if isinstance(it, Holding))
+            for pin in (it for it in holding.pins if it.release in downloads):
+                noted[pin.release].update(pin.urls)
+    return noted
+
+
+def _has_only_settings(folder: Path) -> bool:
+    """Whether it is a project's own, with no record: no member's, package's or global one."""
+    project = folder.parent
+    records = [*(folder / it for it in MARKS), *(project / it for it in (*LOCKFILES, "bun.lockb"))]
+    records += (it / "package.json" for it in project.parents)
+    is_own = project.name != "lib" and "node_modules" not in project.parts
+    return is_own and not any(map(os.path.lexists, records))
 
 
 def _hidden(folder: Path, seen: set[tuple[int, int]]) -> list[Pin]:

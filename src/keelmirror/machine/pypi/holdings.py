@@ -58,18 +58,21 @@ def environment(site: Path, way_out: str = "uninstall {name}") -> Holding:
 
 def elsewhere(site: Path, own: Collection[str]) -> Iterator[Holding]:
     """What its Python imports from other folders. Its `own` projects hide their namesakes there,
-    but for eggs, which setuptools may put first.
+    unless those may come first.
     """
     hidden = set(own)
-    for folder in added_folders(site):
+    for folder, _, may_be_first in added_folders(site):
         if folder.suffix == ".egg":
             pins = installed(folder)
+        elif folder.suffix == ".whl":
+            pins = archive(folder).pins
         else:
             found = environment(folder).pins if os.access(folder, os.R_OK | os.X_OK) else ()
-            pins = tuple(it for it in found if it.release and it.release.project not in hidden)
+            shown = (it for it in found if it.release and it.release.project not in hidden)
+            pins = found if may_be_first else tuple(shown)
             hidden.update(it.release.project for it in pins if it.release)
         if pins:
-            yield Holding(folder, pins, "uninstall {name} there, or pin another version of it")
+            yield Holding(folder, pins, "uninstall {name} there, or take that off the import path")
 
 
 @by_identity

@@ -8,37 +8,48 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
 
+_ADDED_PATH = re.compile(
+    r"""\bsys\.path\.(?:append\(|insert\(\d++,)\s*+r?["'](/[^"']++)["']\s*+\)"""
+)
 _ADDED_SITE = re.compile(r"""\baddsitedir\(\s*+r?["']([^"']++)["']\s*+[,)]""")
 
 
-def added_folders(site: Path) -> list[Path]:
+class Added(NamedTuple):
+    path: Path
+    is_site: bool  # Python reads its .pth files too
+    may_be_first: bool = False  # code may have put it before the environment's own folder
+
+
+def added_folders(site: Path) -> list[Added]:
     """Those that .pth files name, and then the system's if they are searched, in Python's order."""
-    found = {Path(os.path.realpath(site)): None}
-    pending = [(it, True) for it in reversed([site, *_system_sites(site)])]
-    read = set[Path]()
+    found: dict[Added, None] = {}
+    pending = [Added(it, True) for it in reversed([site, *_system_sites(site)])]
     while pending:
-        named, is_site = pending.pop()
-        if not os.path.exists(named):
-            continue
-        found[folder := Path(os.path.realpath(named))] = None
-        if is_site and folder not in read:
-            read.add(folder)
-            pending += reversed([*_named_in(named)])
-    return [*found][1:]
+        if os.path.exists((named := pending.pop()).path):
+            real = named._replace(path=Path(os.path.realpath(named.path)))
+            if named.is_site and real not in found:
+                pending += reversed([*_named_in(named.path)])
+            found[real] = None
+    return [it for it in found if it.path != Path(os.path.realpath(site))]
 
 
-def _named_in(site: Path) -> Iterator[tuple[Path, bool]]:
-    """Each with whether Python reads its .pth files too."""
+def _named_in(site: Path) -> Iterator[Added]:
     for file in sorted(site.glob("[!.]*.pth")):
         with suppress(*READ_ERRORS):  # Python passes over it too
-            for line in read_bytes(file).decode("utf-8-sig", "surrogateescape").splitlines():
+            text = read_bytes(file).decode("utf-8-sig", "surrogateescape")
+            reorders = "sys.path" in text
+            for line in text.splitlines():
                 if line.startswith(("import ", "import\t")):
-                    yield from ((site / it, True) for it in _ADDED_SITE.findall(line))
+                    yield from (
+                        Added(site / it, True, reorders) for it in _ADDED_SITE.findall(line)
+                    )
+                    yield from (Added(Path(it), False, True) for it in _ADDED_PATH.findall(line))
                 elif line.strip() and not line.startswith("#"):
-                    yield Path(os.path.abspath(site / line.rstrip())), False
+                    yield Added(Path(os.path.abspath(site / line.rstrip())), False, reorders)
 
 
 def _system_sites(site: Path) -> list[Path]:

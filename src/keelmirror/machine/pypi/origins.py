@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Mapping
 from contextlib import suppress
-from glob import glob
+from glob import escape, glob
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, UNKNOWN_REGISTRY, by_identity, read_bytes
@@ -20,6 +20,7 @@ _FILES = (
 )
 # Of the environments that a list may be installed in.
 _ENVIRONMENT_FILES = (".venv/pip.conf", "venv/pip.conf", "$VIRTUAL_ENV/pip.conf")
+_LISTS = ("*req*.txt", "*req*.in", "*constraints*.txt", "requirements/*", "*/*requirements*.txt")
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
 _EXPANDED = re.compile(r"\$\{?(\w++)\}?")
 _URL = re.compile(r"""https?://[^\s"',]+""")
@@ -41,10 +42,26 @@ def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
         above = (it for folder in site.absolute().parents for it in _settings_below(folder))
         names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
+    for path in (
+        it
+        for folder in _projects_of(site)
+        for at in _LISTS
+        for it in glob(f"{escape(str(folder))}/{at}")
+    ):
+        with suppress(*READ_ERRORS):
+            files.append(decode(read_bytes(path)))
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
     named += (it for name, it in env.items() if _VARIABLE.fullmatch(name))
     urls = (url for it in named for url in _URL.findall(_expanded(it, env)))
     return ["https://pypi.org/simple", *urls]
+
+
+def _projects_of(path: Path) -> list[Path]:
+    """A project's folder, or that of an environment. Any of its lists may have been installed."""
+    if path.name.endswith("-packages"):
+        roots = path.absolute().parents[2:3]
+        return [it.parent for it in roots if os.path.isfile(it / "pyvenv.cfg")]
+    return [path] if os.path.isdir(path) else []
 
 
 def _expanded(text: str, env: Mapping[str, str]) -> str:
