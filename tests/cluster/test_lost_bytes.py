@@ -7,13 +7,13 @@ from contextlib import closing
 
 import pytest
 
-from keelmirror.authority import staged_publishes
+from keelmirror.authority import auditing, staged_publishes
 from keelmirror.authority.editor import Editor
 from keelmirror.authority.reservations import RESERVED
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import Entry
+from keelmirror.verify.leaves import AuditEvent, Entry
 from keelmirror.verify.roots import Root
 from keelmirror.wire.writes import Publish
 from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
@@ -102,21 +102,30 @@ def test_the_refusal_of_a_file_that_a_restore_lost_says_so(make_cluster, tmp_pat
     eventually(lambda: "a restore has lost" in str(warnings(cluster, A)))
 
 
-def test_the_rest_of_a_publish_that_the_backup_caught_halfway_is_marked(make_cluster, tmp_path):
+@pytest.mark.parametrize("replicas", [1, 3], ids=["restored", "merged"])
+def test_the_rest_of_a_publish_that_the_backup_caught_halfway_is_marked(
+    make_cluster, tmp_path, replicas
+):
     async def staging(plan):
         ops = [Publish(upload("rest").entry)]
         return [
             it async for it in staged_publishes.staging(plan, "n", "ci", b"", ops, TimeSlicer())
         ]
 
-    cluster = make_cluster(mirrors=1)
+    cluster = make_cluster(authorities=replicas, mirrors=1)
     publish(cluster, [upload("first")])
     on_replica(cluster, "backup", tmp_path / "backup")
     with closing(Catalog(tmp_path / "backup/catalog")) as catalog:
         editor = Editor(catalog, Root(cluster.admin_config.root.encode()))
         editor.plan.put_setting(RESERVED, "n", parse_target("pkg:pypi/rest").prefix)
+        auditing.record(
+            editor.plan, AuditEvent(editor.plan.version, 0, 1, "ci", "publish", "", b"")
+        )
         editor.take(asyncio.run(staging(editor.plan)))
-    restore(cluster, tmp_path / "backup")
+    cluster.wipe(A)
+    others = (f"--without={it}" for it in cluster.names() if it != A)
+    on_replica(cluster, "restore", tmp_path / "backup", *others)
+    cluster.start(A, wait=False)  # any other replicas go on, and merge it
     eventually(lambda: "a restore has lost" in warnings(cluster, A), 120)
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -233,3 +233,11 @@ async def test_a_single_replica_that_lost_data_says_so_and_does_not_start(boot, 
 async def test_a_malformed_message_is_refused(boot, data):
     with pytest.raises(BadAnswer):
         boot(1).logs[0].receive(data)
+
+
+async def test_large_entries_do_not_use_up_the_logs_free_pages(boot):
+    cluster = boot(1)
+    for payload in (bytes(2 << 20), b"small"):
+        await cluster.write(payload)
+    with closing(sqlite3.connect(cluster.logs[0]._path)) as db:
+        assert db.execute("PRAGMA freelist_count").fetchone()[0] > 50

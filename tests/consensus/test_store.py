@@ -79,3 +79,16 @@ def test_a_log_of_another_format_is_refused_and_not_set_aside(path):
 def test_a_log_of_another_cluster_size_is_refused(path):
     with pytest.raises(KeelError, match="authority of 3 replicas"):
         load(path, 5)
+
+
+def test_a_lasting_marker_that_cannot_be_written_is_reported_while_that_lasts(path):
+    store = LogStore(path, lasting=(marker := path.parent / "state" / "marker"))
+    store.load(3)
+    marker.unlink()
+    marker.mkdir()
+    store.note_applying(Position(1, 19))
+    assert "would not notice an older disk" in store.lasting_warning
+    marker.rmdir()
+    store.note_applying(Position(1, 20))
+    assert not store.lasting_warning
+    store.close()

@@ -8,8 +8,6 @@ from msgspec.structs import replace
 
 from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.overlay import Overlay
-from keelmirror.authority.reservations import RESERVED
-from keelmirror.authority.staged_publishes import STAGED
 from keelmirror.authority.unshared import ALL_VERSIONS, NEVER, Unshared
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
@@ -23,7 +21,6 @@ from keelmirror.verify.lost import LOST_SETTINGS
 T = TypeVar("T")
 # Settings that say nothing in another history. Only their keys are kept, as every key is.
 _BLANKS = {"authority": b"", "merged": b"", LOST_SETTINGS: b"", LOGIN_SETTINGS: b"{}"}
-_BLANKS |= {RESERVED: b"", STAGED: b""}
 ALERTED = "authority", "unconfirmed"  # the setting with the latest targets held for a log's tail
 MOST_ALERTED = 100
 

@@ -180,6 +180,7 @@ class Merger:
                 await self._save(sequencer, stage)
         finally:
             await self._in_thread(copy.catalog.close)
+        sequencer.take_up_publishes()
         await self._save(sequencer, self._holds_for(tail, merged))
         now = SYSTEM.wall() // 1000
         steps: list[Step] = [*merge_record.losses(merged, self._who, now)]

@@ -55,9 +55,9 @@ class Reservations:
         self._ended: set[str] = set()  # whose staged ops may be left
 
     def inherit(self, plan: Overlay) -> None:
-        self._ended = staged_publishes.names(plan.view)
+        self._ended |= staged_publishes.names(plan.view)
         for name, value in plan.view.settings(RESERVED).items():
-            if starts := range(0, len(value), PROJECT_BYTES):
+            if name not in self._held and (starts := range(0, len(value), PROJECT_BYTES)):
                 self.take(Reservation(name, (value[at : at + PROJECT_BYTES] for at in starts)))
                 self.release(plan, name)
 

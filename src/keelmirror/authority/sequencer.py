@@ -215,6 +215,10 @@ class Sequencer:
             await self.submit(WriteJob(steps, who=who, write=write, reservation=reservation))
             self._reservations.release(self.plan(), reservation.name)
 
+    def take_up_publishes(self) -> None:
+        """Those that a merge has brought in half saved."""
+        self._reservations.inherit(self.plan())
+
     def put_off_storing(self, seconds: float = STORING_GAP) -> None:
         self._store_after = max(self._store_after, time.monotonic() + seconds)
 

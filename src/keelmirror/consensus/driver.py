@@ -151,7 +151,7 @@ class ReplicatedLog:
         )
 
     def warning(self) -> str | None:
-        return self._store.warning
+        return self._store.warning or self._store.lasting_warning
 
     def ready(self) -> Position | None:
         """The end of the log, if this is the leader and has applied all of it."""
@@ -259,6 +259,7 @@ class ReplicatedLog:
                 while True:
                     if save := replica.state.take_save():
                         await loop.run_in_executor(thread, store.write, save)
+                        thread.submit(store.keep_free_pages)  # which no promise waits for
                         self._disk_error = None
                         replica.saved(self._now())
                         self._flush()

@@ -19,6 +19,10 @@ FORMAT = 1
 FREE_BYTES = 768 << 10  # in the main file. The 10,000 beats that a log keeps take less
 JOURNAL_PAGES = 200  # after which it is used again from its start, well within its room
 ALONE = "There is no other replica: run `keel repair`, and restore a backup only if that fails"
+NO_LASTING_MARKER = (
+    "after a reboot it would not notice an older disk: {}."
+    " Set XDG_STATE_HOME to a lasting folder that it can write"
+)
 _HEADER_ROW = 0  # every other row's number is its entry's index
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -34,6 +38,7 @@ class LogStore:
         """A `lasting` marker can go back with the disk, so it only ever shows that one is old."""
         self._path, self._marker_path, self._epoch, self._lasting = path, marker, epoch, lasting
         self._lasting_applied = START
+        self.lasting_warning: str | None = None
         self._marker: Marker | None = None  # unless none can be kept during this start
         self._journal, self._journal_size = Path(f"{path}-wal"), 0
         self.disk = Disk.UNPROVEN  # as `load` found it
@@ -73,10 +78,7 @@ class LogStore:
                 make_folders(self._lasting.parent)
                 self._lasting_applied = read_applied(self._lasting) or START
         except OSError as error:
-            self._warn(
-                f"after a reboot it would not notice an older disk: {error}."
-                " Set XDG_STATE_HOME to a lasting folder that it can write"
-            )
+            self.lasting_warning = NO_LASTING_MARKER.format(error)
         applied = self._lasting_applied
         if self.disk is not Disk.CURRENT and last < applied and self._epoch < applied.index:
             self.promised = max(self.promised, applied)
@@ -110,8 +112,11 @@ class LogStore:
                 write_applied(self._marker_path, position)
         if self._lasting and position > self._lasting_applied:
             self._lasting_applied = position
-            with suppress(OSError):  # `load` has reported a folder that cannot be written
+            try:
                 write_applied(self._lasting, position)
+                self.lasting_warning = None
+            except OSError as error:
+                self.lasting_warning = NO_LASTING_MARKER.format(error)
 
     def _warn(self, warning: str) -> None:
         self.warning = warning
@@ -147,9 +152,9 @@ class LogStore:
         assert self._db
         query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
         with suppress(sqlite3.OperationalError):
+            is_short = self._db.execute(query).fetchall()[0][0] < FREE_BYTES // 2
             # They pass through the journal, and must not take its room.
-            has_room = shutil.disk_usage(self._path).free > 4 * FREE_BYTES
-            if has_room and self._db.execute(query).fetchone()[0] < FREE_BYTES // 2:
+            if is_short and shutil.disk_usage(self._path).free > 4 * FREE_BYTES:
                 self._db.executescript(
                     f"CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob({FREE_BYTES});"
                     " PRAGMA wal_checkpoint; DROP TABLE room"
