@@ -16,6 +16,7 @@ from joserfc import jwt
 from joserfc.jwk import ECKey, KeySet, OctKey, RSAKey
 
 from keelmirror.wire.identity import Identity, NoIdentity, current
+from tests.support.authority import healthy
 from tests.support.cluster import eventually, running_cluster
 from tests.support.faults import WrongClock
 from tests.support.oidc import AUDIENCE, RULES, Company, identity_provider
@@ -86,6 +87,7 @@ def test_a_job_installs_with_no_secret_and_writes_nothing(company, tmp_path):
     cluster = company.cluster
     text = (cluster.folder / "public.toml").read_text()
     assert "token" not in tomllib.loads(text) and "keel_" not in text
+    healthy(cluster, "mirror-0", cluster.status()["version"])
     versions = [it["version"] for it in cluster.status()["nodes"]]
     env = in_file(tmp_path, identity(company))
     as_job(company, tmp_path, env)
