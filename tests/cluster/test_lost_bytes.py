@@ -22,6 +22,7 @@ from tests.support.agent import RunningAgent
 from tests.support.authority import has_bytes, healthy, publish, status, stored, upload, warnings
 from tests.support.cluster import KEEL, eventually
 from tests.support.packages import npm_tarball, wheel
+from tests.support.tools import js_path
 
 __all__ = ["make_site"]
 
@@ -54,7 +55,8 @@ def test_an_install_that_passes_over_a_lost_version_says_so(make_cluster, tmp_pa
     cluster.publish(npm_tarball(tmp_path, "lib", "2.0.0"))
     restore(cluster, tmp_path / "backup")
     (tmp_path / "package.json").write_text("{}")
-    said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path).stderr
+    env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
+    said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path, env=env).stderr
     assert "pkg:npm/lib@2.0.0" in said and "were lost" in said
 
 
