@@ -57,7 +57,7 @@ def test_a_large_upload_is_synced_as_it_arrives(make_cluster):
         publishing.result()
 
 
-def test_a_snapshots_stop_says_that_a_cut_off_mirror_may_hide_builds(make_cluster, valve, tmp_path):
+def test_a_snapshots_stop_reaches_builds_that_a_cut_off_mirror_lacks(make_cluster, valve, tmp_path):
     def deploy(number):
         folder = tmp_path / str(number)
         Repository(folder).add("lib", f"1-20240102.030405-{number}")
@@ -70,7 +70,7 @@ def test_a_snapshots_stop_says_that_a_cut_off_mirror_may_hide_builds(make_cluste
     cluster.keel("fetch", f"pkg:maven/{GROUP}/lib@1-20240102.030405-1", "--to", "out")
     uplink.holds = "all"
     deploy(2)
-    said = cluster.revoke(snapshot := f"pkg:maven/{GROUP}/lib@1-SNAPSHOT", code=4)
-    assert said["changed"] and "newest builds" in said["message"]
-    uplink.holds = None
-    eventually(lambda: cluster.revoke(snapshot, code=None).get("changed"), 300)
+    assert cluster.revoke(f"pkg:maven/{GROUP}/lib@1-SNAPSHOT")["changed"]
+    builds = (f"pkg:maven/{GROUP}/lib@1-20240102.030405-{it}" for it in (1, 2))
+    states = [it["state"] for it in cluster.keel("review", "--json", *builds).json["targets"]]
+    assert states == ["revoked", "revoked"]

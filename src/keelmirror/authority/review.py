@@ -6,6 +6,7 @@ from keelmirror.authority import migration
 from keelmirror.authority.overlay import Overlay
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.guarded_blobs import GuardedBlobStore
+from keelmirror.node.series import project_leaves
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.stops import read_stops
 from keelmirror.verify.leaves import State
@@ -22,4 +23,7 @@ async def serve_stops(guarded: GuardedBlobStore, request: web.Request) -> web.Re
     page = await read_stops(view, target, ask.start)
     if target and page.summary and page.summary.state is State.ALLOWED:
         page.summary = await as_installed(view, guarded.store, target)
+    if target and page.summary and target.is_series:
+        builds = target.with_builds(await project_leaves(view, target), stopping=True)
+        page.summary.builds = list(map(str, builds))
     return reply(page)

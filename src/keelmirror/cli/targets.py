@@ -11,7 +11,7 @@ from keelmirror.cli.options import FILE
 from keelmirror.cli.report import note
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
 from keelmirror.machine.target_lists import read_line, read_targets
 from keelmirror.verify.leaves import Entry, Project
@@ -68,7 +68,8 @@ def with_builds(
     """A snapshot stands for its builds. It stays as well if it has files, or an upstream.
 
     For `stopping`, an upstream's builds so far take its place, if upstream can say what they are.
-    If no mirror shows that it has the newest builds, that is added to `doubts`, or else refused.
+    If no mirror shows that it has the newest builds, a stop asks the authority. If they are still
+    unknown, that is added to `doubts`, or else refused.
     """
     targets = _with_images(targets, timeout, stopping, revoking)
     series = [it for it in targets if it.is_series]
@@ -79,22 +80,38 @@ def with_builds(
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()
         since, seconds = client.link.clock.since_boot(), min(timeout, _CURRENT_SECONDS)
-        if not await client.link.catch_up(since, seconds, insist=True):
+        is_current = await client.link.catch_up(since, seconds, insist=True)
+        newest = await _authoritys_builds(series, timeout) if stopping and not is_current else {}
+        if not (is_current or newest):
             if doubts is None:
                 raise Refused(map(_unconfirmed, series))
             doubts.extend(map(_unconfirmed, series))
         now = (await client.refresh()).dated / 1000
         found, meant = await client.lookup([it.whole for it in series], from_upstream=False), {}
         for target, leaves in zip(series, found, strict=True):
-            meant[target] = target.with_builds(leaves, stopping=stopping)
+            meant[target] = newest.get(target) or target.with_builds(leaves, stopping=stopping)
             upstream = all(it.upstream for it in leaves if type(it) is Project)
             if stopping and upstream and (so_far := await _builds_so_far(client, target, now)):
                 has_files = any(type(it) is Entry and target.names(it) for it in leaves)
                 meant[target] = [*target.builds(leaves), *so_far, *[target] * has_files]
+                meant[target] += (it for it in newest.get(target, ()) if it != target)
         return meant
 
     meant = run_with_client(look, timeout)
     return list(dict.fromkeys(it for target in targets for it in meant.get(target, [target])))
+
+
+async def _authoritys_builds(series: list[Target], timeout: float) -> dict[Target, list[Target]]:
+    """Empty unless it names those of each."""
+    from keelmirror.config import load_client_config
+    from keelmirror.incident.review import read_current_stops
+
+    with suppress(KeelError):
+        stops = await read_current_stops(load_client_config(to="write"), series, timeout)
+        builds = {it: list(map(parse_target, stops.verdicts[it].builds)) for it in series}
+        if all(builds.values()):
+            return builds
+    return {}
 
 
 def _unconfirmed(series: Target) -> Refusal:

@@ -194,6 +194,7 @@ class Summary(msgspec.Struct):
     partly: bool  # some of it is stopped, and some is not
     bundled: str = ""  # the stopped package in it, if that alone stops it
     spellings: dict[str, str] = {}  # what else it may have meant, and the state of each
+    builds: list[str] = []  # the targets that a stop of a snapshot stands for
 
     @property
     def text(self) -> str:
