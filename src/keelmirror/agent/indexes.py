@@ -7,7 +7,6 @@ same bytes.
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from typing import NamedTuple
@@ -20,12 +19,12 @@ from keelmirror.agent.listings import Listings
 from keelmirror.agent.moves import is_at_default
 from keelmirror.agent.namesakes import Comparisons, RequireCopy
 from keelmirror.agent.placeholders import is_at_placeholder
+from keelmirror.agent.running_installers import RunningInstallers
 from keelmirror.agent.withheld import Withheld
 from keelmirror.client.client import Client
 from keelmirror.client.upstream import REVALIDATED_AT_ONCE
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
-from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import (
     AddressedUpstream,
@@ -41,7 +40,7 @@ from keelmirror.wire.wants import AT_DEFAULT
 from keelmirror.wire.wants import MAYBE_ELSEWHERE as MAYBE_ELSEWHERE
 
 REMEMBERED = 10_000  # projects of batches
-INSTALLERS = 256  # whose lockfiles are remembered
+
 
 _EVERYWHERE = ("revoked", "held", "unlisted")  # refusals that no index has a part in
 
@@ -57,17 +56,6 @@ class NotAtIndex(KeelError):
     """The index that was asked lacks it, whatever the catalog has."""
 
 
-class _Installer(NamedTuple):
-    process: Process
-    hashed: dict[Target, list[Pin]]  # what it checks by its lockfiles' hashes, by project
-    plan: Plan
-    began: float
-    end: Callable[[Refused], None]
-    skips_indexes: bool
-    compared: set[tuple[str, bytes]]  # addresses at which it has met the catalog's bytes
-    listed: set[Target]  # projects of which some index has given it a listing
-
-
 class _Answer(NamedTuple):
     offered: Offered
     require_copy: RequireCopy | None = None
@@ -78,39 +66,19 @@ class Indexes:
     def __init__(self, client: Client, listings: Listings, withheld: Withheld) -> None:
         self._client, self._listings, self._withheld = client, listings, withheld
         self._comparisons = Comparisons()
-        self._installers: deque[_Installer] = deque()
+        self._installers = RunningInstallers()
         self._batches: dict[Target, tuple[float, _Batch]] = {}  # and when each began
 
     def learn(
         self, process: Process, plan: Plan, end: Callable[[Refused], None], skips_indexes: bool
     ) -> None:
         """Note an installer's lockfiles, and how to end it."""
-        hashed: dict[Target, list[Pin]] = {}
-        for pin in (
-            pin for it in plan.locked for pin in it.pins if not (pin.local or pin.installed)
-        ):
-            if pin.release and (pin.digests or pin.integrity):
-                hashed.setdefault(pin.release.whole, []).append(pin)
-        self._installers = deque((it for it in self._installers if it.process.alive), INSTALLERS)
-        if not self._installers:  # a build's daemon lives on, and must not keep its refusals
+        if not self._installers.any_alive():  # a build's daemon must not keep its refusals
             self._comparisons.forget_refusals()
-        self._installers.append(
-            _Installer(process, hashed, plan, time.monotonic(), end, skips_indexes, set(), set())
-        )
-
-    def _calling(self) -> list[_Installer]:
-        pids = caller.pids if self._installers and (caller := CALLER.get()) else ()
-        return [it for it in self._installers if it.process.pid in pids and it.process.alive]
-
-    def _pins(self, project: Target) -> list[Pin]:
-        return [pin for it in self._calling() for pin in it.hashed.get(project, ())]
-
-    def _plan(self) -> Plan:
-        """The caller's own, and not that of an installer which has started it."""
-        return next((it.plan for it in reversed(self._calling())), Plan())
+        self._installers.add(process, plan, end, skips_indexes)
 
     def _pass_over_if_optional(self, url: str, error: Exception) -> None:
-        if any(is_below(address_of(f"{url}/"), it) for it in self._plan().optional):
+        if any(is_below(address_of(f"{url}/"), it) for it in self._installers.plan().optional):
             raise NotAtIndex(f"{url} is passed over, since {error}") from None
 
     def revalidate_ahead(self, projects: Sequence[Target]) -> None:
@@ -136,20 +104,13 @@ class Indexes:
 
     async def _revalidate(self, leaf: Project, source: str) -> Refusal | None:
         began, batch = self._batches.get(project := Target.of(leaf), (0.0, None))
-        starts = [it.began for it in self._calling()] if batch else []
+        starts = [it.began for it in self._installers.calling()] if batch else []
         if batch and starts and max(starts) <= began and source in ("", leaf.source):
             undecided = await asyncio.shield(batch)
             return None if source else undecided.get(project)
         if source == AT_DEFAULT:
             return await self._client.upstream.objection_at_default(project)
         return (await self._client.upstream.revalidate([project], source)).get(project)
-
-    def _is_settled(self, project: Target, leaves: list[Leaf]) -> bool:
-        """Whether the caller needs nothing of a project but locked files that are listed."""
-        settled = (it for it in self._calling() if it.plan.settled)
-        pins = [pin for it in settled for pin in it.hashed.get(project, ())]
-        listed = {it.digest for it in leaves if type(it) is Entry} if pins else set()
-        return bool(pins) and not any(listed.isdisjoint(it.digests) for it in pins)
 
     async def require_login(self, ecosystem_name: str, url: str) -> None:
         """Raise the 401 that an index would, unless it is never asked for its listings."""
@@ -176,14 +137,10 @@ class Indexes:
         await self._comparisons.finish(project := file.whole)
         refused = self._comparisons.refused(project)
         lasting = [it for it in refused.values() if any(no.state not in _EVERYWHERE for no in it)]
-        if lasting and address not in refused and not self._is_locked(file):
+        if lasting and address not in refused and not self._installers.is_locked(file):
             (leaves,) = await self._client.lookup([project], from_upstream=False)
             if not (leaf := _project(project, leaves)) or leaf.upstream:
                 raise Refused(lasting[0])
-
-    def _is_locked(self, file: Target) -> bool:
-        locked = (pin.release.release for pin in self._pins(file.whole) if pin.release)
-        return file.release in locked or file in self._plan().hashed
 
     @contextmanager
     def _lasting(self, project: Target, address: str) -> Iterator[None]:
@@ -217,7 +174,7 @@ class Indexes:
         is_addressed = isinstance(ecosystem(project.ecosystem).upstream(), AddressedUpstream)
         is_everywhere = all(it.state in _EVERYWHERE for it in error.refusals)
         if not (is_addressed or is_everywhere or ecosystem(project.ecosystem).names_by_registry):
-            self._end(error)
+            self._installers.end(error)
 
     async def offered(self, project: Target, index: str, headers: Headers) -> Offered:
         """`index` is "" for the agent's own. An upstream's project is brought up to date."""
@@ -228,11 +185,11 @@ class Indexes:
             )
         except NotAtIndex as error:
             step = f"{MAYBE_ELSEWHERE} an upstream has it, {_name_an_upstream(project, index)}"
-            if not any(project in it.listed for it in self._calling()):
+            if not any(project in it.listed for it in self._installers.calling()):
                 note = Refusal(str(project), Cause.UNLISTED, "unlisted", str(error), step)
                 self._withheld.refused(note)
             raise NotAtIndex(f"{error}; {step}") from None
-        for installer in self._calling():
+        for installer in self._installers.calling():
             installer.listed.add(project)
             self._withheld.forget(str(project), Cause.UNLISTED)
         return offered
@@ -293,7 +250,7 @@ class Indexes:
         return require_copy
 
     async def _locked_files(self, project: Target) -> frozenset[str]:
-        if pins := self._pins(project):
+        if pins := self._installers.pins(project):
             leaves = await self._listings.leaves(project)
             if leaf := _project(project, leaves):
                 return (await self._known(leaf, leaves)).locked_by(pins)
@@ -310,7 +267,7 @@ class Indexes:
     async def _answer(
         self, project: Target, index: str, headers: Headers, *, foreign: bool
     ) -> _Answer:
-        if not self._calling():  # those that were vetted have caught up as they started
+        if not self._installers.calling():  # those that were vetted have caught up as they started
             await self._listings.catch_up()
         try:
             leaf = _project(project, leaves := await self._listings.leaves(project))
@@ -320,7 +277,7 @@ class Indexes:
             if await self._source_at(project, index) is not None:
                 raise
             raise _maybe_at(index, project, error) from None
-        if not (leaf and leaf.upstream) or self._is_settled(project, leaves):
+        if not (leaf and leaf.upstream) or self._installers.is_settled(project, leaves):
             return _Answer(None, is_settled=True)
         source = await self._source_at(project, index) if foreign else ""
         is_at_default = bool(index) and source == ""
@@ -330,7 +287,9 @@ class Indexes:
                 return _Answer(files, is_settled=True)
             self._comparisons.keep(project, AT_DEFAULT, [undecided])
             has_other = self._comparisons.listed(project).keys() - {index}
-            (self._end if has_other else self._end_skipping)(Refused([undecided]))
+            (self._installers.end if has_other else self._installers.end_skipping)(
+                Refused([undecided])
+            )
             raise Refused([undecided])
         if source == "":
             self._comparisons.keep(project, AT_DEFAULT, ())
@@ -349,21 +308,8 @@ class Indexes:
                 return _Answer(files, is_settled=True)
             if isinstance(error, Refused):
                 self._comparisons.keep(project, index, error.refusals)
-                self._end_skipping(error)
+                self._installers.end_skipping(error)
             raise
-
-    def _end_skipping(self, error: Refused) -> None:
-        """End an installer that would pass over the refusal, and take a namesake from its cache."""
-        for installer in self._calling():
-            if installer.skips_indexes:
-                installer.end(Refused(error.refusals))
-
-    def _end(self, error: Refused) -> None:
-        """With another index's listing in hand, any installer may need no further request."""
-        for installer in self._calling()[-1:]:
-            if not installer.skips_indexes:
-                installer.end(Refused(error.refusals))
-        self._end_skipping(error)
 
     async def page_at(
         self, kind: str, url: str, headers: Headers, *, needed: bool, may_be_source: bool
@@ -390,7 +336,7 @@ class Indexes:
         except Unreachable as error:
             outcome = unread(error)
             if needed:
-                self._end_skipping(outcome)
+                self._installers.end_skipping(outcome)
             raise outcome from None
         finally:
             refusals = outcome.refusals if outcome and may_be_source else ()
@@ -411,12 +357,12 @@ class Indexes:
         # The other projects are compared if an index lists them, since no upstream is to hear of
         # all that the page has.
         for project in by_project:
-            if any(project in it.listed for it in self._calling()[-1:]):
+            if any(project in it.listed for it in self._installers.calling()[-1:]):
                 try:
                     await self._require_copies(project)
                 except Refused as error:
                     if not await self._locked_files(project):
-                        self._end(error)
+                        self._installers.end(error)
                         raise
 
     async def _known(self, leaf: Project, leaves: list[Leaf]) -> Known:
@@ -480,7 +426,7 @@ class Indexes:
         `guessed` from that address, even one that is published here may be another.
         """
         kind = ecosystem(file.ecosystem)
-        if _is_public(file, url) or is_at_placeholder(url) or self._is_locked(file):
+        if _is_public(file, url) or is_at_placeholder(url) or self._installers.is_locked(file):
             return
         protocol, address = kind.upstream(), plain_address(url, "")
         # Only where addresses follow from names does an installer try the next repository.
@@ -507,7 +453,7 @@ class Indexes:
             )
 
         # uv reads a wheel in several ranges.
-        if any((address, entry.digest) in it.compared for it in self._calling()):
+        if any((address, entry.digest) in it.compared for it in self._installers.calling()):
             return
         try:
             async with IndexProbe(address, headers, CALLER.get(), is_source) as probe:
@@ -526,7 +472,7 @@ class Indexes:
         if theirs != ours:
             why = f"the catalog has a namesake of the file at {address}, with other bytes"
             raise unsafe(str(file), why, step)
-        for installer in self._calling()[-1:]:
+        for installer in self._installers.calling()[-1:]:
             installer.compared.add((address, entry.digest))
 
     async def _is_given_by_catalog(
