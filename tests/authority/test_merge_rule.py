@@ -158,6 +158,13 @@ def test_a_merge_makes_no_version_latest_that_neither_history_did(first, plain_a
         assert merged.tags("pad") == {"latest": "1.1.0", "next": "2.0.0"}
 
 
+def test_a_tag_that_a_repeated_publish_states_counts_as_changed(first):
+    first.write(good := npm("1.0.0", tag="stable"))
+    (second := first.copy("second")).write(npm("2.0.0", tag="stable"), now=NOW + 1)
+    first.write(good, now=NOW + 2)
+    assert [it.tags("pad")["stable"] for it in both_ways(first, second)] == ["1.0.0"] * 2
+
+
 def test_a_backport_takes_latest_from_no_higher_version(first):
     first.write(npm("1.0.0"))
     (second := first.copy("second")).write(npm("2.0.0", tag="latest"), now=NOW + 1)

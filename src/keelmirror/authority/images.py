@@ -213,8 +213,8 @@ def require_tag_to_remove(plan: Overlay, target: Target, tag: str) -> None:
         raise Objection("unlisted", str(name))
 
 
-def move_tag(plan: Overlay, target: Target, tag: str) -> None:
-    """To the target's version, or with none to nothing."""
+def move_tag(plan: Overlay, target: Target, tag: str, *, stated: bool = False) -> None:
+    """To the target's version, or with none to nothing. `stated`: by its publisher."""
     name = Target(target.ecosystem, target.project, tag)
     key, release = plan.release(name, name.prefix)
     old, former = (release.links or Links()).points_to, formerly_tagged(name, [release])
@@ -223,4 +223,5 @@ def move_tag(plan: Overlay, target: Target, tag: str) -> None:
     if old and old != target.version and not proposed:
         release = replace(release, reason=old)
     if target.version or release.links:
-        plan.amend(key, replace(release, links=Links(points_to=target.version or "")))
+        save = plan.restate if stated else plan.amend
+        save(key, replace(release, links=Links(points_to=target.version or "")))

@@ -51,11 +51,13 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         images.require_contents(plan, entry, step.links)
         images.link(plan, step)
         if step.tag:
-            images.move_tag(plan, Target.of(entry), step.tag)
+            images.move_tag(plan, Target.of(entry), step.tag, stated=True)
             step = step._replace(tag="")
     if step.tag or (project.tags and old is None):
         project = _tagged(plan, project, step)
-    if project != known or step.tag:
+    if step.tag:
+        plan.restate(project_key, project)
+    elif project != known:
         plan.amend(project_key, project)
     if old:
         plan.amend(key, replace(old, published=min(entry.published or now, old.published)))
@@ -133,7 +135,7 @@ def _tag_image(plan: Overlay, step: TagStep) -> None:
     if project.upstream != step.upstream:
         whose = "an upstream's" if project.upstream else "its publisher's"
         raise Objection("rejected", f"{target.whole}: its tags are {whose}")
-    images.move_tag(plan, target, step.tag)
+    images.move_tag(plan, target, step.tag, stated=not step.upstream)
 
 
 def notice(plan: Overlay, step: NoticeStep) -> None:
