@@ -158,9 +158,17 @@ def test_a_native_installer_is_handed_over_under_any_name(trial, installer):
     assert js.versions() == {"1.0.0"}
     trial.keel("run", "--no-gate", "--", "./manager", "install")
     trial.keel("run", "--no-gate", "--", "env", "./manager", "install")
-    js.clean()
     trial.revoke()
+    assert REASON in in_shell(trial, "./manager install", code=3).stderr
+    js.clean()
     assert REASON in in_shell(trial, "./manager install", code=3).stderr and not js.versions()
+
+
+def test_an_application_that_bun_has_compiled_is_no_installer(trial):
+    write(trial.project / "todo.js", "console.log(process.env.KEEL_GATED ? 'gated' : 'plain')")
+    trial.plain(PROGRAMS["bun"]["bun"], "build", "--compile", "todo.js", "--outfile", "todo")
+    assert in_shell(trial, "./todo add milk").stdout == "plain\n"
+    trial.run("env", "-i", "./todo", "add", "milk")
 
 
 @pytest.mark.parametrize(("text", "where"), [("UV_KEYRING_PROVIDER", "gated"), ("UV_", "plain")])

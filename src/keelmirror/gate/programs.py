@@ -6,7 +6,13 @@ _LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
 _BUILDERS = "cargo", "go", "java"
 _JAVASCRIPT = "node", "nodejs", "pnpm", "bun"
 _GO_VERBS = b"build run test install vet generate mod get tool list work -C".split()
-_UV_TEXT = b"UV_KEYRING_PROVIDER"  # as in run/_trigger.c
+_NATIVE = {  # a text in each installer's file, and its verbs that install, as in run/_trigger.c
+    b"uv": (b"UV_KEYRING_PROVIDER", b"pip sync add remove run tool".split()),
+    b"bun": (b"BUN_INSTALL_CACHE_DIR", b"install i add a ci update x".split()),
+    b"pnpm": (b"ERR_PNPM_NO_OFFLINE", b"install i add ci update up fetch deploy dlx".split()),
+}
+_SMALLEST_NATIVE = 8 << 20  # bytes
+_BUNS_END = b"---- Bun! ----"  # which an application that Bun has compiled has a second time
 _GO_COMMAND = b"path\tcmd/go\n"  # in the build information that Go's linker adds
 
 
@@ -40,6 +46,10 @@ def call_of_installer(program: str, call: bytes) -> bytes:
     if name.startswith(("python", "pypy")):
         is_shim = b"/run/launcher.py\0" in call
         return call if (b"pip" in call or b"poetry" in call) and not is_shim else b""
+    words = {*arguments.split(b"\0")}
+    for own_name, (text, verbs) in _NATIVE.items():
+        if not words.isdisjoint(verbs) and _is_native(program, text):
+            return own_name + b"\0" + arguments
     return (
         b"go\0" + arguments
         if arguments.partition(b"\0")[0] in _GO_VERBS and _is_go(program)
@@ -49,14 +59,19 @@ def call_of_installer(program: str, call: bytes) -> bytes:
 
 def is_uv(pid: int) -> bool:
     """Under any name."""
+    return _is_native(f"/proc/{pid}/exe", _NATIVE[b"uv"][0])
+
+
+def _is_native(program: str, text: bytes) -> bool:
     import mmap
 
     try:
-        with (
-            open(f"/proc/{pid}/exe", "rb", buffering=0) as file,
-            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content,
-        ):
-            return content.find(_UV_TEXT) >= 0
+        with open(program, "rb", buffering=0) as file:
+            if b"Go\0\0" in file.read(8192) or file.seek(0, 2) < _SMALLEST_NATIVE:
+                return False
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+                has_text = content.find(text, 0) >= 0
+                return has_text and content.find(_BUNS_END, 0) == content.rfind(_BUNS_END, 0)
     except OSError:  # it may only be run
         return False
 

@@ -107,7 +107,7 @@ static bool interprets_installer(Words argv) {
 }
 
 /* The installers that are one file, which a tool may bring along under any name. Each has a text
- * that other programs lack, and its verbs that install. */
+ * that other programs lack, and its verbs that install. gate/programs.py has the same table. */
 static const struct { const char *text, *verbs; } NATIVE[] = {
     {"UV_KEYRING_PROVIDER", ",pip,sync,add,remove,run,tool,"},
     {"BUN_INSTALL_CACHE_DIR", ",install,i,add,a,ci,update,x,"},
@@ -122,6 +122,12 @@ static bool has_verb(Words argv, const char *verbs) {
     return false;
 }
 
+/* `bun build --compile` adds an application to a copy of Bun, and ends it with this text. */
+static bool is_buns_application(const char *all, size_t size) {
+    const char text[] = "---- Bun! ----", *first = memmem(all, size, text, strlen(text));
+    return first && memmem(first + 1, all + size - first - 1, text, strlen(text));
+}
+
 /* Go's programs are large and often have such verbs, so they are passed over by their note. */
 static bool has_text(const char *path, const char *text) {
     int fd = open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -131,6 +137,7 @@ static bool has_text(const char *path, const char *text) {
     close(fd);
     if (all == MAP_FAILED) return false;
     bool found = !memmem(all, NOTES, "Go\0", 4) && memmem(all, size, text, strlen(text));
+    found = found && !is_buns_application(all, size);
     munmap(all, size);
     return found;
 }
