@@ -204,7 +204,12 @@ def test_a_harmless_no_proxy_refuses_no_tool(js):
 @using("yarn4")
 def test_yarn_is_refused_a_proxy_of_its_own_for_a_source(js):
     js.publish()
-    for host, code in (("*.example.invalid", 0), ("127.0.*.1", 3), ("{a,127.0.0.1}", 3)):
+    for host, code in (
+        ("*.example.invalid", 0),
+        ("{a.invalid,b.invalid}", 0),
+        ("127.0.*.1", 3),
+        ("{a,127.0.0.1}", 3),
+    ):
         js.write(".yarnrc.yml", {"networkSettings": {host: {"httpProxy": "http://127.0.0.1:1"}}})
         result = js.trial.run(*js.add, js.name, code=code)
         assert ("networkSettings" in result.stderr) == bool(code)
@@ -220,4 +225,13 @@ def test_an_installer_by_name_goes_without_its_options_for_proxies(js):
     if js.program != "yarn":
         said = js.trial.run(*js.execute, *options, js.name, *options).stdout
         assert " ".join(["given", *options]) in said
+    assert js.versions() and not js.other.requests
+
+
+@using("pnpm10")
+def test_a_switch_for_proxies_takes_no_other_word_with_it(js):
+    js.publish(), js.manifest(scripts={"postinstall": "touch ran"})
+    js.trial.run(*js.install, "--no-proxy", "--ignore-scripts")
+    assert not (js.project / "ran").exists()
+    js.trial.run(*js.add, "--no-proxy", js.name)
     assert js.versions() and not js.other.requests

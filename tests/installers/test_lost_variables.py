@@ -137,7 +137,7 @@ def test_bun_evaluates_code_only_where_it_would_install_nothing(trial):
     (js := javascript(trial, "bun")).write("main.js", "")
     js.manifest(scripts={"say": "echo"})
     bun = "env", "-i", f"HOME={trial.user}", *by_path(js)
-    starts = "-e 1", "--print=1", "main", "run --smol main.js"
+    starts = "-e 1", "--print=1", "main", "run --smol main.js", "--console-depth 3 main.js"
     for words in (*starts, "run -"):
         assert "lost keel's" in trial.run(*bun, *words.split(), code=3).stderr
     trial.run(*bun, "run", "say", "-e", "1")
@@ -153,7 +153,10 @@ def test_uv_without_a_sync_runs_only_what_is_there(trial):
     py.write("plain.py", ""), py.write("job.py", '# /// script\n# dependencies = ["a"]\n# ///\n')
     uv = "env", "-i", f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}", BIN / "uv"
     for words in (
-        *(f"run --no-sync {it}" for it in ("--with a plain.py", "-wa plain.py", "job.py")),
+        *(
+            f"run --no-sync {it}"
+            for it in ("--with a plain.py", "-qwa plain.py", "-wa plain.py", "job.py")
+        ),
         *("run plain.py --no-sync", "add --no-sync a", "tool run a --no-sync"),
     ):
         assert "lost keel's" in trial.run(*uv, *words.split(), code=3).stderr

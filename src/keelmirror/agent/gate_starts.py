@@ -1,7 +1,6 @@
 """What the gate asks about programs, by their command lines."""
 
 import asyncio
-import fnmatch
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -25,7 +24,7 @@ from keelmirror.machine.installer import (
     unsafe,
 )
 from keelmirror.machine.maven.installers.wrappers import started_from
-from keelmirror.machine.network import NeedsProxy
+from keelmirror.machine.network import NeedsProxy, may_match
 from keelmirror.machine.pypi.installers.common import named_destinations
 from keelmirror.run import exemptions
 from keelmirror.run.installers import PUBLIC_REGISTRIES
@@ -134,7 +133,7 @@ def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
         raise past_its_shim(name, "it has a proxy of its own, or none")
     for pattern in (hosts for hosts, it in network.by_host if authority(it) not in agents):
         hosts = (authority(it).rpartition(":")[0] for it in named_sources(call))
-        if fnmatch.filter([*hosts, *PUBLIC_REGISTRIES], pattern):
+        if may_match(pattern, [*hosts, *PUBLIC_REGISTRIES]):
             why = f"its networkSettings give {pattern} a proxy, which leads past the catalog"
             raise unsafe(f"this {name}", why, "take it out, and name it in HTTPS_PROXY instead")
     if lists := [it for it in network.exemptions if it not in ("", NO_HOST)]:

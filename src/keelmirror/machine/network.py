@@ -1,5 +1,7 @@
 """The proxy that an installer would use, which a script may have changed since keel set it."""
 
+import fnmatch
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
@@ -28,3 +30,11 @@ def usual_network(env: Mapping[str, str]) -> Network:
 
     proxies = [it for scheme in ("http", "https") for it in values(f"{scheme}_proxy") or [""]]
     return Network(proxies, values("no_proxy"))
+
+
+def may_match(pattern: str, hosts: Collection[str]) -> bool:
+    """For one of `Network.by_host`. Any group but one plain list in braces may match anything."""
+    listed = re.fullmatch(r"([^{]*)\{([^{},]*,[^{}]*)\}(.*)", pattern)
+    choices = [listed[1] + it + listed[3] for it in listed[2].split(",")] if listed else [pattern]
+    globs = (re.sub(r"[@+?!]?[{(].*[})]", "*", it) for it in choices)
+    return pattern.startswith("!") or any(fnmatch.filter(hosts, it) for it in globs)

@@ -80,11 +80,12 @@ class Bun(JsInstaller):
 
     def may_download(self, call: Invocation) -> bool:
         """It installs what code imports, if no node_modules is above that, or it is told to."""
-        if super().may_download(call):
-            return True
-        words = Words(call.arguments, _VALUED, stop_at=1)
+        return super().may_download(call) or self._installs_imports(call, _VALUED)
+
+    def _installs_imports(self, call: Invocation, valued: tuple[str, ...]) -> bool:
+        words = Words(call.arguments, valued, stop_at=1)
         if words.plain == ["run"]:
-            words = Words(call.arguments, _VALUED, stop_at=2)
+            words = Words(call.arguments, valued, stop_at=2)
         elif "".join(words.plain) in (*self.running, *self.managing):
             return False
         cwd, name = call.cwd / words.value("--cwd"), "".join(words.plain[-1:])
@@ -92,7 +93,9 @@ class Bun(JsInstaller):
         if words.has(*_EVALUATING) or name == "-":
             code = cwd / "-"
         elif not (code := next(filter(os.path.isfile, files), Path())).name:
-            return False
+            before = "".join(call.arguments[: words.end][-1:])  # of which it may be the value
+            is_unknown = before.startswith("-") and before not in valued
+            return is_unknown and self._installs_imports(call, (*valued, before))
         if words.has("--no-install") or (mode := words.value("--install")) == "disable":
             return False
         folders = (it / "node_modules" for it in Path(real_path(code)).parents)

@@ -111,16 +111,22 @@ class JsInstaller(Installer):
         others = [start, *(call.cwd / it for it in words.plain[-1:] if self.verb(call) == "deploy")]
         yield from (Destination(it / trees.MODULES, False) for it in others if it not in members)
 
+    def _without_proxies(self, arguments: Sequence[str]) -> list[str]:
+        """Without a value after `=`, some are switches, and so is any before another option."""
+        switches = {it for it, following in pairwise(arguments) if following.startswith("-")}
+        valued = (it for it in self.proxy_options if not it.startswith(("--no-", "--config.")))
+        words = Words(arguments, taking := {*valued} - switches)
+        return words.rewritten({*self.proxy_options} - ({*arguments} - taking))
+
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, verb = Plan(), self.verb(call)
         if verb in self.downloading:
             own = self.surely_own(call)
-            kept = Words(own, self.proxy_options).rewritten(without=self.proxy_options)
-            plan.arguments = [*kept, *call.arguments[len(own) :]]
+            plan.arguments = [*self._without_proxies(own), *call.arguments[len(own) :]]
         if not self.installs(call):
             return plan
-        words = Words(call.arguments, replaced := (*self.cache_options, *self.proxy_options))
-        plan.arguments = words.rewritten(without=replaced)
+        words = Words(self._without_proxies(call.arguments), self.cache_options)
+        plan.arguments = words.rewritten(without=self.cache_options)
         if words.has("-g", "--global") or verb == "global":
             return plan
         with suppress(*READ_ERRORS):  # the installer says what is wrong, or mends it

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
@@ -149,13 +148,12 @@ class Yarn(JsInstaller, NeedsProxy):
 
 
 def _proxies_by_host(call: Invocation) -> Iterator[tuple[str, str]]:
-    """These outrank keel's. A group in a pattern is taken to match anything."""
+    """These outrank keel's."""
     for folder in (call.cwd, *call.cwd.parents, user_home(call.env)):
         with suppress(*READ_ERRORS):
             for hosts, own in settings(folder / ".yarnrc.yml")["networkSettings"].items():
-                pattern = "*" if hosts[:1] == "!" else re.sub(r"[@+?!]?[{(].*[})]", "*", hosts)
                 proxies = (text_map(own).get(it) for it in ("httpProxy", "httpsProxy"))
-                yield from ((pattern, it) for it in proxies if it is not None)
+                yield from ((str(hosts), it) for it in proxies if it is not None)
 
 
 def _has_newer_lockfile(cwd: Path) -> bool:

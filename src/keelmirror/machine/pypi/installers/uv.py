@@ -1,6 +1,7 @@
 """uv and uvx: `uv pip`, projects, scripts and tools."""
 
 import os
+import re
 import shlex
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
@@ -96,7 +97,7 @@ class Uv(Installer, NeedsProxy):
         own = rest[: next((at + 1 for at, it in enumerate(rest) if it in sure), None)]
         cwd = self._read(call)[2]
         return "--no-sync" in own and not any(
-            it.startswith(("--with", "-w")) or _may_name_packages(it, cwd) for it in own
+            re.match(r"--with|-[qvnmsU]*w", it) or _may_name_packages(it, cwd) for it in own
         )
 
     def _resolves(self, call: Invocation) -> bool:

@@ -1,0 +1,8 @@
+# run-yarn-list-of-hosts-is-refused
+
+- **Found by:** an independent tester
+- **How it showed:** Yarn 4 was refused for a proxy of `{git.corp,wiki.corp}`, which serve no packages.
+- **Cause:** A list in braces was taken to match every host.
+- **Fix:** A plain list is expanded, and the refusal names the pattern as it is written.
+- **Cost:** Not measured.
+- **Test:** tests/installers/test_js_tools.py::test_yarn_is_refused_a_proxy_of_its_own_for_a_source
