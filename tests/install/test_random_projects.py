@@ -87,6 +87,10 @@ def test_a_javascript_project(site, tmp_path, installer, seed):
         assert not found, "\n".join([str(options), *found])
 
 
+def test_a_project_that_goes_to_pnpm_whole_names_the_users_store(site, tmp_path):
+    test_a_javascript_project(site, tmp_path, "pnpm", 1012)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_project_of_uv(site, it, seed):
     chance = random.Random(seed)

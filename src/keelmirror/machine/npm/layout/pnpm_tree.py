@@ -53,6 +53,7 @@ from keelmirror.machine.npm.layout.project import (
     INSTALL_SCRIPTS,
     JsProject,
     Manifest,
+    NotUnderstood,
     table,
     whole_install,
     why_installer_runs,
@@ -84,13 +85,16 @@ class PnpmLayout(Layout):
         self._runs_scripts = not (request.ignore_scripts or pnpm.settings.get("ignore-scripts"))
         if self._runs_scripts:
             project.check_early_scripts(["pnpm:devPreinstall", *["preinstall"] * (pnpm.major > 10)])
-        self._plan = plan = kept_plan(
-            project,
-            PnpmPlan,
-            self._lock,
-            (pnpm.settings, pnpm.version, pnpm.kinds, pnpm.patterns, pnpm.patches()),
-            lambda: PnpmPlanner(project, pnpm, as_node_decodes(self._lock)).plan(),
-        )
+        try:
+            self._plan = plan = kept_plan(
+                project,
+                PnpmPlan,
+                self._lock,
+                (pnpm.settings, pnpm.version, pnpm.kinds, pnpm.patterns, pnpm.patches()),
+                lambda: PnpmPlanner(project, pnpm, as_node_decodes(self._lock)).plan(),
+            )
+        except NotUnderstood as reason:
+            raise self.hand_over(str(reason)) from None
         self._slots = plan.slots
         # Some registries' listings lack commands. pnpm finds those of direct dependencies anyway.
         self._direct = {key for needs in plan.importers.values() for key in needs.values()}
@@ -125,7 +129,10 @@ class PnpmLayout(Layout):
         return whole_install(request, _frozen_install(request), reason, **env)
 
     def hand_over(self, reason: str) -> Unsupported:
-        return self.unsupported(self._project.request, reason)
+        (command,) = self.unsupported(self._project.request, reason).commands
+        store = os.path.dirname(self._pnpm.store())
+        at_end = partial(_name_store, self.base / MODULES_STATE, store)
+        return Unsupported(command._replace(at_end=at_end))
 
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)
