@@ -265,3 +265,17 @@ async def test_a_writer_is_followed_while_all_its_files_together_keep_the_pace(
         assert all(writer.lock(it.digest) for it in files)
         await asyncio.gather(*map(follow, files))
     assert len(got) == 4 * len(files)
+
+
+def test_an_agent_erases_what_was_revoked_while_it_could_not_use_the_folder(host):
+    host.fetch("a")
+    host.shared.rename(whole := host.folder / "whole")
+    host.shared.write_text("a file")
+    agent = RunningAgent(host.cluster, host.folder / "agent", host.env)
+    agent.revoke(host.targets[-1])
+    logs = host.folder.joinpath("agent").rglob
+    eventually(lambda: any("cannot use the shared" in it.read_text() for it in logs("agent/log")))
+    (link := host.folder / "link").symlink_to(whole)
+    link.rename(host.shared)
+    eventually(lambda: not host.copies[-1].exists())
+    assert host.copies[0].exists()

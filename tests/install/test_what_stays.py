@@ -220,3 +220,16 @@ def test_a_revoked_package_that_another_installer_keeps_does_not_pass(
     it.keel("install")
     it.revoke()
     assert it.victim in it.keel("install", code=3).stderr
+
+
+def test_a_revoked_package_that_pdm_keeps_outside_of_an_environment_does_not_pass(it):
+    it.publish(bad := wheel(it.dist, it.name, "1.0.0"))
+    unpack(bad, it.project / "__pypackages__/3.11/lib")
+    for name in ("pdm.lock", "pyproject.toml", "system/bin/python"):
+        it.write(name, "")
+    it.write("bin/pdm", f"#!/bin/sh\necho {it.project}/system/bin/python\n")
+    (it.project / "bin/pdm").chmod(0o755)
+    it.env["PATH"] = f"{it.project}/bin:{it.env['PATH']}"
+    it.keel("install")
+    it.revoke()
+    assert it.victim in it.keel("install", code=3).stderr

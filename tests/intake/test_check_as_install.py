@@ -339,3 +339,12 @@ def test_made_up_packages_in_an_sdist_are_no_fault(site, it):
     (it.project / "app-1.0.tar.gz").write_bytes(tar_bytes(files))
     it.keel("check", ".")
     assert not any(it.name in path for path in site.upstream.hits)
+
+
+def test_a_git_source_or_another_projects_environment_makes_no_pin_private(site, it):
+    it.write("work/app/requirements.txt", f"{it.name}==1.0\n")
+    it.write("work/app/pyproject.toml", '[tool.uv.sources]\na = { git = "https://team.test/a" }\n')
+    it.write("other/pyvenv.cfg", "")
+    it.write("other/pip.conf", PIP_CONF.format(url="https://team.test/simple"))
+    it.keel("check", "work/app")
+    assert any(it.name in path for path in site.upstream.hits)

@@ -34,8 +34,9 @@ async def list_installed(
         if (own := tuple(pin for pin in it.pins if pin.release in unlisted))
     ]
     survey = SearchResult(asked, [], [], [], [])
+    fresh_for = client.link.trusted.fresh_for(client.head)  # and the verdict needs that beat
     try:
-        async with asyncio.timeout(UPSTREAM_SECONDS):
+        async with asyncio.timeout(min(UPSTREAM_SECONDS, fresh_for / 2)):
             await LockedFiles(client, survey, request.env).resolve(
                 [request.folder, *(it.path for it in included.holdings)]
             )

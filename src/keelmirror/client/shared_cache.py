@@ -62,12 +62,12 @@ class SharedCache:
             return
         yield None
 
-    def erase(self, revoked: Sequence[bytes]) -> None:
-        if revoked:
-            with self._opened() as folder:
-                for digest in revoked:
-                    if folder:
-                        folder.erase(digest)
+    def erase(self, revoked: Sequence[bytes]) -> bool:
+        """False if the folder could not be used."""
+        if not revoked:
+            return True
+        with self._opened() as folder:
+            return folder is not None and all(map(folder.erase, revoked))
 
     def make_room(self, size: int) -> None:
         """If its disk lacks that. The caller's home may be on the same one."""
@@ -80,12 +80,15 @@ class SharedCache:
             if folder and folder.is_writable:
                 folder.do(prune, None)
 
-    def doubted(self, doubts: set[bytes]) -> list[bytes]:
-        """Its digests that start with any of these, or all for an empty start. It blocks."""
-        with suppress(OSError), self._opened() as folder:
-            present = folder.do(SharedFolder.digests, set[bytes]()) if folder else ()
+    def doubted(self, doubts: set[bytes]) -> list[bytes] | None:
+        """Its digests that start with any of these, or all for an empty start. It blocks.
+
+        None if the folder could not be used.
+        """
+        with self._opened() as folder:
+            if not folder or (present := folder.do(SharedFolder.digests, None)) is None:
+                return None
             return [it for it in present if b"" in doubts or it[:DOUBT_BYTES] in doubts]
-        return []
 
     async def _wait(self, deadline: float) -> bool:
         """A moment, for another process. False if that has had its time."""

@@ -34,9 +34,12 @@ async def keep_erasing(client: "Client", shared: "SharedCache") -> None:
             due = set(doubts)
             doubts.clear()
             try:
-                if found := await asyncio.to_thread(shared.doubted, due):
+                found, revoked = await asyncio.to_thread(shared.doubted, due), []
+                if found:
                     refusals = await client.verdicts([Target(digest=it) for it in found])
-                    shared.erase([found[no.position] for no in refusals if no.state == "revoked"])
+                    revoked = [found[no.position] for no in refusals if no.state == "revoked"]
+                if found is None or not shared.erase(revoked):
+                    doubts.add(b"")  # so the next beat brings a look at all
             except KeelError as error:  # the next beat brings another try
                 doubts.update(due)
                 logging.warning("cannot look for revoked files in the shared cache: %s", error)

@@ -76,9 +76,12 @@ class SharedWorker:
     def unlock(self, digest: bytes) -> None:
         self._queue.put((lambda: self._folder.unlock(digest), Future()))
 
-    def erase(self, digest: bytes) -> None:
+    def erase(self, digest: bytes) -> bool:
+        """False if the folder did not answer."""
         with suppress(OSError):
             self._call(lambda: self._folder.erase(digest), in_any_case=True)
+            return True
+        return False
 
     @contextmanager
     def adding(self, digest: bytes) -> Iterator[Callable[[Bytes, int], None]]:

@@ -69,13 +69,14 @@ class PyPISupport(Support):
 
     def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
         from keelmirror.machine.pypi.layout.environments import held_in
-        from keelmirror.machine.pypi.layout.other_installers import environment_of
+        from keelmirror.machine.pypi.layout.other_installers import environments_of
 
         found: list[Holding] = []
         for named, verified in request.environments.items():
-            if (root := Path(named)).name in self.other_lockfiles:  # which stands for its own
-                root = environment_of(request, root.name)
-            found += held_in(root, verified)
+            roots = [path := Path(named)]
+            if path.name in self.other_lockfiles:  # which stands for those of its installer
+                roots = environments_of(request, path.name)
+            found += (it for root in roots for it in held_in(root, verified))
         return found
 
     def routes(self) -> "Sequence[Route]":

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from glob import escape, glob
 from pathlib import Path
@@ -23,6 +23,7 @@ _ENVIRONMENT_FILES = (".venv/pip.conf", "venv/pip.conf", "$VIRTUAL_ENV/pip.conf"
 _LISTS = ("*req*.txt", "*req*.in", "*constraints*.txt", "requirements/*", "*/*requirements*.txt")
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
 _EXPANDED = re.compile(r"\$\{?(\w++)\}?")
+_GIT_SOURCE = re.compile(r"""\bgit *+= *+["'][^"']*+""")  # which is of one package, and no index
 _URL = re.compile(r"""https?://[^\s"',]+""")
 # An option or a setting with its further lines, or the `url` of a table of sources.
 _NAMING = re.compile(
@@ -39,7 +40,7 @@ def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
         own = decode(read_bytes(site))
         files += (own, script_block(own))
         beside = glob("*/pip.conf", root_dir=site.parent, include_hidden=True)
-        above = (it for folder in site.absolute().parents for it in _settings_below(folder))
+        above = (it for folder in _folders_above(site) for it in _settings_below(folder))
         names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
     for path in (
@@ -66,8 +67,15 @@ def _projects_of(path: Path) -> list[Path]:
 
 def _expanded(text: str, env: Mapping[str, str]) -> str:
     """A variable that is not set here may name any index elsewhere, unless it is for a login."""
-    text = re.sub(r"://[^/\s]*@", "://", text)
+    text = re.sub(r"://[^/\s]*@", "://", _GIT_SOURCE.sub("", text))
     return _EXPANDED.sub(lambda it: env.get(it[1]) or f" {UNKNOWN_REGISTRY} ", text)
+
+
+def _folders_above(path: Path) -> Sequence[Path]:
+    """Up to the root of its repository, or else its own and the next."""
+    parents = path.absolute().parents
+    root = next((at for at, it in enumerate(parents) if os.path.lexists(it / ".git")), 1)
+    return parents[: root + 1]
 
 
 def _settings_below(folder: Path) -> list[str]:

@@ -14,10 +14,12 @@ _ASKING_FOR_PYTHON = {
 _PLAIN_OUTPUT = {"NO_COLOR": "1", "COLUMNS": "4096"}
 
 
-def environment_of(request: InstallRequest, lockfile: str) -> Path:
-    """The virtual environment that its installer names, or else the active one or `.venv`."""
+def environments_of(request: InstallRequest, lockfile: str) -> list[Path]:
+    """That of the Python which its installer names, or else the active one or `.venv`."""
     plain = request._replace(env={**request.env, **_PLAIN_OUTPUT})
-    for line in os.fsdecode(output_of(plain, *_ASKING_FOR_PYTHON[lockfile])).splitlines():
-        if line.startswith("/") and os.path.isfile(Path(line).parent.parent / "pyvenv.cfg"):
-            return Path(line).parent.parent
-    return request.folder / (request.env.get("VIRTUAL_ENV") or ".venv")
+    lines = os.fsdecode(output_of(plain, *_ASKING_FOR_PYTHON[lockfile])).splitlines()
+    named = (Path(it).parent.parent for it in lines if it.startswith("/") and os.path.isfile(it))
+    root = next(named, request.folder / (request.env.get("VIRTUAL_ENV") or ".venv"))
+    if lockfile == "pdm.lock" and not os.path.isfile(root / "pyvenv.cfg"):
+        return [root, *request.folder.glob("__pypackages__/*/lib")]
+    return [root]
