@@ -93,6 +93,26 @@ def test_a_revoked_image_that_adds_no_layer_spares_its_base(node, tmp_path, hist
     assert node.output(base) == node.output("sibling") == text
 
 
+def test_other_settings_do_not_free_a_revoked_images_own_layers(node):
+    node.set_up("--strict")
+    node.push(base := f"{node.own}/{node.repository}:base", history=[{"created_by": "ADD"}] * 2)
+    app = publish(node, built(node, "app", base, SHOW, "ENV FIRST=1"))
+    built(node, "again", base, SHOW, "ENV SECOND=1")
+    layers = node.host.podman("inspect", "-f", "{{.RootFS.Layers}}", "app", "again").stdout
+    assert len(set(layers.splitlines())) == 1, "the build's cache gives the same layers"
+    node.agent.revoke(app, reason="mines coins")
+    assert "mines coins" in node.refusal("again")
+
+
+def test_a_bases_folder_starts_though_an_image_with_the_same_files_is_revoked(node):
+    node.set_up("--strict")
+    base, text, _ = pulled(node)
+    node.agent.revoke(publish(node, built(node, "child", base, "ENV A=1")), reason="a password")
+    assert "a password" in node.refusal("child")
+    node.set_up()
+    assert run_folder(node, exported(node, base)).stdout == text
+
+
 def test_a_folder_with_a_revoked_images_files_does_not_start(node):
     node.set_up("--strict")
     (bad, text, digest), (good, other, _) = pulled(node), pulled(node, "good")

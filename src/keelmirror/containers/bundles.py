@@ -63,4 +63,4 @@ def stored_images(store: str) -> list[Image]:
 def bases_of(images: list[Image], store: str) -> list[Image]:
     keys = {it.key for it in images}
     others = (it for it in stored_images(store) if it.key not in keys)
-    return [it for it in others if any(image.is_built_on(it) for image in images)]
+    return [it for it in others if any(image.has_layers_of(it) for image in images)]

@@ -17,6 +17,7 @@ DOUBTED = (
     "images/doubted"  # the starts of the digests that beats have doubted, and nobody has judged
 )
 DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
+_CACHED = "-tmp:latest"  # how the name ends that Buildah gives the result of a step
 SOCKET = "starts"  # at which the agent answers the hook
 
 
@@ -83,11 +84,20 @@ class Image:
         """Without its indexes, of which one may be stopped for another platform's sake."""
         return [it for it in self.digests if it not in self.indexes]
 
+    def has_layers_of(self, other: "Image") -> bool:
+        return bool(other.layers) and self.layers[: len(other.layers)] == other.layers
+
+    def only_configures(self, images: "list[Image]") -> bool:
+        """Whether it adds no layer to one of these that is not just a build's cached step."""
+        named = (it for it in images if any(not name.endswith(_CACHED) for name in it.names))
+        same = (it for it in named if it.layers == self.layers)
+        return any(self.is_built_on(it) and not it.is_built_on(self) for it in same)
+
     def is_built_on(self, other: "Image") -> bool:
         """Whether it starts with the other's layers, and nothing shows that it came first or went
         another way. A step such as ENV makes no layer, so layers alone do not tell.
         """
-        if not other.layers or self.layers[: len(other.layers)] != other.layers:
+        if not self.has_layers_of(other):
             return False
         if self.steps == other.steps:  # some tools record none
             return set(self.inherited) >= set(other.inherited)
@@ -100,10 +110,16 @@ class Image:
         return len(self.layers), len(self.steps)
 
     def bases_among(self, images: "list[Image]") -> "list[list[Image]]":
-        """In groups of those that are equally near, the nearest first."""
+        """Those that it stops with, in groups that are equally near, the nearest first.
+
+        Having an image's layers is enough, unless all of them are an earlier image's.
+        """
         groups: dict[tuple[int, int], list[Image]] = {}
-        for base in filter(self.is_built_on, images):
-            groups.setdefault(base.depth, []).append(base)
+        for base in (within := [*filter(self.has_layers_of, images)]):
+            if self.is_built_on(base):
+                groups.setdefault(base.depth, []).append(base)
+            elif not base.only_configures([self, *within]):
+                groups.setdefault((len(base.layers), -1), []).append(base)
         return [groups[it] for it in sorted(groups, reverse=True)]
 
     def encoded(self) -> bytes:

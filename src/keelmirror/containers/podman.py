@@ -51,7 +51,7 @@ def images_in_folder(bundle: str) -> tuple[list[Image], str]:
         except (*UNREADABLE, UnknownImage):  # it is being pulled or removed
             continue
     bases = {tuple(it.layers[:count]) for it in copied for count in range(len(it.layers))}
-    own = [it for it in copied if tuple(it.layers) not in bases]
+    own = [it for it in copied if tuple(it.layers) not in bases and not it.only_configures(copied)]
     return own + _images(_images_behind(paths, _mounts())), store
 
 
