@@ -16,7 +16,7 @@ from keelmirror.authority.marking import (
     set_aside,
     sweep,
 )
-from keelmirror.authority.overlay import Files, Overlay
+from keelmirror.authority.overlay import Files, Overlay, same_name
 from keelmirror.authority.steps import Objection, StopStep, out_of_reach, require_name
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.generic import GENERIC
@@ -224,25 +224,33 @@ def _check_reach(plan: Overlay, step: StopStep, grant: Grant, within: Files) -> 
     op, target, *_ = step
     if target.digest and not within:
         raise out_of_reach(grant, f"{target}, which no listed file has")
+    checked = set[bytes]()
     for key, entry in within:
         if target.digest:
             require_name(grant, entry, f", which has {target}")
         elif (op.action == "revoke" or op.proposer) and entry.digest:
             is_code = entry.role is FileRole.CODE or sparing.is_reached(plan, op, entry)
-            for _, other in plan.others_naming(key, entry) if is_code else ():
+            if not is_code or entry.digest in checked:
+                continue
+            checked.add(entry.digest)
+            for _, other in plan.others_naming(key, entry):
                 if other.state is not State.REVOKED:
                     require_name(grant, other, f", which has the same bytes as {entry.filename}")
 
 
 def _count_held_copies(plan: Overlay, files: Files) -> None:
+    counted = set[tuple[bytes, bool]]()
     for key, entry in files:
         if entry.digest and not is_disputed(plan, key, entry):
             leaves = [entry, *plan.judging(Target.of(entry), key)]
             holds = holds_for_bytes(entry, leaves, plan.stop_of(entry.digest))
             spares = all(it.source is HoldSource.ADVISORY for it in holds)
+            if not holds or (entry.digest, spares) in counted:
+                continue
+            counted.add((entry.digest, spares))
             copies = [it for it in plan.others_naming(key, entry) if it[1].digest == entry.digest]
             held = [it for it in copies if not (spares and is_published_here(plan, *it))]
-            plan.tally.hit(held if holds else [], by_bytes=True)
+            plan.tally.hit(held, by_bytes=True)
 
 
 def files_of_builds(plan: Overlay, project: Target, versions: Iterable[Target]) -> Files:
@@ -267,17 +275,28 @@ def _as_revocable(plan: Overlay, op: writes.Stop, key: bytes, entry: Entry) -> E
     return entry
 
 
+def _by_digest(files: Iterable[tuple[bytes, Entry]]) -> dict[bytes, Files]:
+    """So that thousands of identical files are not each compared with all the others."""
+    groups: dict[bytes, Files] = {}
+    for key, entry in files:
+        if entry.digest:
+            groups.setdefault(entry.digest, []).append((key, entry))
+    return groups
+
+
 def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
     op, target, prefix, _ = step
-    for key, entry in files if target.project else ():
-        rows = (
-            plan.others_naming(key, entry) if entry.digest and entry.role is FileRole.CODE else ()
-        )
-        if twins := [it for it in rows if it[1].digest == entry.digest]:
-            if op.advised and any(_is_private(plan, *row) for row in twins):
-                plan.put(key, sparing.spared(plan, entry))
-            else:
-                plan.tally.hit(twins, by_bytes=True)
+    code = (it for it in files if target.project and it[1].role is FileRole.CODE)
+    for digest, same in _by_digest(code).items():
+        # Those of the first two files are all the files that have these bytes.
+        rows = (row for own in same[:2] for row in plan.others_naming(*own))
+        twins = [row for row in rows if row[1].digest == digest]
+        private = [it for at, it in twins if op.advised and _is_private(plan, at, it)]
+        spared = [own for own in same if not all(same_name(it, own[1]) for it in private)]
+        for key, entry in spared:
+            plan.put(key, sparing.spared(plan, entry))
+        if len(spared) < len(same):
+            plan.tally.hit(twins, by_bytes=True)
     if target.digest:
         old = plan.stop_of(target.digest)
         plan.amend(prefix, old if type(old) is Tombstone else Tombstone(target.digest, op.reason))

@@ -34,7 +34,9 @@ def check(lab):
         rig.isolate("m0")
         name = publish(number)
         listing() if asked_meanwhile else time.sleep(2)
-        time.sleep(5)
+        for _ in range(5):
+            listing() if asked_meanwhile else None
+            time.sleep(1)
         rig.heal()
         status, body = listing()
         return status == 200 and name not in body
