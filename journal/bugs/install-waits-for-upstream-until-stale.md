@@ -3,6 +3,6 @@
 - **Found by:** an independent tester.
 - **How it showed:** In an outage of the authority, an install beside an unlisted package waited 10 s for its listing, and then exited 4.
 - **Cause:** The wait, which came with the fix of `install-verifies-beside-importable-revoked`, could outlast the beat.
-- **Fix:** It takes at most half of the time that the beat has left.
-- **Cost:** With a short `max-age`, a slow upstream leaves a package judged by name sooner.
-- **Test:** tests/install/test_listing_what_stays.py::test_it_gives_up_while_the_beat_is_still_fresh_and_names_the_package
+- **Fix:** The install no longer asks for that listing.
+- **Cost:** [A part of that bug](../open/install-verifies-beside-importable-revoked.md) is open again.
+- **Test:** tests/install/test_what_stays.py::test_an_unlisted_wheel_is_named_and_its_digest_counts_once_it_is_listed

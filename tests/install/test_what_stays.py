@@ -146,7 +146,7 @@ def test_a_revoked_package_anywhere_on_the_import_path_does_not_pass(it, way):
 
 @pytest.mark.parametrize("options", [[], ["--no-agent"]])
 @pytest.mark.parametrize("goes_to_pip", [False, True])
-def test_an_unlisted_wheel_that_is_revoked_by_its_digest_does_not_pass(
+def test_an_unlisted_wheel_is_named_and_its_digest_counts_once_it_is_listed(
     site, it, options, goes_to_pip
 ):
     with_environment(it)
@@ -155,6 +155,9 @@ def test_an_unlisted_wheel_that_is_revoked_by_its_digest_does_not_pass(
     site.cluster.revoke(f"sha256:{file['hashes']['sha256']}")
     if goes_to_pip:
         it.require(f"{it.name}other")
+    assert f"{it.victim}, so they were judged by name" in it.keel("install", *options).stderr
+    assert not any(f"/{it.name}/" in f"{path}/" for path in site.upstream.hits)
+    it.keel("check", ".", code=3)
     assert it.victim in it.keel("install", *options, code=3).stderr
 
 

@@ -10,7 +10,6 @@ from typing import Any
 from keelmirror.agent.moves import move_names_of
 from keelmirror.agent.service import Service
 from keelmirror.agent.spare_making import spares_in
-from keelmirror.agent.unlisted import list_installed
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install import messages, pipeline
@@ -79,15 +78,7 @@ async def _install(
     async def require_clear(holdings: Sequence[Holding]) -> None:
         await service.require_clear(await service.as_listed(holdings))
 
-    install = partial(
-        pipeline.install,
-        service.client,
-        request,
-        locks,
-        require_clear,
-        show,
-        list_installed=list_installed,
-    )
+    install = partial(pipeline.install, service.client, request, locks, require_clear, show)
     try:
         with suppress(StoreChanged):  # and then it checks every byte, and downloads what is unsound
             return await install(spares=spares, move_names=move_names_of)

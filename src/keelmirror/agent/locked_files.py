@@ -7,7 +7,7 @@ Only an entry without a hash is just named as skipped.
 
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -35,24 +35,19 @@ _BY_NAME = "{:,} of its packages, such as {}, are no known files, and were judge
 class LockedFiles:
     """Each method adds to a survey what it learns, and what it could not."""
 
-    def __init__(
-        self, client: Client, survey: SearchResult, env: Mapping[str, str] = os.environ
-    ) -> None:
-        self._client, self._survey, self._env = client, survey, env
+    def __init__(self, client: Client, survey: SearchResult) -> None:
+        self._client, self._survey = client, survey
         self._registries: list[tuple[str, str]] | None = None  # ecosystems and places
 
-    async def resolve(self, beside: Sequence[Path] = ()) -> None:
-        """Finds the files of the installed and required releases that state no hash.
-
-        The indexes that the paths `beside` name count for all of them.
-        """
+    async def resolve(self) -> None:
+        """Finds the files of the installed and required releases that state no hash."""
         unhashed = [
             it._replace(pins=pins)
             for it in self._survey.holdings
             if (pins := tuple(filter(_is_unresolved, it.pins)))
         ]
         releases = {pin: pin.release for it in unhashed for pin in it.pins if pin.release}
-        public = {pin for it in await self._public_part(beside) for pin in it.pins}
+        public = {pin for it in await self._public_part() for pin in it.pins}
         causes = await self._list_projects({pin: releases[pin] for pin in public})
         lacking = await self._fetch(releases)
         files = await self._files_of(releases)
@@ -95,7 +90,7 @@ class LockedFiles:
                     if error.cause not in (Cause.UNLISTED, Cause.REVOKED):
                         raise
 
-    async def _public_part(self, beside: Sequence[Path]) -> list[Holding]:
+    async def _public_part(self) -> list[Holding]:
         """Those of them that come from an upstream, by their installers' settings."""
         found, private = [], set[Path]()
         for holding in self._survey.holdings:
@@ -104,8 +99,7 @@ class LockedFiles:
             is_list = holding.path.suffix in (".txt", ".in") or any(it.required for it in pins)
             for name in names | ({"pypi"} if is_list else set()):
                 await self._learn_registries()
-                sources = SUPPORT[name].finder().sources
-                urls = [url for it in (holding.path, *beside) for url in sources(it, self._env)]
+                urls = SUPPORT[name].finder().sources(holding.path, os.environ)
                 if urls and self._is_public(name, urls):
                     own = (it for it in pins if it.release and it.release.ecosystem == name)
                     exact = tuple(filter(_is_unresolved, own))
@@ -134,7 +128,7 @@ class LockedFiles:
             neighbors[including].add(included)
             neighbors[included].add(including)
         sources = SUPPORT["pypi"].finder().sources
-        pending = [it for it in neighbors if not self._is_public("pypi", sources(it, self._env))]
+        pending = [it for it in neighbors if not self._is_public("pypi", sources(it, os.environ))]
         reached = set(pending)
         while pending:
             more = neighbors[pending.pop()] - reached

@@ -224,11 +224,6 @@ def _here(
 
             await move_names_of(*arguments)
 
-        async def list_installed(*arguments: Any) -> list[str]:
-            from keelmirror.agent import unlisted
-
-            return await unlisted.list_installed(*arguments)
-
         begun = client.begin()
         if ahead:
             begun = await client.ask_ahead(begun, await asyncio.to_thread(ahead.prefixes))
@@ -239,7 +234,7 @@ def _here(
         request = planning.request_of(options, os.getcwd(), env, home)
         held.append(locks := TreeLocks(env))
         installed = await pipeline.install(
-            client, request, locks, require_clear, show, begun, None, move_names, list_installed
+            client, request, locks, require_clear, show, begun, None, move_names
         )
         messages.finish_unless_commands(installed)
         if not options.get("no_agent"):

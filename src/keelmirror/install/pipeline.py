@@ -24,6 +24,7 @@ from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
+from keelmirror.install.unlisted import warnings_of_unlisted
 from keelmirror.machine import SUPPORT
 from keelmirror.machine.layout import (
     STAGING,
@@ -42,8 +43,6 @@ ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, 
 RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
 # Gets lockfiles, whose names it moves to the upstreams that they mean.
 MoveNames = Callable[[Client, InstallRequest, Sequence[Path]], Awaitable[None]]
-# Has the catalog list installed packages that it lacks, and gives warnings where it cannot.
-ListInstalled = Callable[[Client, InstallRequest, Sequence[Holding]], Awaitable[list[str]]]
 
 PROGRESS_SECONDS = 0.2
 _LOCK_SECONDS = 0.1
@@ -76,7 +75,6 @@ async def install(
     begun: Beginning | None = None,
     spares: Spares | None = None,
     move_names: MoveNames | None = None,
-    list_installed: ListInstalled | None = None,
 ) -> Installed:
     """Whatever it raises before the verdict, such as Refused, the trees are as they were.
 
@@ -86,8 +84,7 @@ async def install(
     warnings: list[str] = []
 
     async def judge_staying(holdings: Sequence[Holding]) -> None:
-        if list_installed:
-            warnings.extend(await list_installed(client, request, holdings))
+        warnings.extend(await warnings_of_unlisted(client, holdings))
         await require_clear(holdings)
 
     if request.has_ended:
