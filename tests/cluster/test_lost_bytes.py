@@ -9,6 +9,7 @@ import pytest
 
 from keelmirror.authority import auditing, staged_publishes
 from keelmirror.authority.editor import Editor
+from keelmirror.authority.lost_files import MARKS_DUE
 from keelmirror.authority.reservations import RESERVED
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
@@ -67,8 +68,9 @@ def test_a_manifest_that_is_only_missing_leaves_no_version_out(make_cluster, tmp
     on_replica(cluster, "backup", tmp_path / "backup")
     cluster.publish(npm_tarball(tmp_path, "other", "1.0.0"))
     restore(cluster, tmp_path / "backup")
-    cluster.kill(A)
     with closing(Catalog(cluster.data(A) / "catalog")) as catalog:
+        eventually(lambda: not catalog.view().setting(*MARKS_DUE), what="the end of the marking")
+        cluster.kill(A)
         leaves = catalog.view().leaves(parse_target("pkg:npm/lib@1.1.0").prefix)
         manifests = [it.manifest.digest for _, it in leaves if type(it) is Entry]
     with stored(cluster, A) as store:

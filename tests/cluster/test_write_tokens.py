@@ -327,5 +327,6 @@ def test_intake_that_missed_a_move_shows_the_old_address_no_whole_token(make_clu
         cluster.start("intake-0", wait=False)
         eventually(lambda: shown & {stale.token, auditing_token(stale.token)})
         cluster.resume(*cluster.names("authority"))
+        eventually(lambda: status(cluster, "intake-0"), what="it listens")
         eventually(lambda: cluster.get("intake-0", "/healthz")[0] == 200)
         assert not whole(shown)

@@ -30,6 +30,7 @@ def test_without_fresh_metadata_an_allowed_release_runs(make_cluster, tmp_path, 
         if stop == "released hold":
             trial.keel("hold", "pkg:pypi/tool", "--reason", REASON)
             eventually(lambda: not Store(trial.home).digests())
+            eventually(lambda: any((trial.home / FOLDER).glob("*")))
             time.sleep(MAX_AGE * 0.6)  # by when the agent has asked again
             assert os.listdir(trial.home / FOLDER)
             trial.keel("release", "pkg:pypi/tool")

@@ -1,10 +1,13 @@
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import cached_property
 from itertools import count
 
 import pytest
 
+from keelmirror.catalog.store import Catalog
+from keelmirror.intake.signs import setting_name
+from keelmirror.verify.seals import FEED_SETTINGS
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
 from tests.support.tools import VENV, js_path
@@ -46,6 +49,14 @@ class Site:
 
     def warns(self, text):
         eventually(lambda: text in self.warnings(), what=f"a warning of {text}")
+
+    def saves_mark(self, name):
+        """Wait for one of intake's own marks, which it saves beside its answers."""
+        with closing(Catalog(self.cluster.data("intake-0") / "catalog")) as catalog:
+            eventually(lambda: catalog.view().setting(FEED_SETTINGS, name), what="intake's mark")
+
+    def saves_sign(self, sign):
+        self.saves_mark(setting_name(f"{self.upstream.url}/simple", sign))
 
     def listing(self, project):
         answer = self.agent.get(f"/pypi/simple/{project}/", Accept=JSON)

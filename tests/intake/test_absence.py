@@ -80,7 +80,7 @@ def test_an_index_that_has_deleted_all_that_came_from_it_is_believed_by_its_list
 
 
 def test_a_first_project_that_comes_while_a_witness_is_sought_is_no_sign_of_trouble(make_site):
-    site = make_site(refresh=3600)
+    site = make_site(refresh=3600, mirrors=1)  # a slow answer would be asked of a second too
     upstream = site.upstream
     upstream.add_npm("first")
     upstream.twists["/npm/-/.*"] = lambda _: Said(404)

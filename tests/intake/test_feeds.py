@@ -156,11 +156,16 @@ def test_what_a_feed_took_back_while_intake_was_erased_is_freed(site):
 
 
 def test_a_withdrawal_waits_for_its_time(site):
+    def withdraw_at(moment):
+        date = datetime.fromtimestamp(moment, UTC).isoformat()
+        tell(site, advisory("MAL-1", "npm", "dated", ["1.0.0"], withdrawn=date))
+
     site.upstream.add_npm("dated")
-    soon = datetime.fromtimestamp(time.time() + 8, UTC).isoformat()
-    tell(site, advisory("MAL-1", "npm", "dated", ["1.0.0"], withdrawn=soon))
+    withdraw_at(time.time() + 3600)
     assert site.state("pkg:npm/dated@1.0.0") == "held"
+    withdraw_at(soon := int(time.time()) + 8)
     site.becomes("pkg:npm/dated@1.0.0", "allowed")
+    assert time.time() >= soon
 
 
 def test_a_version_is_held_while_either_of_two_feeds_names_it(make_site):

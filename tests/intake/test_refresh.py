@@ -2,6 +2,7 @@ import time
 
 import pytest
 
+from keelmirror.intake import backfill
 from tests.support import packages
 from tests.support.cluster import eventually
 from tests.support.upstream import Said, as_json
@@ -16,6 +17,7 @@ def site(make_site):
     site = make_site()
     site.upstream.add_python("lib", "1.0")
     site.upstream.add_python("lib", "2.0")
+    site.saves_mark(backfill._mark(b"").feed)  # so that it is in no version that a test counts
     site.fetch(ONE, TWO)
     return site
 
@@ -137,9 +139,9 @@ def test_a_public_project_is_the_witness_when_every_known_one_is_gone(site):
 
 
 def test_an_outage_that_ends_as_a_witness_is_asked_removes_nothing(site):
-    before, upstream = site.cluster.status()["version"], site.upstream
-    site.fetch("pkg:pypi/unknown@1.0", code=5)  # the first witness is noted in the catalog
-    eventually(lambda: site.cluster.status()["version"] > before)
+    upstream = site.upstream
+    site.fetch("pkg:pypi/unknown@1.0", code=5)
+    site.saves_sign("witness")
     version = site.cluster.status()["version"]
     upstream.add_python("six")
     upstream.twists["/simple/six/"] = lambda said: upstream.twists.clear() or said

@@ -6,7 +6,6 @@ from datetime import UTC, datetime
 import msgspec
 import pytest
 
-from tests.support.authority import status
 from tests.support.cluster import eventually
 from tests.support.packages import sdist
 from tests.support.upstream import Said, advisory, as_json
@@ -27,9 +26,8 @@ def test_an_upstream_that_has_lived_is_not_believed_when_it_denies_all(make_site
     site = make_site(refresh=3600)
     if sign == "witness":
         site.upstream.add_python("six")
-    before = status(site.cluster, INTAKE)["version"]
     site.fetch("pkg:pypi/unknown@1.0", code=5)
-    eventually(lambda: status(site.cluster, INTAKE)["version"] > before)
+    site.saves_sign(sign)
     site.upstream.add_python("valid")
     start_empty(site, lambda: site.upstream.twists.update({".*": lambda _: Said(404)}))
     assert "404 even for its own" in site.fetch("pkg:pypi/valid@1.0", code=6).output
@@ -41,6 +39,7 @@ def test_a_cut_page_removes_nothing(make_site):
     for version in ("1.0", "2.0"):
         site.upstream.add_python("lib", version)
     site.fetch("pkg:pypi/lib@1.0", "pkg:pypi/lib@2.0")
+    site.saves_sign("closes pages")
 
     def cut(said):
         return said._replace(body=said.body.partition(b"\n")[0])

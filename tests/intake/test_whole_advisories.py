@@ -27,6 +27,12 @@ def anonymous(index, name, version, data=None):
     return data
 
 
+def await_sparing(site):
+    """The alert comes before the hold is saved, and the feed's next reading after it."""
+    site.warns("with no last version")
+    site.upstream.after("/feed.json", 2)
+
+
 def with_feed_of_changes(site):
     """One that works, so that intake seldom looks at a project by itself."""
     site.upstream.files["/couch/"] = b'{"update_seq": 7}'
@@ -50,7 +56,7 @@ def test_a_project_that_moves_to_the_default_upstream_is_spared_no_more(site, te
     with_vendor(site, team)
     assert site.listing("lib")
     site.upstream.advisories = [advisory("MAL-1", "PyPI", "lib", events=OPEN)]
-    site.warns("with no last version")
+    await_sparing(site)
     assert site.state("pkg:pypi/lib@2") == "held"
     site.upstream.twists["/feed.json"] = lambda _: Said(503)
     with_vendor(site, team, "--upstream-names=pypi:vendor=other")
@@ -243,7 +249,7 @@ def test_a_spared_project_takes_no_new_file_that_cannot_be_compared(site, team):
     site.fetch("pkg:pypi/billing@1")
     site.upstream.twists["/simple/billing/"] = lambda _: Said(451)
     site.upstream.advisories = [advisory("MAL-1", "PyPI", "billing", events=OPEN)]
-    site.warns("with no last version")
+    await_sparing(site)
     site.upstream.twists["/simple/billing/"] = lambda _: Said(503)
     site.upstream.add_python("billing", "99"), team.add_python("billing", "99")
     site.becomes("pkg:pypi/billing@99", "unavailable")

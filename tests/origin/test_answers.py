@@ -132,6 +132,7 @@ def test_a_store_whose_listing_fails_is_warned_of_until_an_audit_passes(server, 
     page = b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
     with gateway_to(near) as gateway:
         cluster, audits = cluster_with([gateway, far], max_age=10), []
+        settled(cluster)  # so that the first warning is not one of its start
 
         def endless(_, path):
             if "list-type" not in path or "max-keys=1&" in path + "&":
