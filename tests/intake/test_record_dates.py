@@ -31,3 +31,14 @@ def test_an_older_record_ends_no_hold_after_intake_has_lost_its_folder(make_site
 
     site.upstream.advisories = [record(["1"], 4)]
     site.becomes("pkg:pypi/lib@2", "unlisted")
+
+
+def test_nor_does_an_older_withdrawal(make_site):
+    site = make_site(feed="/feed.json")
+    tell(site, 0, record(["1"], 3))
+    site.cluster.kill("intake-0")
+    shutil.rmtree(site.cluster.node_config("intake-0").dir)
+    site.upstream.advisories = [older := record(["1"], 1) | {"withdrawn": "2025-01-02T00:00:00Z"}]
+    site.cluster.restart("intake-0")
+    tell(site, 1, older)
+    assert site.state("pkg:pypi/lib@1") == "held"

@@ -79,6 +79,7 @@ class Adviser:
         self._readings = dict.fromkeys(self._records, Reading())
         self._is_unsaved = False  # a write has failed, or a restore may have lost holds
         self._was_stale = False  # at the last comparison, so that all records were sent
+        self._was_undated = False  # the catalog could keep no dates at the last comparison
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         self._acting = asyncio.Lock()
         self._rejected: set[tuple[str, str]] = set()  # projects
@@ -166,7 +167,14 @@ class Adviser:
                     await self._save_pending()
 
     def _is_owing(self) -> bool:
-        return self._is_unsaved or self._is_new_history() or self._has_caught_up()
+        return self._is_unsaved or self._must_compare_all()
+
+    def _must_compare_all(self) -> bool:
+        needs_dates = self._was_undated and self._keeps_dates()
+        return needs_dates or self._is_new_history() or self._has_caught_up()
+
+    def _keeps_dates(self) -> bool:
+        return bool((beat := self._catalog.beat) and beat.says.format >= DATES_FORMAT)
 
     def _is_new_history(self) -> bool:
         """A node that is stale may be so because of a restore, which it cannot see."""
@@ -178,9 +186,10 @@ class Adviser:
         return self._was_stale and STALE not in self._memory.troubles
 
     async def _save_pending(self) -> None:
-        if self._is_new_history() or self._has_caught_up():
+        if self._must_compare_all():
             self._pending.update(*self._records.values())
             self._is_unsaved = bool(self._pending)
+        self._was_undated = not self._keeps_dates()
         self._repaired = repaired_at(self._catalog.view())
         self._was_stale = is_stale = STALE in self._memory.troubles
         if not (self._pending or self._doubted):
@@ -230,9 +239,10 @@ class Adviser:
     def _note(self, feed: str, advisories: Iterable[Advisory], whole: bool) -> None:
         records, now = self._records[feed], self.now()
         due = [name for (url, name), at in self._withdrawals.items() if url == feed and at <= now]
-        for advisory in (*map(Advisory, due), *advisories):
+        ended = [Advisory(name, modified=records[name].modified) for name in due]
+        for advisory in (*ended, *advisories):
             name, withdrawn = advisory.id, 0 < advisory.withdrawn <= now
-            records[name] = Advisory(name) if withdrawn else advisory
+            records[name] = Advisory(name, modified=advisory.modified) if withdrawn else advisory
             self._pending.add(name)
             self._withdrawals.pop((feed, name), None)
             if withdrawn:
@@ -310,7 +320,7 @@ class Adviser:
                 yield project, op, old
 
     def _dates(self, name: str) -> tuple[tuple[int, int], ...]:
-        if not (beat := self._catalog.beat) or beat.says.format < DATES_FORMAT:
+        if not self._keeps_dates():
             return ()
         records = ((url, by_id.get(name)) for url, by_id in self._records.items())
         return tuple((self._tags[url], it.modified) for url, it in records if it and it.modified)
