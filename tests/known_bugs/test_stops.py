@@ -4,12 +4,13 @@ from hashlib import sha256
 
 import pytest
 
-from tests.intake.conftest import make_site
+from tests.intake.conftest import make_site, team
+from tests.intake.test_vendors import with_vendor
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball, wheel
-from tests.support.upstream import advisory
+from tests.support.upstream import Said, advisory
 
-__all__ = ["make_site"]
+__all__ = ["make_site", "team"]
 
 
 @pytest.mark.known_bug("stop-false-digest-refuses-later-bytes")
@@ -33,3 +34,39 @@ def test_an_advisory_reaches_the_copy_of_a_file_that_upstream_has_deleted(make_s
     site.upstream.after("/feed.json", 10)
     state = site.state("pkg:npm/copy@1.0.0")
     expect_fixed(state == "held", f"the copy is {state}")
+
+
+@pytest.mark.known_bug("intake-ping-only-upstream-passes-names-on")
+def test_a_new_registry_that_answers_only_its_ping_passes_no_name_on(make_site, team):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("billing", files={"theirs": ""})
+    team.add_npm("billing")
+    team.twists = {"/npm/[^-].*": lambda _: Said(404), "/npm/-/all": lambda _: Said(404)}
+    with_vendor(site, team)
+    result = site.fetch("pkg:npm/billing@1.0.0", code=None)
+    expect_fixed(not result.files, "the stranger's package was fetched")
+
+
+@pytest.mark.known_bug("intake-open-feed-sends-private-name-upstream")
+def test_a_feed_without_a_login_gives_no_private_name_away(make_site, tmp_path):
+    site = make_site(feed="/feed.json")
+    site.cluster.publish(wheel(tmp_path, "secret"))
+    site.upstream.advisories = [
+        advisory(f"MAL-{it}", "PyPI", it, ["1.0"]) for it in ("secret", "gone")
+    ]
+    site.upstream.after("/simple/gone/", 3)
+    asked = [it for it in [*site.upstream.hits] if "secret" in it]
+    expect_fixed(not asked, f"upstream was asked for {asked}")
+
+
+@pytest.mark.known_bug("intake-down-gives-uncompared-vendors-build")
+def test_a_vendors_build_that_was_never_compared_is_not_listed_as_public(make_site, team):
+    site = make_site(refresh=3600)
+    for version in ("2.0", "3.0"):
+        site.upstream.add_python("tensors", version)
+    team.add_python("tensors", "2.0+cpu")
+    with_vendor(site, team)
+    site.python("pip", "-i", f"{team.url}/simple", "tensors")
+    site.cluster.kill("intake-0")
+    answer = site.agent.get(f"{site.upstream.url}/simple/tensors/", Accept="text/html")
+    expect_fixed(answer.status != 200, "the vendor's build is listed at the public index")
