@@ -6,3 +6,4 @@
 - **Fix:** `SignedCatalog.now` is never later than the signed bound on the time, and tokens and identities both go by it.
 - **Cost:** None known; not measured.
 - **Test:** `tests/cluster/test_token_words.py::test_a_mirrors_fast_clock_ends_no_token_early`
+- **Attempt to break:** An independent tester tried it, and it held.

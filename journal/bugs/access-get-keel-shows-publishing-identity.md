@@ -6,4 +6,4 @@
 - **Fix:** It refuses any audience that the configuration does not name.
 - **Cost:** The script needs `base64`.
 - **Test:** tests/cluster/test_get_keel.py::test_it_shows_a_mirror_the_same_identities_as_keel
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** `issue` takes it off.
 - **Cost:** None known; not measured.
 - **Test:** `tests/cluster/test_token_words.py::test_a_prefix_may_end_in_a_star`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** Whenever it is read, it is cut to the names that every group that could have given it may stop ([design](../whose-word-admits-a-caller.md)).
 - **Cost:** Where groups differ, such a person has to sign in again for the rest of their names.
 - **Test:** tests/migration/test_old_rights.py::test_an_old_sign_in_revokes_only_its_groups_names
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** Nodes keep keys by rule, and take a rule's `keys` from the rule itself. The leader saves only discovered keys ([design](../whose-word-admits-a-caller.md)).
 - **Cost:** A rule can no longer borrow another rule's `keys`. Speed not measured.
 - **Test:** tests/signin/test_reading.py::test_a_rules_keys_admit_only_that_rules_jobs
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** The journal is reused after 200 pages, and the main file gets 768 KiB of free pages at a start. We first set blocks aside past its end, but each checkpoint freed them. On tmpfs, a failed attempt to add room also freed what was there, so new blocks are asked for by themselves.
 - **Cost:** Five times as many checkpoints, each smaller; not measured.
 - **Test:** `tests/faults/test_full_log.py::test_beats_do_not_use_up_the_room`
+- **Attempt to break:** An independent tester found `authority-publishes-use-up-logs-room`.

@@ -6,4 +6,4 @@
 - **Fix:** Each part saves that in a setting beside its tombstones, and the next leader closes those versions.
 - **Cost:** 16 bytes of the log for each version.
 - **Test:** tests/stops/test_interrupted_log.py::test_an_interrupted_revocation_closes_the_versions_that_it_named
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

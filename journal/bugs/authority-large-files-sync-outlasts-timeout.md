@@ -6,4 +6,4 @@
 - **Fix:** It syncs after each 16 MiB.
 - **Cost:** Not measured.
 - **Test:** tests/faults/test_hindered_writes.py::test_a_large_upload_is_synced_as_it_arrives
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** The digest is held too if any file outside those versions has it.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_revocation_at_the_end_of_a_log_holds_its_copies_too
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** The agent reads them as soon as a file's metadata is slow, and refuses. `keel run` also names a lost file that a listing has left out. pip retries, and took 40 s.
 - **Cost:** None known; not measured.
 - **Test:** tests/cluster/test_lost_bytes.py::test_pip_is_told_that_the_wheel_which_it_chose_is_lost
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It ends those, and adds its reason to a hold that is there.
 - **Cost:** None known; not measured.
 - **Test:** `tests/authority/test_merge_rule.py::test_nor_does_an_exemption_of_its_file`
+- **Attempt to break:** None yet.

@@ -6,4 +6,4 @@
 - **Fix:** `Overlay` doubts the old digest whenever an allowed entry is dropped or gets other bytes. Deriving it where records are made would have changed their hashes, on which releases must agree.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_namesake_that_a_merge_drops_is_doubted
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It also looks after each merge, and finishes them. Files whose bytes nobody has are marked as lost.
 - **Cost:** None known; not measured.
 - **Test:** `tests/cluster/test_lost_bytes.py::test_the_rest_of_a_publish_that_the_backup_caught_halfway_is_marked[merged]`
+- **Attempt to break:** None yet.

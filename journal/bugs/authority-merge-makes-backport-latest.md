@@ -6,3 +6,4 @@
 - **Fix:** The other history's `latest` counts among them.
 - **Cost:** None known; not measured.
 - **Test:** `tests/authority/test_merge_rule.py::test_a_backport_takes_latest_from_no_higher_version`
+- **Attempt to break:** None yet.

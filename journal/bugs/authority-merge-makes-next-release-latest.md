@@ -6,3 +6,4 @@
 - **Fix:** If one history has written `latest` down and the other's removal wins, the version that the latter implied is written down.
 - **Cost:** None known; not measured.
 - **Test:** `tests/authority/test_merge_rule.py::test_a_merge_makes_no_version_latest_that_neither_history_did`
+- **Attempt to break:** An independent tester found `authority-merge-makes-backport-latest`.

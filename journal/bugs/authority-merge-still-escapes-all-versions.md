@@ -6,4 +6,4 @@
 - **Fix:** The hold is placed again after the leaves are merged, and the time is always noted.
 - **Cost:** Repeating that command makes a new version of the catalog.
 - **Test:** tests/authority/test_merge_rule.py::test_no_earlier_release_or_revocation_gets_a_version_past_one_of_all
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `authority-merge-exempt-file-escapes-all-versions`.

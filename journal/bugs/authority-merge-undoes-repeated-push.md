@@ -6,3 +6,4 @@
 - **Fix:** They are logged whenever a publisher states them.
 - **Cost:** Repeating a publish with a tag makes a version of the catalog and a line.
 - **Test:** `tests/authority/test_merge_rule.py::test_a_tag_that_a_repeated_publish_states_counts_as_changed`
+- **Attempt to break:** None yet.

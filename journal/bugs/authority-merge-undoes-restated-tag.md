@@ -6,3 +6,4 @@
 - **Fix:** A package's tag or notice is logged whenever it is stated. The page that npm edits has an invisible mark after each notice, so the agent can tell which ones the user has stated.
 - **Cost:** Such a write, and a retry of one, now makes a version of the catalog and a line.
 - **Test:** `tests/authority/test_merge_rule.py::test_a_tag_and_a_notice_that_are_set_to_what_they_were_count_as_changed`
+- **Attempt to break:** An independent tester found `authority-merge-undoes-repeated-push`.

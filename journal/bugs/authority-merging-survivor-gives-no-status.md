@@ -6,4 +6,4 @@
 - **Fix:** `Links.describe` takes its own number too.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_waiting.py
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

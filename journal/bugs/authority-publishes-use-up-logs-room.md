@@ -6,3 +6,4 @@
 - **Fix:** They are topped up after any save that leaves fewer than half.
 - **Cost:** While the log grows, up to its 64 MB, its new pages are written twice; not measured.
 - **Test:** `tests/consensus/test_driver.py::test_large_entries_do_not_use_up_the_logs_free_pages`
+- **Attempt to break:** None yet.

@@ -6,4 +6,4 @@
 - **Fix:** Only the very same hold does, or a later decision there.
 - **Cost:** None known; not measured.
 - **Test:** tests/authority/test_merge_rule.py::test_a_node_that_is_not_merged_names_a_hold_that_was_renewed
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** Marking goes on until no publish is staged.
 - **Cost:** None known; not measured.
 - **Test:** `tests/cluster/test_lost_bytes.py::test_the_rest_of_a_publish_that_the_backup_caught_halfway_is_marked`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** Its work is timed. After 15 s for one piece, the replica warns and gives up the lead, at most once in `max-age`.
 - **Cost:** Not measured.
 - **Test:** tests/faults/test_hindered_writes.py::test_a_leader_whose_store_of_files_hangs_gives_way
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

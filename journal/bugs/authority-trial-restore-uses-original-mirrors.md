@@ -6,3 +6,4 @@
 - **Fix:** A restore whose replicas and mirrors share no address with the backup's cluster takes its members from `node.toml`, and drops the moves and the joined mirrors. It does that after the merge, so it loses no stop. Webhooks stay, since a real move would lose them unnoticed.
 - **Cost:** After a real move of all nodes, joined mirrors must join again.
 - **Test:** `tests/cluster/test_separate_restores.py`
+- **Attempt to break:** An independent tester tried it, and it held.

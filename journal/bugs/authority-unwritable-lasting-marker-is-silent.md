@@ -6,3 +6,4 @@
 - **Fix:** `keel status` warns for as long as the last write has failed.
 - **Cost:** None known; not measured.
 - **Test:** `tests/consensus/test_store.py::test_a_lasting_marker_that_cannot_be_written_is_reported_while_that_lasts`
+- **Attempt to break:** None yet.

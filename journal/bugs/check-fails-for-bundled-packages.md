@@ -6,3 +6,4 @@
 - **Fix:** Without a record, no package inside another or in a global folder counts as public.
 - **Cost:** An unlisted one is judged by name, and named as skipped.
 - **Test:** tests/intake/test_check_as_install.py::test_a_package_that_may_be_no_download_passes_and_does_not_go_upstream
+- **Attempt to break:** None yet.

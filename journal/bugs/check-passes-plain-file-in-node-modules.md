@@ -6,3 +6,4 @@
 - **Fix:** Entries of those folders that belong to no package are hashed.
 - **Cost:** Tools' caches in `node_modules` are read whole. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_a_plain_file_among_installed_packages_is_found
+- **Attempt to break:** An independent tester tried it, and it held.

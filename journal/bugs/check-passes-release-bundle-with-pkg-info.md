@@ -6,3 +6,4 @@
 - **Fix:** Its name must be that of the stated project, and an sdist with installed packages or other projects' wheels is searched. See [the design](../what-the-check-clears.md).
 - **Cost:** More sdists are unpacked, and test data with a stopped release's name counts. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_packages_in_an_archive_that_looks_like_an_sdist_are_found
+- **Attempt to break:** An independent tester found `check-fails-for-sdist-with-test-data`.

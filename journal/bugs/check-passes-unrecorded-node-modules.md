@@ -6,3 +6,4 @@
 - **Fix:** The others are too. Yarn's notes, a lockfile beside the folder, or else the settings of every installer say whether the name is public. A public one that upstream lacks makes the check incomplete, and any other unlisted one is named as skipped.
 - **Cost:** Intake fetches the tarballs of such a tree once. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_revoked_bytes_in_a_tree_without_hashes_are_found
+- **Attempt to break:** An independent tester found `check-fails-for-local-tarball`, `check-workspace-member-leaks-private-name`, `check-fails-for-bundled-packages`.

@@ -6,3 +6,4 @@
 - **Fix:** Variables are expanded, and one that is not set counts as a private index. An environment is known by its `pyvenv.cfg`.
 - **Cost:** The folders above a list are listed once. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_an_index_in_a_variable_counts_as_its_value_or_as_private
+- **Attempt to break:** An independent tester found `check-takes-git-source-for-private-index`.

@@ -6,3 +6,4 @@
 - **Fix:** It notes the restored version before anyone vouches, and demands at least that.
 - **Cost:** None.
 - **Test:** that one, in `tests/cluster/test_membership.py`.
+- **Attempt to break:** None yet.

@@ -12,3 +12,4 @@
   `test_a_withdrawal_waits_for_its_time` had 8 s to read a feed twice and run a command. It now sees the hold under a date an hour away, and then demands that a near date frees nothing early.
 - **Cost:** None.
 - **Test:** those named.
+- **Attempt to break:** None yet.

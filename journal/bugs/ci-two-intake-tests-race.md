@@ -6,3 +6,4 @@
 - **Fix:** The first test waits until both digests are held. The second draws everything beforehand and accepts either outcome of that last round. Each keeps all its assertions, and has one more.
 - **Cost:** None.
 - **Test:** those two, in `tests/intake`.
+- **Attempt to break:** None yet.

@@ -7,4 +7,4 @@
   ([design](../slow-is-not-stale.md)).
 - **Cost:** A fresh machine whose mirrors have a fresh beat and no signed time is refused after its timeout, and no longer after 3 s.
 - **Test:** tests/faults/test_late_time.py::test_a_fresh_machine_waits_for_replicas_that_restart
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

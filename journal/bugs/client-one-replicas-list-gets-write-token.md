@@ -7,4 +7,4 @@
   vouches only for the address at which it answers.
 - **Cost:** Finding the replicas needs a majority of them, as the write does.
 - **Test:** tests/agent/test_publishing.py::test_one_replicas_key_cannot_have_the_token_sent_elsewhere
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `client-brief-stall-hides-authority`.

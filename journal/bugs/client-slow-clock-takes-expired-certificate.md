@@ -6,4 +6,4 @@
 - **Fix:** Where there is a signed time, it alone decides. A machine that has none yet still goes by its wall clock.
 - **Cost:** Not measured.
 - **Test:** tests/client/test_odd_machines.py::test_certificates_are_still_checked
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** After half a second, a save goes to a new file in `trusted.d`. Readers join all the files, and each save deletes those that it has taken in. Breaking the lock was no option: its holder could wake, and put an older state in place.
 - **Cost:** One more system call for each call. A release before this one that shares the home sees such a state only after the next save with the lock.
 - **Test:** tests/client/test_trusted.py::test_what_is_saved_beside_a_held_lock_is_never_lost
+- **Attempt to break:** An independent tester tried it, and it held.

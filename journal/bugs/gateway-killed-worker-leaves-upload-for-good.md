@@ -6,4 +6,4 @@
 - **Fix:** The file has no name.
 - **Cost:** None known.
 - **Test:** tests/gateway/test_faults.py::test_a_killed_worker_leaves_no_upload
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

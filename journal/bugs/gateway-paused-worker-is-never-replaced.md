@@ -6,4 +6,4 @@
 - **Fix:** Each worker's event loop sets a shared byte twice a second. One that has not for 20 s is killed and replaced, as a mirror's is.
 - **Cost:** Its connections still wait for those 20 s.
 - **Test:** tests/gateway/test_faults.py::test_a_frozen_worker_is_replaced
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

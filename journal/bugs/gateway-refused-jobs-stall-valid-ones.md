@@ -6,3 +6,4 @@
 - **Fix:** It waits one second.
 - **Cost:** A valid token is refused if one mirror wrongly refuses it and the next is over a second slower.
 - **Test:** `tests/gateway/test_faults.py::test_a_refusal_waits_for_no_second_opinion_that_drags_on`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

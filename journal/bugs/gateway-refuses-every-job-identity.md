@@ -6,4 +6,4 @@
 - **Fix:** It takes them from the catalog's rules, with a proof.
 - **Cost:** One more proof for each version of the catalog at which a job calls.
 - **Test:** tests/gateway/test_gateway.py::test_a_job_gets_in_with_an_identity_that_can_only_read
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

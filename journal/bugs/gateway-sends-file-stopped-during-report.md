@@ -7,4 +7,4 @@
 - **Fix:** See [the agent's bug of this kind](agent-sends-without-judging-again.md).
 - **Cost:** Not measured.
 - **Test:** tests/agent/test_last_decision.py::test_a_file_that_is_revoked_while_a_gateway_reports_it
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read it.

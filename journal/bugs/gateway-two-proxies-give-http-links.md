@@ -6,4 +6,4 @@
 - **Fix:** Its first item counts, in any case.
 - **Cost:** None known.
 - **Test:** tests/gateway/test_gateway.py::test_listings_give_the_address_that_the_caller_used
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** `modules.txt` alone marks such a folder.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_vendor_folder_is_judged_under_any_name
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** Steps count only where an earlier, named image has all of the stopped image's layers. Otherwise the layers are enough. We took the cache's images for nameless, but Buildah gives each a temporary name, which must not count.
 - **Cost:** Another image on the same base is refused if this machine has never had that base itself. Time not measured.
 - **Test:** tests/containers/test_derived.py::test_other_settings_do_not_free_a_revoked_images_own_layers
+- **Attempt to break:** None yet.

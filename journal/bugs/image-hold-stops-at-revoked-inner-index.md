@@ -6,3 +6,4 @@
 - **Fix:** A hold is stored at every depth, with the held index as its origin. Ending the inner index's holds with the outer one's, as first proposed, would have ended a person's separate hold on the inner index.
 - **Cost:** Not measured.
 - **Test:** tests/images/test_stops.py::test_a_hold_and_its_release_pass_a_revoked_inner_index
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** Every source is followed through the mount table, along bind mounts and overlays' lower folders, until it reaches a store.
 - **Cost:** Each start by Podman reads the mount table; not measured.
 - **Test:** tests/containers/test_derived.py::test_no_kind_of_mount_shows_a_revoked_image
+- **Attempt to break:** An independent tester tried it, and it held.

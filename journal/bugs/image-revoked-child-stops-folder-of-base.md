@@ -6,3 +6,4 @@
 - **Fix:** An image that adds no layer to an earlier, named one is left out.
 - **Cost:** Not measured.
 - **Test:** tests/containers/test_derived.py::test_a_bases_folder_starts_though_an_image_with_the_same_files_is_revoked
+- **Attempt to break:** None yet.

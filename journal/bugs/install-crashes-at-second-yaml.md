@@ -6,4 +6,4 @@
 - **Fix:** It is loaded by the main thread, or by one that never ends.
 - **Cost:** One idle thread.
 - **Test:** tests/ecosystems/test_yaml_threads.py
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** The folder is now `.keel-staging-of-NAME`, so the old name is no other tree's, and is removed too.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_what_stays.py::test_a_staging_folder_that_an_earlier_release_has_left_is_removed
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** Before the change ends, such bytecode is compared with each source that has changed. If Python would use it, the change is undone and the error names the folder. Giving the source another date was rejected, since it may be a hard link into the store.
 - **Cost:** That rare upgrade exits 1. Time was not measured.
 - **Test:** tests/install/test_whole_or_undone.py::test_old_bytecode_that_python_would_still_run_undoes_the_upgrade
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

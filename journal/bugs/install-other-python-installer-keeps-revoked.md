@@ -6,3 +6,4 @@
 - **Fix:** Once Poetry, PDM or Pipenv has succeeded, keel asks it for its Python, and judges that virtual environment.
 - **Cost:** The installer starts once more. Not measured.
 - **Test:** tests/install/test_what_stays.py::test_a_revoked_package_that_another_installer_keeps_does_not_pass
+- **Attempt to break:** An independent tester found `install-pdm-without-venv-keeps-revoked`.

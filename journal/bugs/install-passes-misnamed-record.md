@@ -6,3 +6,4 @@
 - **Fix:** Both count as the release in their metadata: the first only while one of its modules is there, and no other record of its project is.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_what_stays.py::test_a_revoked_package_whose_record_is_misnamed_does_not_pass
+- **Attempt to break:** An independent tester tried it, and it held.

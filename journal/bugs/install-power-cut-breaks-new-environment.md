@@ -6,4 +6,4 @@
 - **Fix:** The environment's own files are synced before they go into place.
 - **Cost:** One sync for each of those few files. The time was not measured.
 - **Test:** tests/install/test_whole_or_undone.py::test_a_new_environment_is_repaired_after_a_power_cut
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read it.

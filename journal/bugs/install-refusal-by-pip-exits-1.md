@@ -6,3 +6,4 @@
 - **Fix:** The agent remembers the requirements in the metadata that it serves. A stopped version is the cause if one of those admits it and none of the versions that pip tried. A pin also matches its local builds.
 - **Cost:** One search of each served metadata file. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_pip_failing_for_want_of_a_revoked_version_gives_exit_3
+- **Attempt to break:** An independent tester found `install-refusal-without-metadata-files-exits-1`.

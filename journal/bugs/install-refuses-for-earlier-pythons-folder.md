@@ -6,4 +6,4 @@
 - **Fix:** The folder of another version is left out, if `pyvenv.cfg` and the link to Python agree on the current one and no link leads there. In doubt it is still judged. `keel check` still reports it.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_what_stays.py::test_an_earlier_pythons_folder_counts_only_if_it_is_still_searched
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** Both count as a 404, with a witness.
 - **Cost:** None.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_spared_project_takes_no_new_file_that_cannot_be_compared`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

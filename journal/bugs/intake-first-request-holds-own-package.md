@@ -6,4 +6,4 @@
 - **Fix:** It is read after the wait.
 - **Cost:** None.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_request_that_waits_for_the_first_reading_is_spared_too`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

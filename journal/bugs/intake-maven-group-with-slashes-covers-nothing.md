@@ -6,3 +6,4 @@
 - **Fix:** A new whole name must also be valid as the start of a name. Saved settings still load.
 - **Cost:** None known.
 - **Test:** tests/intake/test_vendors.py::test_a_maven_group_with_slashes_is_no_name
+- **Attempt to break:** An independent tester tried it, and it held.

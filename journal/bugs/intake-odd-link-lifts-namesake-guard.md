@@ -6,4 +6,4 @@
 - **Fix:** An odd link counts for each project that pip could take it for.
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_confusion.py::test_a_link_counts_in_every_form_that_pip_reads`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

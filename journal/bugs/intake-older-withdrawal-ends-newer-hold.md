@@ -6,3 +6,4 @@
 - **Fix:** It keeps its date.
 - **Cost:** None known.
 - **Test:** tests/intake/test_record_dates.py::test_nor_does_an_older_withdrawal
+- **Attempt to break:** None yet.

@@ -6,4 +6,4 @@
 - **Fix:** Only a feed without a login does.
 - **Cost:** An open range in a feed with a login spares nothing.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_feed_with_a_login_gives_no_private_name_away`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `intake-unread-feed-makes-private-record-public`.

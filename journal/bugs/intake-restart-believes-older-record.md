@@ -7,3 +7,4 @@
   updates the hold without an audit event, which also dates the holds from before the upgrade. See [format 5](../catalog-format-5.md).
 - **Cost:** About 15 bytes for each hold and feed. Each advisory's hold is written once more after the upgrade, and whenever its record's date changes. The time is not measured.
 - **Test:** tests/intake/test_record_dates.py
+- **Attempt to break:** An independent tester found `upgrade-leaves-holds-without-dates`, `intake-older-withdrawal-ends-newer-hold`.

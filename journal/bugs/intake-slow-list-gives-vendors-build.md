@@ -7,3 +7,4 @@
   Until one has finished, the listing is unavailable in the default upstream's name. Refusing at once was simpler, but PyPI's list is always slow, so each project's first install would have failed.
 - **Cost:** One more proof for each such listing. A named upstream's project that was never compared is unavailable at the public index while that is down, unless the upstream has a login or `upstream-names`. Not measured.
 - **Test:** tests/intake/test_vendors.py::test_a_vendors_build_is_not_listed_as_public_without_a_comparison
+- **Attempt to break:** An independent tester found `intake-down-gives-uncompared-vendors-build`, `upgrade-public-outage-refuses-compared-package`.

@@ -6,4 +6,4 @@
 - **Fix:** A page is decoded by its stated charset, and the JSON form is read too.
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_confusion.py::test_a_link_counts_in_every_form_that_pip_reads`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

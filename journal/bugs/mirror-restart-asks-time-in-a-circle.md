@@ -6,4 +6,4 @@
 - **Fix:** A mirror passes others' requests on only once it has a beat that is newer than its marker's. It still asks for itself.
 - **Cost:** After a restart, a cut-off mirror relays no time until its next beat.
 - **Test:** tests/mirror/test_time_relays.py
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

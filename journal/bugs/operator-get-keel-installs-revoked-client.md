@@ -6,4 +6,4 @@
 - **Fix:** Such callers get 503 under an expired beat, and the script ends at the first 410 ([design](../whose-word-admits-a-caller.md)).
 - **Cost:** curl and other plain callers get no blobs once the authority has been away for `max-age`.
 - **Test:** tests/cluster/test_get_keel.py::test_a_cut_off_mirror_hands_out_no_revoked_client
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** `AccessLog.record` takes every download, and feeds both the log and that census. A caller with no name counts by its address.
 - **Cost:** One short hash for each record. Not measured.
 - **Test:** tests/gateway/test_faults.py::test_a_download_is_counted_and_cut_when_its_token_is_withdrawn
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

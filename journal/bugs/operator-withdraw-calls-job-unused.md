@@ -6,3 +6,4 @@
 - **Fix:** For a job it says that downloads are not counted, and that its identity can still read.
 - **Cost:** None known; not measured.
 - **Test:** `tests/cluster/test_token_words.py::test_a_job_is_not_called_unused`
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

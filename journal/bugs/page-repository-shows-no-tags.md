@@ -6,3 +6,4 @@
 - **Fix:** Images show their tags, and layers are marked and not counted. Twelve or more digits find an image. An ended hold says that another one holds its target.
 - **Cost:** A search for a short digest reads the images' entries. Not measured.
 - **Test:** tests/images/test_page_references.py::test_a_repository_shows_its_tags_and_which_holds_have_ended
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** They also read those of its contents and of the indexes above it.
 - **Cost:** not measured
 - **Test:** tests/images/test_stops.py::test_a_held_image_says_whose_hold_it_is
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** A tag whose image is revoked is revoked.
 - **Cost:** None known.
 - **Test:** tests/images/test_page_references.py::test_a_revoked_tag_does_not_read_held_with_its_repository
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

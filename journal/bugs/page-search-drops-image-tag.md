@@ -6,3 +6,4 @@
 - **Fix:** An image has no ranges, so its tag is always kept.
 - **Cost:** None known.
 - **Test:** tests/images/test_page_references.py::test_a_revoked_image_is_found_by_each_reference_and_stays_revoked
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** Both loops take the root's own name off first, and so does the agent for an installer's working folder. The check of an installer's proxy now reads the sandbox's files too.
 - **Cost:** One `readlink` for each file that only a sandbox has. Not measured.
 - **Test:** tests/gate/test_loop.py::test_a_file_is_found_below_a_chroot_among_other_mounts, and tests/installers/test_sandboxes.py::test_a_project_is_judged_below_a_sandboxs_chroot
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** An agent without a socket is replaced.
 - **Cost:** None known.
 - **Test:** tests/agent/test_control.py::test_an_agent_whose_folder_of_caches_was_deleted_is_replaced
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** Neither counts as a package, since nothing can be loaded through it. Other errors still fail the command.
 - **Cost:** None known.
 - **Test:** tests/installers/test_failing_closed.py::test_a_link_that_leads_nowhere_fails_no_install
+- **Attempt to break:** An independent tester tried it, and it held.

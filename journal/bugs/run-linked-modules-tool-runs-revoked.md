@@ -6,4 +6,4 @@
 - **Fix:** It also notes the links in the paths on each program's command line, before that program runs.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_tool_that_is_started_through_a_linked_folder_of_modules_is_judged
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `run-node-path-link-runs-revoked`.

@@ -6,4 +6,4 @@
 - **Fix:** A stop takes it out by the name of its folder, and the gate counts that name too.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_eviction.py::test_a_tarball_that_states_another_version_leaves_buns_cache
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** Both now name a destination.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_without_the_gate_an_environment_by_its_name_or_in_a_setting_is_judged
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read it.

@@ -6,3 +6,4 @@
 - **Fix:** That entry exempts nothing.
 - **Cost:** None known.
 - **Test:** tests/installers/test_js_tools.py::test_a_harmless_no_proxy_refuses_no_tool
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** It also reads each starting program's `NODE_PATH`.
 - **Cost:** One more read of `/proc` for each program. Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_linked_folder_of_modules_in_node_path_is_judged
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** Where a lockfile has that name, the version must match too. Only an installer's own variable makes it offline.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_eviction.py::test_an_offline_program_keeps_its_exit_code_once_its_project_is_repaired
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

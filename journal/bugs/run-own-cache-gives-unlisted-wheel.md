@@ -6,4 +6,4 @@
 - **Fix:** A built wheel counts as the sdist that lies or is noted beside it. Any other archive there counts as a download, unless the project takes it from git or its reader has just written it.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_own_caches.py::test_a_cached_wheel_that_no_lockfile_names_counts_as_its_download, and the test after it
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read it.

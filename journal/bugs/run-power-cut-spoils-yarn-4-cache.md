@@ -6,3 +6,4 @@
 - **Fix:** It tests those zips too.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_power_cuts.py::test_yarn_keeps_a_whole_zip_and_fetches_an_emptied_one_again
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

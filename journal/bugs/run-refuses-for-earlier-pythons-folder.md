@@ -6,3 +6,4 @@
 - **Fix:** It uses the rule of [`keel install`](install-refuses-for-earlier-pythons-folder.md). The gate still denies those files.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_an_earlier_pythons_folder_refuses_no_install
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** One of the same size is hashed.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_eviction.py::test_a_tarball_of_the_same_size_stays_in_the_cache
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** Only the stopped project's listings go. A frozen install is told only of what its project names.
 - **Cost:** A kept listing may offer a version that was stopped before this machine had it. Its download is refused. The time was not measured.
 - **Test:** tests/installers/test_eviction.py::test_pnpm_keeps_the_listings_by_which_it_checks_another_projects_lockfile and ::test_a_frozen_install_that_fails_offline_names_no_other_projects_package
+- **Attempt to break:** An independent tester tried it, and it held.

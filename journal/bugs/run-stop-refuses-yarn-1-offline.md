@@ -6,4 +6,4 @@
 - **Fix:** A stop takes the package out, and a failed offline install is told what was taken out.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_eviction.py::test_an_offline_add_fails_only_for_the_stopped_package_and_says_why
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `run-stop-evicts-package-of-same-size`.

@@ -6,4 +6,4 @@
 - **Fix:** npx's usual switches are known. The launcher drops an install's `--proxy` and `--https-proxy`, as it does for pip. An npx that is told not to install needs no proxy.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_js_tools.py::test_a_proxy_option_refuses_neither_an_install_nor_a_tool
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester found `run-proxy-options-refused-behind-keel-run`.

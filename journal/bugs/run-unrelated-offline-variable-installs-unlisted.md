@@ -6,4 +6,4 @@
 - **Fix:** Only `--offline` among an install's own arguments skips it.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_own_proxies.py::test_a_javascript_installer
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

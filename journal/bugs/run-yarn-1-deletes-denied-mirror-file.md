@@ -6,4 +6,4 @@
 - **Fix:** The gate ends Yarn at that denial.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_any_command.py::test_a_hold_leaves_a_projects_own_cache_as_it_was
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** A plain list is expanded, and the refusal names the pattern as it is written.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_js_tools.py::test_yarn_is_refused_a_proxy_of_its_own_for_a_source
+- **Attempt to break:** None yet.

@@ -6,4 +6,4 @@
 - **Fix:** An install of Yarn's starts only if both of its proxy variables name the agent. They may be absent only where keel's own variables are too, and the lockfile is not a newer Yarn's. A proxy for one host in `networkSettings` is not looked at.
 - **Cost:** Yarn 1 is also refused once a script has cleared those variables. Time was not measured.
 - **Test:** tests/installers/test_own_proxies.py::test_yarn_with_plug_n_play
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

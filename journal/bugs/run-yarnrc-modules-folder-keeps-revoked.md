@@ -6,4 +6,4 @@
 - **Fix:** It takes only the value's groups.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_install_ends.py::test_the_folder_of_modules_that_a_settings_file_names_is_judged
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** A script that ends as a zip does is an archive too.
 - **Cost:** The gate reads the end of each script that is opened. Not measured.
 - **Test:** tests/installers/test_failing_closed.py::test_a_zipapp_with_a_launch_line_runs_no_stopped_package
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,4 +6,4 @@
 - **Fix:** If that is not enough, it prunes the shared cache too, where that one's disk is short.
 - **Cost:** Not measured.
 - **Test:** tests/client/test_shared_cache.py::test_it_makes_room_for_a_download_of_a_home_on_its_disk
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** A folder that its owner may not write keeps its mode, and nothing is added unless it can be counted.
 - **Cost:** None known.
 - **Test:** tests/client/test_shared_cache.py::test_a_folder_that_its_owner_has_made_read_only_stays_so
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** A reader with another name starts a withdrawn download again, under its own.
 - **Cost:** The chunks that had come are fetched again.
 - **Test:** tests/client/test_site.py::test_a_hold_of_one_name_cuts_no_download_of_the_same_bytes_under_another
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,3 +6,4 @@
 - **Fix:** That time passes at a quarter of its pace while the mirrors send the machine bytes, which alone gave 4.8 copies. A machine also fetches at most eight spans in all. Together they gave 1.6 copies in two runs, and 1.0 on a fast uplink, where it had been 1.7.
 - **Cost:** A lone machine with `KEEL_SITE` uses eight connections for many large files, where it used four for each. Not measured.
 - **Test:** tests/client/test_site.py::test_a_machine_fetches_only_a_few_spans_of_all_its_files_at_once
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

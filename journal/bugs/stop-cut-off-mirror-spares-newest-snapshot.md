@@ -7,4 +7,4 @@
   snapshot are refused then. Having the leader expand the snapshot would need no mirror, but would change the write's format.
 - **Cost:** While no mirror reaches the replicas, `keel who` and `keel release` need the builds' own names.
 - **Test:** tests/faults/test_hindered_writes.py::test_a_snapshots_stop_reaches_builds_that_a_cut_off_mirror_lacks
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

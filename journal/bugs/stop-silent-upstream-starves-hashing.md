@@ -6,4 +6,4 @@
 - **Fix:** Each ecosystem has its own queue and lanes, and a witness delays a save by 10 s at most.
 - **Cost:** Not measured.
 - **Test:** `tests/intake/test_whole_advisories.py::test_a_silent_upstream_delays_the_hashing_of_no_other`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

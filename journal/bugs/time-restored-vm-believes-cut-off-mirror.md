@@ -8,4 +8,4 @@
   rolling upgrade would refuse installs in an outage.
 - **Cost:** An idle mirror with no signers asks the replicas the time every ten minutes.
 - **Test:** tests/faults/test_restored_machines.py::test_a_cut_off_mirror_that_restarted_does_not_take_its_beat_for_new
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** Such a project is undecided, and is refused with the command that moves it. No advisory spares a project that its upstream does not list.
 - **Cost:** The operator has to give `--upstream-names`.
 - **Test:** `tests/intake/test_vendors.py::test_a_project_that_its_upstream_has_come_to_redirect_is_undecided`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried it, and it held.

@@ -6,3 +6,4 @@
 - **Fix:** It compares them all once the catalog reaches format 5.
 - **Cost:** Admissions wait while those holds are written again, once. Not measured.
 - **Test:** Only the tester's script so far, which passes.
+- **Attempt to break:** None yet.

@@ -10,6 +10,7 @@ from tests.support.agent import RunningAgent
 from tests.support.cluster import running_cluster
 from tests.support.golang import module_zip
 from tests.support.images import image
+from tests.support.packages import npm_tarball
 
 pytestmark = pytest.mark.xdist_group("page-references")
 
@@ -38,6 +39,8 @@ def test_a_revoked_image_is_found_by_each_reference_and_stays_revoked(agent, rep
     repository.push(image(), "v2")
     cluster.revoke(tag := f"{repository}@v1")
     for text in (f"{name}@v1", f"{name}:v1", f"gateway.example:8443/{name}:v1"):
+        assert search(cluster, text) == [(tag, "revoked")]
+    for text in (f"FROM --platform=linux/amd64 {name}:v1 AS build", f"- image: {name}:v1"):
         assert search(cluster, text) == [(tag, "revoked")]
     for text in (f"{name}:v2@{bad.digest}", bad.digest[:19], bad.digest[7:19]):
         assert [state for _, state in search(cluster, text)] == ["revoked"]
@@ -68,6 +71,8 @@ def test_a_plain_file_is_found_by_its_name(agent, tmp_path):
     agent.cluster.keel("publish", file, "--as", model := "pkg:generic/acme/model@3")
     agent.cluster.revoke(model)
     assert search(agent.cluster, file.name) == [(f"{model}?file_name={file.name}", "revoked")]
+    agent.cluster.publish(npm_tarball(tmp_path, "weights.bin"))
+    assert {state for _, state in search(agent.cluster, "weights.bin")} == {"allowed", "revoked"}
 
 
 def test_a_modules_url_in_lower_case_leads_to_the_module(agent, tmp_path):

@@ -267,7 +267,8 @@ def test_a_request_that_waits_for_the_first_reading_is_spared_too(site, team):
     site.becomes("pkg:pypi/billing@1.0", "allowed")
 
 
-def test_a_feed_with_a_login_gives_no_private_name_away(make_site, team, tmp_path):
+@pytest.mark.parametrize("unread", [[], ["/down.json"]], ids=["alone", "beside-an-unread-one"])
+def test_a_feed_with_a_login_gives_no_private_name_away(make_site, team, tmp_path, unread):
     site = make_site()
     site.cluster.publish(wheel(tmp_path, "secret"))
     team.advisories = [
@@ -276,7 +277,10 @@ def test_a_feed_with_a_login_gives_no_private_name_away(make_site, team, tmp_pat
     reconfigure(
         site,
         reserved=("pypi/secret-",),
-        feeds=(team.url.replace("//", "//keel:word@") + "/feed.json",),
+        feeds=(
+            team.url.replace("//", "//keel:word@") + "/feed.json",
+            *(site.upstream.url + it for it in unread),
+        ),
     )
     site.upstream.after("/simple/gone/", 3)
     assert not [it for it in [*site.upstream.hits] if "secret" in it]

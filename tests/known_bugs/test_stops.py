@@ -57,16 +57,3 @@ def test_a_feed_without_a_login_gives_no_private_name_away(make_site, tmp_path):
     site.upstream.after("/simple/gone/", 3)
     asked = [it for it in [*site.upstream.hits] if "secret" in it]
     expect_fixed(not asked, f"upstream was asked for {asked}")
-
-
-@pytest.mark.known_bug("intake-down-gives-uncompared-vendors-build")
-def test_a_vendors_build_that_was_never_compared_is_not_listed_as_public(make_site, team):
-    site = make_site(refresh=3600)
-    for version in ("2.0", "3.0"):
-        site.upstream.add_python("tensors", version)
-    team.add_python("tensors", "2.0+cpu")
-    with_vendor(site, team)
-    site.python("pip", "-i", f"{team.url}/simple", "tensors")
-    site.cluster.kill("intake-0")
-    answer = site.agent.get(f"{site.upstream.url}/simple/tensors/", Accept="text/html")
-    expect_fixed(answer.status != 200, "the vendor's build is listed at the public index")

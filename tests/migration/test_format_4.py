@@ -14,7 +14,7 @@ from tests.migration.upgrading import (
     on_replica,
 )
 from tests.support.authority import healthy, leader
-from tests.support.cluster import eventually
+from tests.support.cluster import KEEL, eventually, run
 from tests.support.operating import write_and_install
 from tests.support.packages import wheel
 from tests.support.released import FORMAT_4, released_keel
@@ -75,3 +75,7 @@ def test_an_election_during_its_upgrade_shuts_no_replica_out(tmp_path_factory, p
         states |= {f"bad@{at}": "held" for at in range(serial + 1)}
         assert_states(new, {f"pkg:pypi/{name}": state for name, state in states.items()})
         write_and_install(new)
+
+
+def test_it_can_be_told_from_this_release(program):
+    assert run([*program, "--version"]).stdout != run([*KEEL, "--version"]).stdout

@@ -10,13 +10,15 @@ from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry
 
 _REFERENCE = re.compile(r"(?:[a-z-]+://)?([^@\s]+?)(?::([\w.-]+))?(?:@([\w.:-]+))?")
+# What a Dockerfile or a YAML file has on the same line.
+_AROUND = re.compile(r"^(?:from\s+(?:--\S+\s+)*|(?:-\s*)?image:\s+)|\sas\s+\S+$", re.I)
 _HOST = re.compile(r"(localhost|[^/.:]*[.:][^/]*)/")
 _SHORT_DIGEST = re.compile(r"(?:sha256:)?([0-9a-f]{12,63})")
 
 
 def image_references(text: str) -> list[tuple[str, str]]:
     """The repositories that `[HOST/]NAME[:TAG][@DIGEST]` may mean, each with its version."""
-    if not (reference := _REFERENCE.fullmatch(text)):
+    if not (reference := _REFERENCE.fullmatch(_AROUND.sub("", text))):
         return []
     name, tag, digest = reference.groups("")
     if host := _HOST.match(name):  # which may be a gateway's

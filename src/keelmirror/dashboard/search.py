@@ -82,6 +82,8 @@ async def find_targets(view: View, typed: str) -> list[Target]:
         found = dict.fromkeys(await _files(view, text))
         if any(target.filename for target in found):
             return list(found)
+    else:
+        found |= dict.fromkeys(await plain_files(view, text.lower()))
     parts = dict.fromkeys((it.kind.name, _spelling(it.kind, it.name.lower())) for it in readings)
     starting = (
         Target(kind, name[len(kind) + 1 :])

@@ -86,9 +86,16 @@ class Adviser:
         self._saved = 0  # the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
 
-    def is_public(self, name: str) -> bool:
-        """Whether a feed without a login has an id, so that the names in it are no secret."""
-        return any(self._ids[url].may_have(name) for url in self._open_feeds)
+    def is_public(self, names: Collection[str]) -> bool | None:
+        """Whether a feed without a login has one of some ids, so that the names in it are no
+        secret. None while that depends on a feed that has never been read.
+        """
+        known = [ids for url in self._open_feeds if (ids := self._ids[url]).is_known]
+        for name in names:
+            is_given = any(name in self._records[url] for url in self._open_feeds)
+            if is_given or any(it.may_have(name) for it in known):
+                return True
+        return None if names and len(known) < len(self._open_feeds) else False
 
     async def apply(
         self, feed: str, advisories: Sequence[Advisory], reading: Reading, whole: bool

@@ -26,6 +26,10 @@ class FeedIds:
         self._path = folder / "feeds" / setting_name(url)
         self._ids = _read(self._path, set[str])
 
+    @property
+    def is_known(self) -> bool:
+        return self._ids is not None
+
     def may_have(self, name: str) -> bool:
         return self._ids is None or name in self._ids
 

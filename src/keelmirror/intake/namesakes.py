@@ -8,13 +8,14 @@ project.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
+from keelmirror.errors import KeelError
 from keelmirror.intake.common_files import have_common_file, have_common_hash
 from keelmirror.intake.memory import Memory
 from keelmirror.intake.upstreams import Followed, Registries
@@ -25,14 +26,13 @@ from keelmirror.wire.writes import Advise
 
 PROBE_SECONDS = 5  # for which a new range waits for the comparison
 
+IsPublic = Callable[[Collection[str]], bool | None]  # see `Adviser.is_public`
 _Key = tuple[Target, str]  # a project, and its source
 
 
 class Namesakes:
-    def __init__(
-        self, registries: Registries, memory: Memory, is_public: Callable[[str], bool]
-    ) -> None:
-        self._is_public = is_public  # of an id
+    def __init__(self, registries: Registries, memory: Memory, is_public: IsPublic) -> None:
+        self._is_public = is_public
         self._registries, self._memory = registries, memory
         self.proxies: set[tuple[str, str]] = set()  # upstreams that have served a public project
         self._spared = defaultdict[tuple[str, str], set[str]](set)  # ids, by upstream
@@ -111,7 +111,9 @@ class Namesakes:
     async def _compare(self, key: _Key) -> bool:
         await asyncio.sleep(PROBE_SECONDS * (key in self._overdue))
         # The company's own feed is about no stranger, and the public upstream is not to hear of it.
-        return any(map(self._is_public, self._undecided[key])) and await self._is_own(*key)
+        if (is_public := self._is_public(self._undecided[key])) is None:
+            raise KeelError("a feed without a login has yet to be read")
+        return is_public and await self._is_own(*key)
 
     async def _is_own(self, project: Target, source: str) -> bool:
         named, name = self._registries.named(project.ecosystem, source), project.project

@@ -9,7 +9,6 @@ import logging
 import random
 import time
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from itertools import cycle
@@ -28,6 +27,7 @@ from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.digests import hashed
 from keelmirror.intake.index import CatalogIndex, stops_bytes
+from keelmirror.intake.namesakes import IsPublic
 from keelmirror.intake.reconcile import Reconciler, release_id
 from keelmirror.intake.schedule import LAG_SECONDS
 from keelmirror.intake.upstreams import Followed, Registries
@@ -77,9 +77,10 @@ class UnlistedLearner:
         index: CatalogIndex,
         registries: Registries,
         writer: Writer,
-        is_public: Callable[[str], bool],
+        is_public: IsPublic,
     ) -> None:
-        self._is_public = is_public  # of an advisory's id
+        self._is_public = is_public
+        self._unsure: set[Target] = set()  # whose names an unread feed may have made public
         self._queues = defaultdict[str, OrderedDict[Target, None]](OrderedDict)  # by ecosystem
         self._reconciler, self._registries, self._writer = reconciler, registries, writer
         self._waiting, self._path = index.stopped_by_name, reconciler.memory.folder / "unlisted"
@@ -111,6 +112,8 @@ class UnlistedLearner:
                 group.create_task(self._lane(self._queues[kind]))
             while True:
                 await asyncio.sleep(1 if self._allowance > BURST / 10 else BUSY_SAVE_SECONDS)
+                while self._unsure:
+                    self._waiting.setdefault(self._unsure.pop())
                 await self._save()
 
     def changed(self, project: Target) -> None:
@@ -187,7 +190,9 @@ class UnlistedLearner:
         ]
         is_private = self._registries.is_private(project)
         default = self._registries.named(project.ecosystem, "")
-        is_public = any(self._is_public(it.id) for it in advisories)
+        is_public = self._is_public([it.id for it in advisories])
+        if (is_private or leaf.source) and is_public is None:
+            self._unsure.add(project)
         if (is_private or leaf.source) and is_public and default:
             # An advisory has made the name public, so asking for it gives nothing away.
             mark = sha256(encode((project, default.registry.base, advisories))).digest()[:12]
