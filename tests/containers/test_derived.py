@@ -3,7 +3,6 @@
 import pytest
 
 from tests.containers.test_runtimes import build, node, pulled, site
-from tests.support.images import docker_registry
 
 __all__ = ["node", "site"]
 pytestmark = [
@@ -79,11 +78,10 @@ def test_in_an_outage_only_a_pushed_fix_starts_on_a_revoked_base(node):
 @pytest.mark.parametrize(
     ("history", "step"), [([], "ENV PASSWORD=1"), ([{"created_by": "ADD"}] * 2, 'CMD ["/leak"]')]
 )
-def test_a_revoked_image_that_adds_no_layer_spares_its_base(node, tmp_path, history, step):
+def test_a_revoked_image_that_adds_no_layer_spares_its_allowed_base(node, history, step):
     node.set_up("--strict")
-    with docker_registry(tmp_path) as vendor:
-        text, *_ = node.push(base := f"127.0.0.1:{vendor.port}/db:1", history=history)
-        node.pull(base, any_http=True)
+    text, *_ = node.push(base := f"{node.own}/{node.repository}:base", history=history)
+    node.pull(base)
     child = publish(node, built(node, "child", base, step))
     built(node, "grandchild", "child", COPY)
     built(node, "sibling", base, COPY)
@@ -98,10 +96,14 @@ def test_other_settings_do_not_free_a_revoked_images_own_layers(node):
     node.push(base := f"{node.own}/{node.repository}:base", history=[{"created_by": "ADD"}] * 2)
     app = publish(node, built(node, "app", base, SHOW, "ENV FIRST=1"))
     built(node, "again", base, SHOW, "ENV SECOND=1")
-    layers = node.host.podman("inspect", "-f", "{{.RootFS.Layers}}", "app", "again").stdout
+    copy = exported(node, built(node, "bare", base, SHOW))
+    layers = node.host.podman("inspect", "-f", "{{.RootFS.Layers}}", "app", "again", "bare").stdout
     assert len(set(layers.splitlines())) == 1, "the build's cache gives the same layers"
     node.agent.revoke(app, reason="mines coins")
-    assert "mines coins" in node.refusal("again")
+    for name in ("again", "bare"):
+        assert "mines coins" in node.refusal(name)
+    node.set_up()
+    assert "mines coins" in run_folder(node, copy).stderr
 
 
 def test_a_bases_folder_starts_though_an_image_with_the_same_files_is_revoked(node):

@@ -2,10 +2,11 @@
 
 import pytest
 
+from tests.containers.test_derived import built, publish
 from tests.containers.test_runtimes import node, site
 from tests.images.conftest import agent, new_repository, repository, token
 from tests.support.cluster import eventually
-from tests.support.images import Repository, image, index
+from tests.support.images import Repository, docker_registry, image, index
 from tests.support.known_bugs import expect_fixed
 
 __all__ = ["agent", "new_repository", "node", "repository", "site", "token"]
@@ -52,3 +53,18 @@ def test_a_runtime_that_has_keel_as_a_mirror_gets_no_revoked_image(node):
     ours = Repository(node.agent, f"{node.upstream}/{node.repository}")
     assert "mines coins" in ours.refusal("manifests/1")
     expect_fixed(node.pull(name, code=None).returncode, "it came from upstream")
+
+
+@pytest.mark.known_bug("image-revoked-child-stops-its-base")
+@pytest.mark.mounts
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_revoked_image_that_adds_no_layer_spares_its_unlisted_base(node, tmp_path):
+    node.set_up("--strict")
+    with docker_registry(tmp_path) as vendor:
+        text, *_ = node.push(base := f"127.0.0.1:{vendor.port}/db:1")
+        node.pull(base, any_http=True)
+    child = publish(node, built(node, "child", base, "ENV PASSWORD=1"))
+    node.agent.revoke(child, reason="has a password")
+    assert "has a password" in node.refusal("child")
+    done = node.host.podman("run", "--rm", base, code=None)
+    expect_fixed(done.stdout == text, done.output)

@@ -28,7 +28,7 @@ def images_of(
         except MadeFromFolder:
             if not by_files:
                 raise
-        return podman.images_in_folder(bundle)
+        return podman.images_in_folder(bundle, home)
     except UNREADABLE as error:
         raise UnknownImage(f"{type(error).__name__}: {error}") from None
 

@@ -6,7 +6,6 @@ import sys
 
 from keelmirror.containers.bundles import bases_of, images_of
 from keelmirror.containers.image import (
-    ALLOWED,
     DOUBT_BYTES,
     DOUBTED,
     KNOWN,
@@ -69,13 +68,9 @@ def _refusal(bundle: str, home: str, strict: bool) -> str:
     if strict and images:
         name = [*images[0].names, images[0].key][0]
         return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"
-    doubtful = [it for it in images if not _was_allowed(it, home)]
+    doubtful = [it for it in images if not it.was_allowed(home)]
     others = _known_bases(doubtful, store, home) if doubtful else []
     return next(filter(None, (_saved_refusal_of_base(it, others, home) for it in doubtful)), "")
-
-
-def _was_allowed(image: Image, home: str) -> bool:
-    return os.path.isfile(f"{home}/{ALLOWED}/{image.config}")
 
 
 def _known_bases(images: list[Image], store: str, home: str) -> list[Image]:
@@ -97,7 +92,7 @@ def _saved_refusal_of_base(image: Image, others: list[Image], home: str) -> str:
     """As `judging.Images.stop_of_contents`, by what is on disk."""
     for bases in image.bases_among([it for it in others if it.config != image.config]):
         refusals = {it: _saved_refusal(it, home) for it in bases}
-        if any(_was_allowed(it, home) for it in bases if not refusals[it]):
+        if any(it.was_allowed(home) for it in bases if not refusals[it]):
             break
         if saved := next(filter(None, refusals.values()), ""):
             name = [*image.names, f"sha256:{image.config}"][0]

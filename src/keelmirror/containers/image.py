@@ -17,7 +17,6 @@ DOUBTED = (
     "images/doubted"  # the starts of the digests that beats have doubted, and nobody has judged
 )
 DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
-_CACHED = "-tmp:latest"  # how the name ends that Buildah gives the result of a step
 SOCKET = "starts"  # at which the agent answers the hook
 
 
@@ -88,10 +87,12 @@ class Image:
         return bool(other.layers) and self.layers[: len(other.layers)] == other.layers
 
     def only_configures(self, images: "list[Image]") -> bool:
-        """Whether it adds no layer to one of these that is not just a build's cached step."""
-        named = (it for it in images if any(not name.endswith(_CACHED) for name in it.names))
-        same = (it for it in named if it.layers == self.layers)
+        """Whether it is built on one of these, and adds no layer."""
+        same = (it for it in images if it.layers == self.layers)
         return any(self.is_built_on(it) and not it.is_built_on(self) for it in same)
+
+    def was_allowed(self, home: str) -> bool:
+        return os.path.isfile(f"{home}/{ALLOWED}/{self.config}")
 
     def is_built_on(self, other: "Image") -> bool:
         """Whether it starts with the other's layers, and nothing shows that it came first or went
@@ -106,20 +107,18 @@ class Image:
         return is_rewritten or self.steps[: len(other.steps)] == other.steps
 
     @property
-    def depth(self) -> tuple[int, int]:
-        return len(self.layers), len(self.steps)
+    def depth(self) -> tuple[int, ...]:
+        return len(self.layers), len(self.steps), 0 if self.steps else len(self.inherited)
 
     def bases_among(self, images: "list[Image]") -> "list[list[Image]]":
         """Those that it stops with, in groups that are equally near, the nearest first.
 
-        Having an image's layers is enough, unless all of them are an earlier image's.
+        Having an image's layers is enough, since nothing tells what that was stopped for.
         """
-        groups: dict[tuple[int, int], list[Image]] = {}
-        for base in (within := [*filter(self.has_layers_of, images)]):
-            if self.is_built_on(base):
-                groups.setdefault(base.depth, []).append(base)
-            elif not base.only_configures([self, *within]):
-                groups.setdefault((len(base.layers), -1), []).append(base)
+        groups: dict[tuple[int, ...], list[Image]] = {}
+        for base in filter(self.has_layers_of, images):
+            depth = base.depth if self.is_built_on(base) else (len(base.layers), -1)
+            groups.setdefault(depth, []).append(base)
         return [groups[it] for it in sorted(groups, reverse=True)]
 
     def encoded(self) -> bytes:

@@ -35,10 +35,11 @@ def images_of(bundle: str) -> tuple[list[Image], str]:
     return _images(found), found[0][0]
 
 
-def images_in_folder(bundle: str) -> tuple[list[Image], str]:
+def images_in_folder(bundle: str, home: str) -> tuple[list[Image], str]:
     """As `images_of`, for a container that was made from a folder.
 
-    Its own are those that the folder has all the files of, less the bases of others among them.
+    Its own are those that the folder has all the files of, less the bases of others among them,
+    and less those that only add settings to an allowed one.
     """
     root, paths = _sources(bundle)
     driver = bundle.rsplit("/", 2)[0].removesuffix("-containers")
@@ -51,7 +52,9 @@ def images_in_folder(bundle: str) -> tuple[list[Image], str]:
         except (*UNREADABLE, UnknownImage):  # it is being pulled or removed
             continue
     bases = {tuple(it.layers[:count]) for it in copied for count in range(len(it.layers))}
-    own = [it for it in copied if tuple(it.layers) not in bases and not it.only_configures(copied)]
+    tops = [it for it in copied if tuple(it.layers) not in bases]
+    allowed = [it for it in tops if it.was_allowed(home)]
+    own = [it for it in tops if not it.only_configures(allowed)]
     return own + _images(_images_behind(paths, _mounts())), store
 
 
