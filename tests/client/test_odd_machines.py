@@ -17,15 +17,17 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
-from keelmirror.disk import locked
+from keelmirror.client.trusted import FORMAT
+from keelmirror.disk import locked, seal, unseal
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.trust import certificates
 from keelmirror.trust.tokens import reading_token, timing_token
+from keelmirror.verify.state import Saved
 from keelmirror.wire import messages
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.http import Caller
-from keelmirror.wire.messages import Ask, Time, TimeAsk, decode
+from keelmirror.wire.messages import Ask, Time, TimeAsk, decode, encode
 from tests.support.cluster import eventually
 from tests.support.faults import SmallDisk, WrongClock
 from tests.support.fetching import TARGETS, fetch, files_in, publish
@@ -242,3 +244,18 @@ def test_a_beat_from_a_fast_clock_expires_no_certificate(make_cluster, tmp_path)
     eventually(lambda: "root 1 has expired" in cluster.keel(*fetching, code=None).output)
     clock.set(0)
     cluster.keel("fetch", *publish(cluster, tmp_path, "late"), "--to", "out", "--timeout", 120)
+
+
+@pytest.mark.parametrize("beat_ahead", [0, 3 * YEAR], ids=["the time", "the time and the beat"])
+def test_what_a_fast_clock_left_in_a_home_expires_no_certificate(
+    make_cluster, tmp_path, beat_ahead
+):
+    cluster, home = make_cluster(mirrors=1, signers=0, tls=True, max_age=90), tmp_path / "home"
+    options = "--to", "out", "--timeout", 120
+    cluster.keel("fetch", *publish(cluster, tmp_path, "early"), *options, home=home)
+    (path,) = home.glob("*/trusted")
+    saved, ahead = decode(unseal(FORMAT, path.read_bytes(), path), Saved), 3000 * YEAR
+    head, bound = replace(saved.head, dated=saved.head.dated + 1000 * beat_ahead), saved.bound
+    bound = replace(bound, time=bound.time + ahead, earliest=bound.earliest + ahead)
+    path.write_bytes(seal(FORMAT, encode(replace(saved, head=head, bound=bound))))
+    cluster.keel("fetch", *publish(cluster, tmp_path, "late"), *options, home=home)

@@ -22,7 +22,6 @@ from keelmirror.verify.verdict import allowed_files
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames
-from keelmirror.wire.http import DoubtfulCertificate
 from keelmirror.wire.messages import MAX_BATCH, Ask, decode
 
 KINDS = frames.HEAD, frames.PROOF, frames.BLOB, frames.TIME, frames.END
@@ -79,10 +78,8 @@ class Batch(Job):
 
     async def attempt(self, attempt: Attempt) -> None:
         try:
-            await (self._ask_source if attempt.place.ecosystem else self._ask_mirror)(attempt)
-        except DoubtfulCertificate:
-            self._link.start_timing()
-            raise
+            ask = self._ask_source if attempt.place.ecosystem else self._ask_mirror
+            await self._link.despite_doubt(attempt, partial(ask, attempt))
         except BadAnswer:
             # A mirror sends frames as they lie on its disk, so damage can hit a header too.
             self._recheck |= not attempt.place.ecosystem

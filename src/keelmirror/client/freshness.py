@@ -35,6 +35,7 @@ from keelmirror.trust.tokens import reading_token
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
 from keelmirror.wire import early, frames, hints, messages
+from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller, DoubtfulCertificate
@@ -58,7 +59,8 @@ class Link:
         self.trusted = Trusted(config, home, clock)
         self.facts = StoredFacts(self.trusted)
         self._pool = MirrorPool(config.ca, self._is_busy)
-        caller = Caller(reading_token(config.token), config.ca, signed_time=self.trusted.now)
+        signed_time = self.trusted.time_for_certificates
+        caller = Caller(reading_token(config.token), config.ca, signed_time=signed_time)
         self.caller, self.hints = caller.through(self._pool), HintSocket()
         self.machine, self._home = machine_name(), home
         self.members = Members(
@@ -208,6 +210,25 @@ class Link:
 
     async def ask_head(self, attempt: Attempt, index: int = 0, record_bytes: int = 0) -> None:
         """And the time, if that is due."""
+        await self.despite_doubt(attempt, partial(self._ask_head, attempt, index, record_bytes))
+
+    async def despite_doubt(self, attempt: Attempt, request: Callable[[], Awaitable[None]]) -> None:
+        """If a certificate seems to have expired, ask the replicas' time and try once more.
+
+        The time that it was judged by may have come from a fast clock.
+        """
+        try:
+            await request()
+        except DoubtfulCertificate:
+            self.start_timing()
+            has_just_asked = self.clock.since_boot() - self.trusted.asked_time < RECENT_MS
+            if has_just_asked or self.trusted.now() is None:
+                raise
+            with suppress(*NODE_FAILURES):
+                await self.ask_time(attempt)
+            await request()
+
+    async def _ask_head(self, attempt: Attempt, index: int, record_bytes: int) -> None:
         place, known = attempt.place, self.known(max(record_bytes, messages.PUSHED_RECORD_BYTES))
         with self.nonces.beside(attempt) as nonce:
             ask = partial(self.with_nonce, Ask(known, [], [], [], index=index), nonce)

@@ -43,6 +43,7 @@ class TrustedState:
     """Only verified input advances it. With `trust_wall`, the wall clock does for a signed time."""
 
     _bound: Bound | None
+    _told: Bound | None  # by the replicas' newest answer, also if the head is dated after it
     asked_time: int  # since boot: when the newest nonce that replicas answered was sent
     current_index: int  # every write saved by then is at or below this
 
@@ -204,10 +205,11 @@ class TrustedState:
         """
         self._take_root(self.root.follow(roots))
         reading = stamps.read(nonce, path, stamped, self.root, nearby=nearby)
-        self._tighten(Bound.of(reading, sent, Moment.on(self._clocks)))
+        self._tighten(told := Bound.of(reading, sent, Moment.on(self._clocks)))
         # Each answer suffices, so an index that is too high lasts only until the next.
         if reading.index is not None and sent.since_boot >= self.asked_time:
             self.asked_time, self.current_index = sent.since_boot, reading.index
+            self._told = told
         self._clear_if_misdated()
         suspicion, prompt = self.open_suspicion(), self._is_just_suspected(sent.since_boot)
         if suspicion and prompt and self.head and reading.index is not None:
@@ -223,7 +225,7 @@ class TrustedState:
 
     def _forget_time(self) -> None:
         self._bound, self._stepped, self._wall_is_behind = None, None, False
-        self.asked_time, self.current_index = -RENEW_MS, 0
+        self.asked_time, self.current_index, self._told = -RENEW_MS, 0, None
 
     def _earliest(self) -> int:
         return self.head.dated - self._allowance if self.head else 0
@@ -250,6 +252,11 @@ class TrustedState:
         if self._bound and (time := self._bound.at(now, self._allowance)) is not None:
             return time
         return now.wall if self._trust_wall and not self._wall_is_behind else None
+
+    def time_for_certificates(self) -> int | None:
+        """As `now`, but a head from a fast clock must not keep out the beat that replaces it."""
+        told = self._told.at(Moment.on(self._clocks), self._allowance) if self._told else None
+        return told if told is not None and told < self._earliest() else self.now()
 
     def has_bound(self) -> bool:
         return self._bound is not None
