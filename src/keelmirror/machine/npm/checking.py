@@ -74,7 +74,10 @@ def _with_origins(holding: Holding, lock: Lock, kind: str, known: Registries) ->
     """Says where the entries without an address come from, and which have no hash of their file."""
     downloads = set(lock.downloads)
     for at, pin in enumerate(holding.pins):
-        if pin.release and at < len(lock.pins):  # the others are no registry's tarballs
+        if pin.release in lock.bundled and pin == Pin(pin.release):
+            # No installer asks a registry for it, so its name may be private.
+            yield pin._replace(urls=(UNKNOWN_REGISTRY,), installed=True, unhashed=True)
+        elif pin.release and at < len(lock.pins):  # the others are no registry's tarballs
             scope = pin.release.project.rpartition("/")[0]
             registry = known.get(scope) or known.get("")
             if prefix := lock.prefixes.get(pin.release):

@@ -20,6 +20,7 @@ from keelmirror.machine.known import unknown, unknown_keys
 from keelmirror.machine.npm.package_lock import (
     NEWEST,
     NestedPackage,
+    carried_places,
     parse_package_lock,
     sections_of,
 )
@@ -85,6 +86,7 @@ class Lock(NamedTuple):
     prefixes: dict[Target, str]  # pnpm's names for the registries of some releases
     unsure: frozenset[str]  # those of them that may as well be protocols
     skipped: tuple[str, ...]  # what it installs that no registry has
+    bundled: frozenset[Target]  # the releases that come only inside other packages
 
 
 class PinCollector:
@@ -93,6 +95,7 @@ class PinCollector:
         self._integrity: dict[Target, dict[str, None]] = {}  # entries of one release may differ
         self._downloads: dict[Target, None] = {}
         self._unresolved: dict[Target, None] = {}
+        self._bundled: set[Target] = set()
         self._files: list[Local] = []
         self.unknown: list[str] = []
         self.names: list[str] = []
@@ -112,6 +115,7 @@ class PinCollector:
         folder: str = "",
         download: bool = True,
         unresolved: bool = False,
+        bundled: bool = False,
     ) -> None:
         """`source` is a URL or a path, or empty for whichever registry is configured."""
         cleaned = semver.clean(version)
@@ -134,7 +138,9 @@ class PinCollector:
             return
         self._pins.setdefault(release, {})[url] = None
         self._integrity.setdefault(release, {})[checksum] = None
-        if download:
+        if bundled:
+            self._bundled.add(release)
+        elif download:
             self._downloads[release] = None
             if unresolved:
                 self._unresolved[release] = None
@@ -156,6 +162,7 @@ class PinCollector:
             self.prefixes,
             frozenset(self.unsure),
             tuple(dict.fromkeys(self.skipped)),
+            frozenset(self._bundled.difference(self._downloads)),
         )
 
 
@@ -181,6 +188,7 @@ def read_package_lock(found: PinCollector, text: str) -> None:
     elif not (lock.version or lock.packages or lock.dependencies):
         found.unknown.append("it has no lockfileVersion")
     _add_nested(found, lock.dependencies, used=not lock.packages)
+    carried = carried_places(lock.packages)
     for path, package in lock.packages.items():
         _, installed, name = f"/{path}".rpartition("/node_modules/")
         if installed and not package.link:
@@ -191,21 +199,31 @@ def read_package_lock(found: PinCollector, text: str) -> None:
                 package.version,
                 source,
                 checksum=package.integrity or "",
-                download=not (package.in_bundle or elsewhere),
+                download=not elsewhere,
+                bundled=path in carried,
                 unresolved=not source,
             )
 
 
-def _add_nested(found: PinCollector, dependencies: dict[str, NestedPackage], used: bool) -> None:
+def _add_nested(
+    found: PinCollector, dependencies: dict[str, NestedPackage], used: bool, is_inside: bool = False
+) -> None:
     for key, each in dependencies.items():
         name, version = aliased(key, each.version)
         source = each.resolved if isinstance(each.resolved, str) else ""
         if ":" in version:
             source = version
         if used or semver.clean(version):
-            checksum, download = each.integrity or "", used and not each.bundled
-            found.add(name, version, source, checksum=checksum, download=download, unresolved=True)
-        _add_nested(found, each.dependencies, used)
+            found.add(
+                name,
+                version,
+                source,
+                checksum=each.integrity or "",
+                download=used,
+                unresolved=True,
+                bundled=used and is_inside and each.bundled,
+            )
+        _add_nested(found, each.dependencies, used, is_inside=True)
 
 
 @_reader

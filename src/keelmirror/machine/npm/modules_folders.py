@@ -61,7 +61,8 @@ def read_modules(folder: Path, seen: set[tuple[int, int]]) -> Reading:
                 )
                 others = (it for it in pins.get(pin.release, ()) if it != Pin(pin.release))
                 pins[pin.release] = [*others, located]
-    recorded = {pin.release for lock in locks for pin in (*lock.pins, *lock.others)}
+    recorded = {pin.release for lock in locks for pin in lock.pins if pin.integrity}
+    recorded |= {pin.release for lock in locks for pin in lock.others}
     if unrecorded := [it for it in pins if it and it not in recorded]:
         pins |= {it.release: [it] for it in _with_origins(folder, unrecorded)}
     yield from (Unread(folder, cause) for cause in faults)

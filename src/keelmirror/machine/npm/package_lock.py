@@ -31,6 +31,7 @@ class PlacedPackage(msgspec.Struct, rename="camel", gc=False):
     peer_dependencies: Any = None
     peer_dependencies_meta: Any = None
     bundle_dependencies: Any = None
+    bundled_dependencies: Any = None
     workspaces: Any = None
     bin: Any = None
     engines: Any = None
@@ -56,6 +57,28 @@ class PackageLock(NamedTuple):
     dependencies: dict[str, NestedPackage]  # the tree of versions 1 and 2, which npm 6 installs
     faults: list[str]  # why entries are missing from these
     entries: dict[str, msgspec.Raw]  # `packages`, as the file has them
+
+
+def carried_places(packages: dict[str, PlacedPackage]) -> set[str]:
+    """Those that come in another package's tarball. npm downloads any other, even if `inBundle`."""
+    carried = set[str]()
+    for carrier, package in packages.items():
+        names = package.bundle_dependencies or package.bundled_dependencies
+        if not names or "/node_modules/" not in f"/{carrier}":
+            continue
+        pending = [(carrier, it) for it in _names(package.dependencies if names is True else names)]
+        for folder, name in pending:
+            while (place := f"{folder}/node_modules/{name}") not in packages and folder != carrier:
+                folder = folder.rpartition("/node_modules/")[0] or carrier
+            if (found := packages.get(place)) and found.in_bundle and place not in carried:
+                carried.add(place)
+                tables = found.dependencies, found.optional_dependencies, found.peer_dependencies
+                pending += ((place, it) for table in tables for it in _names(table))
+    return carried
+
+
+def _names(table: object) -> list[str]:
+    return [it for it in table if isinstance(it, str)] if isinstance(table, list | dict) else []
 
 
 def sections_of(text: str) -> list[str]:
