@@ -348,3 +348,48 @@ def test_a_git_source_or_another_projects_environment_makes_no_pin_private(site,
     it.write("other/pip.conf", PIP_CONF.format(url="https://team.test/simple"))
     it.keel("check", "work/app")
     assert any(it.name in path for path in site.upstream.hits)
+
+
+@pytest.mark.parametrize(
+    ("environment", "more", "start"),
+    [
+        ("py311", {}, "."),
+        ("env", {}, "services/api"),
+        ("py311", {".git/HEAD": "", "services/api/.git": "gitdir: a submodule's"}, "services"),
+    ],
+)
+@pytest.mark.parametrize("is_installed", [False, True])
+def test_an_environments_index_holds_for_what_lies_deep_in_its_project(
+    site, it, environment, more, start, is_installed
+):
+    settings = PIP_CONF.format(url=f"{it.serve(it.dist)}/simple")
+    files = {f"{environment}/pip.conf": settings, f"{environment}/pyvenv.cfg": ""}
+    for path, text in (files | more).items():
+        it.write(path, text)
+    if is_installed:  # as by `pip install --target`
+        unpack(wheel(it.dist, it.name), it.project / "services/api/vendor")
+    else:
+        it.write("services/api/requirements.txt", f"{it.name}==1.0\n")
+    assert it.name in it.keel("check", start, "--allow-unknown-files").stdout
+    assert not any(it.name in path for path in site.upstream.hits)
+
+
+@pytest.mark.parametrize("is_public", [False, True])
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"app/requirements.txt": "--index-url {url}\n{pin}\n"},
+        {"app/requirements.txt": "{pin}\n", "etc/pip.conf": PIP_CONF},
+        {"app/requirements.txt": "{pin}\n", "root/.config/pip/pip.conf": PIP_CONF},
+        {f"opt/env/{SITE}/NAME-1.0.dist-info/METADATA": "", "opt/env/pip.conf": PIP_CONF},
+    ],
+)
+def test_the_settings_in_an_archive_hold_for_its_packages(site, it, files, is_public):
+    url = "https://pypi.org/simple" if is_public else f"{it.serve(it.dist)}/simple"
+    members = {
+        path.replace("NAME", it.name): text.format(pin=f"{it.name}==1.0", url=url)
+        for path, text in files.items()
+    }
+    (it.project / "layer.tar.gz").write_bytes(tar_bytes(members))
+    it.keel("check", "layer.tar.gz", code=None if is_public else 1)
+    assert any(it.name in path for path in site.upstream.hits) == is_public

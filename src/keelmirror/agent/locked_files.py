@@ -7,7 +7,7 @@ Only an entry without a hash is just named as skipped.
 
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -99,10 +99,12 @@ class LockedFiles:
             is_list = holding.path.suffix in (".txt", ".in") or any(it.required for it in pins)
             for name in names | ({"pypi"} if is_list else set()):
                 await self._learn_registries()
-                urls = SUPPORT[name].finder().sources(holding.path, os.environ)
+                urls = self._sources(name, holding.path)
                 if urls and self._is_public(name, urls):
                     own = (it for it in pins if it.release and it.release.ecosystem == name)
-                    exact = tuple(filter(_is_unresolved, own))
+                    exact = tuple(
+                        it for it in own if _is_unresolved(it) and self._is_public(name, it.urls)
+                    )
                     found.append(holding._replace(pins=exact))
                 elif is_list:
                     private.add(holding.path.resolve().parent)
@@ -121,14 +123,16 @@ class LockedFiles:
             )
         ]
 
+    def _sources(self, kind: str, path: Path) -> Sequence[str]:
+        return SUPPORT[kind].finder().sources(path, os.environ, self._survey.folders)
+
     def _chained_to_other_indexes(self) -> set[Path]:
         """An index holds for a whole chain of includes, whichever of its files names it."""
         neighbors = defaultdict[Path, set[Path]](set)
         for including, included in self._survey.includes:
             neighbors[including].add(included)
             neighbors[included].add(including)
-        sources = SUPPORT["pypi"].finder().sources
-        pending = [it for it in neighbors if not self._is_public("pypi", sources(it, os.environ))]
+        pending = [it for it in neighbors if not self._is_public("pypi", self._sources("pypi", it))]
         reached = set(pending)
         while pending:
             more = neighbors[pending.pop()] - reached

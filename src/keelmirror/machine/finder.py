@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
-from keelmirror.ecosystems.pins import Pin, Reader
+from keelmirror.ecosystems.pins import Holding, Pin, Reader
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry
 
@@ -97,9 +97,20 @@ class Finder(ABC):
         """What an entry of a CycloneDX or SPDX list stands for, whose URL names this release."""
         return [Pin(release)]
 
-    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
-        """The registries that the packages installed here came from, if anything says so."""
+    def sources(
+        self, path: Path, env: Mapping[str, str], searched: Sequence[Path]
+    ) -> Sequence[str]:
+        """The registries that the packages installed here came from, if anything says so.
+
+        The search began in the `searched` folders.
+        """
         return ()
+
+    def with_sources(
+        self, root: Path, holdings: list[Holding], env: Mapping[str, str]
+    ) -> list[Holding]:
+        """Gives the pins of an unpacked archive the registries that its own settings name."""
+        return holdings
 
     def cached_copy(self, lockfile: Path, pin: Pin) -> Sequence[Pin]:
         """What the file with a locked hash is and holds, if an installer's cache has it."""

@@ -41,6 +41,7 @@ class SearchResult(NamedTuple):
     skipped: list[Skipped]
     files: list[Holding]  # with `hashing`, the digests of the other files outside of packages
     includes: list[tuple[Path, Path]]  # the real paths of a file and of one that it names
+    folders: Sequence[Path] = ()  # in which it began
 
 
 def search(paths: Sequence[Path], *, hashing: bool = False) -> SearchResult:
@@ -54,7 +55,7 @@ def search(paths: Sequence[Path], *, hashing: bool = False) -> SearchResult:
     # The deepest first, since a folder that the user names is no mere data of a package around it.
     for folder in sorted(folders, key=lambda it: -len(it.resolve().parts)):
         found.add_folder(folder)
-    survey = found.finish()
+    survey = found.finish()._replace(folders=folders)
     if not (survey.holdings or survey.unread):
         cause = "it has no lockfile, archive or environment that keel knows"
         survey.unread.extend(Unread(path, cause) for path in paths)
@@ -247,7 +248,9 @@ class _Search:
                 self._note([archive.fault(cause_of(error))])
             inner = _Search(self._hashing, _Unpacked(root, allowance, depth))
             inner._walk(_Folder(str(root), root.name, is_package or archive.in_package), root)
-            holdings, unread, skipped, files, _ = inner.finish()
+            holdings, unread, skipped, files, *_ = inner.finish()
+            for finder in self._finders if self._hashing else ():
+                holdings = finder.with_sources(root, holdings, os.environ)
         self._hashed += (contents.holding_of(path, it.pins) for it in files)
         notes: list[Unread | Skipped] = [*unread, *skipped]
         for note in notes:

@@ -98,7 +98,9 @@ class CargoFinder(Finder):
             return InstallFolder(_read_unpacked, None, (MANIFEST, holdings.LOCKFILE))
         return None
 
-    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
+    def sources(
+        self, path: Path, env: Mapping[str, str], searched: Sequence[Path]
+    ) -> Sequence[str]:
         """Cargo names a registry's folder after its host, and records what it installs."""
         if path.name != ".crates.toml":
             return [f"https://{path.absolute().parent.name.rpartition('-')[0] or 'unknown'}"]

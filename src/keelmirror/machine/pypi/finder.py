@@ -29,7 +29,7 @@ from keelmirror.machine.finder import ArchiveReader, Finder, InstallFolder
 from keelmirror.machine.layout import COMING, GOING
 from keelmirror.machine.pypi import checking, holdings
 from keelmirror.machine.pypi.lockfiles import digests_in, is_lockfile
-from keelmirror.machine.pypi.origins import indexes
+from keelmirror.machine.pypi.origins import indexes, with_indexes
 from keelmirror.verify.leaves import Entry
 
 _LISTS = (".txt", ".in", ".pip", ".lock")  # the usual suffixes of a requirement file
@@ -177,8 +177,15 @@ class PyPIFinder(Finder):
         renamed = [it for it in entries if _may_be_renamed(pin.tags, wheel_tags(it.filename))]
         return wheels or (sdists + renamed if sdists else entries)
 
-    def sources(self, path: Path, env: Mapping[str, str]) -> Sequence[str]:
-        return indexes(path, env)
+    def sources(
+        self, path: Path, env: Mapping[str, str], searched: Sequence[Path]
+    ) -> Sequence[str]:
+        return indexes(path, env, searched)
+
+    def with_sources(
+        self, root: Path, holdings: list[Holding], env: Mapping[str, str]
+    ) -> list[Holding]:
+        return with_indexes(root, holdings, env)
 
     def may_become(self, listed: str, installed: str) -> bool:
         """A build may add a local label, and a wheel may have one in its file's name alone."""

@@ -7,7 +7,14 @@ from contextlib import suppress
 from glob import escape, glob
 from pathlib import Path
 
-from keelmirror.ecosystems.pins import READ_ERRORS, UNKNOWN_REGISTRY, by_identity, read_bytes
+from keelmirror.ecosystems.pins import (
+    READ_ERRORS,
+    UNKNOWN_REGISTRY,
+    Holding,
+    Pin,
+    by_identity,
+    read_bytes,
+)
 from keelmirror.machine.pypi.projects import script_block
 from keelmirror.machine.pypi.requirements import decode
 from keelmirror.machine.settings_files import texts
@@ -19,7 +26,9 @@ _FILES = (
     *("pyproject.toml", "Pipfile", "requirements.txt"),
 )
 # Of the environments that a list may be installed in.
-_ENVIRONMENT_FILES = (".venv/pip.conf", "venv/pip.conf", "$VIRTUAL_ENV/pip.conf")
+_ENVIRONMENT_FILES = tuple(
+    f"{it}/pip.conf" for it in (".venv", "venv", ".env", "env", "$VIRTUAL_ENV")
+)
 _LISTS = ("*req*.txt", "*req*.in", "*constraints*.txt", "requirements/*", "*/*requirements*.txt")
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
 _EXPANDED = re.compile(r"\$\{?(\w++)\}?")
@@ -33,14 +42,15 @@ _NAMING = re.compile(
 )
 
 
-def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
+def indexes(site: Path, env: Mapping[str, str], searched: Sequence[Path]) -> list[str]:
     """PyPI, and all that the settings around a folder or a list of requirements name."""
     files = [text for _, text in texts(_FILES, env, site.absolute())]
     with suppress(*READ_ERRORS):
         own = decode(read_bytes(site))
         files += (own, script_block(own))
+    if not site.name.endswith("-packages"):  # so any environment's pip may have been used
         beside = glob("*/pip.conf", root_dir=site.parent, include_hidden=True)
-        above = (it for folder in _folders_above(site) for it in _settings_below(folder))
+        above = (it for folder in _folders_above(site, searched) for it in _settings_below(folder))
         names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
     for path in (
@@ -49,8 +59,40 @@ def indexes(site: Path, env: Mapping[str, str]) -> list[str]:
         for at in _LISTS
         for it in glob(f"{escape(str(folder))}/{at}")
     ):
-        with suppress(*READ_ERRORS):
-            files.append(decode(read_bytes(path)))
+        files.append(_text_of(path))
+    return _named_in(files, env)
+
+
+def with_indexes(root: Path, holdings: list[Holding], env: Mapping[str, str]) -> list[Holding]:
+    """An index that is named anywhere in an archive, such as an image's layer, holds for all."""
+    if not any(_lacks_index(pin) for it in holdings for pin in it.pins):
+        return holdings
+    places = [it[1:] for it in _FILES if it[0] == "/"]
+    places += (home + it[1:] for it in _FILES if it[0] == "~" for home in (".", "*", "home/*"))
+    names = [f"{root}/{it}" for place in places for it in glob(place, root_dir=root)]
+    urls = set(_named_in([_text_of(it) for it in names], env))
+    for it in holdings:
+        if it.path.suffix in (".txt", ".in", "") or any(map(_lacks_index, it.pins)):
+            urls.update(indexes(it.path, env, [root]))
+    named = tuple(sorted(urls))
+
+    def located(pin: Pin) -> Pin:
+        return pin._replace(urls=pin.urls + named) if _lacks_index(pin) else pin
+
+    return [it._replace(pins=tuple(map(located, it.pins))) for it in holdings]
+
+
+def _lacks_index(pin: Pin) -> bool:
+    return bool(pin.release and pin.release.ecosystem == "pypi" and (pin.installed or pin.required))
+
+
+def _text_of(path: str) -> str:
+    with suppress(*READ_ERRORS):
+        return decode(read_bytes(path))
+    return ""
+
+
+def _named_in(files: Sequence[str], env: Mapping[str, str]) -> list[str]:
     named = [it for text in files for it in _NAMING.findall(re.sub(r"(?m)^\s*#.*", "", text))]
     named += (it for name, it in env.items() if _VARIABLE.fullmatch(name))
     urls = (url for it in named for url in _URL.findall(_expanded(it, env)))
@@ -71,11 +113,19 @@ def _expanded(text: str, env: Mapping[str, str]) -> str:
     return _EXPANDED.sub(lambda it: env.get(it[1]) or f" {UNKNOWN_REGISTRY} ", text)
 
 
-def _folders_above(path: Path) -> Sequence[Path]:
-    """Up to the root of its repository, or else its own and the next."""
-    parents = path.absolute().parents
-    root = next((at for at, it in enumerate(parents) if os.path.lexists(it / ".git")), 1)
-    return parents[: root + 1]
+def _folders_above(path: Path, searched: Sequence[Path]) -> Sequence[Path]:
+    """Up to the root of its repository, which a submodule's is not.
+
+    Without one, up to where the search began, and at least its own and the next.
+    """
+    parents, starts = Path(os.path.abspath(path)).parents, set(map(os.path.abspath, searched))
+    top = 1
+    for at, it in enumerate(parents):
+        if os.path.isdir(it / ".git"):
+            return parents[: at + 1]
+        if str(it) in starts or os.path.lexists(it / ".git"):
+            top = max(top, at)
+    return parents[: top + 1]
 
 
 def _settings_below(folder: Path) -> list[str]:
