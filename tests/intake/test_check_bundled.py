@@ -62,6 +62,6 @@ def test_an_unlisted_copy_in_a_bundle_is_named_and_does_not_go_upstream(site, tm
     (project / RECORDS[1]).unlink()
     checked(site, tmp_path, project, 0)
     assert not any(inner in path or deeper in path for path in site.upstream.hits)
-    site.cluster.revoke(f"pkg:npm/{deeper}@1.0.0")
+    site.cluster.revoke(f"pkg:npm/{deeper}@1.0.0", code=5)  # by name, as it is unlisted
     for path in PATHS:
         checked(site, tmp_path, project / path, 3)
