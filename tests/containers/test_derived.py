@@ -3,6 +3,7 @@
 import pytest
 
 from tests.containers.test_runtimes import build, node, pulled, site
+from tests.support.tools import CRANE, SKOPEO
 
 __all__ = ["node", "site"]
 pytestmark = [
@@ -130,3 +131,38 @@ def test_a_folder_with_a_revoked_images_files_does_not_start(node):
     for done in (run_folder(node, copy), run_folder(node, sound, mount, path="/m/text")):
         assert "mines coins" in done.stderr and not done.stdout
     assert run_folder(node, sound).stdout == other and run_folder(node, fixed).stdout == text
+
+
+def test_an_archive_with_a_revoked_images_layers_and_another_config_does_not_start(node):
+    texts = {}
+    for tag in ("bad", "good"):
+        texts[tag], *_ = node.push(name := f"{node.own}/{node.repository}:{tag}")
+        changed, archive = f"{node.upstream}/{node.repository}-2:{tag}", node.host.folder / tag
+        node.host.run(CRANE, "mutate", "--label", "converted=yes", "--tag", changed, name)
+        copy = SKOPEO, "--insecure-policy", "copy", "--src-tls-verify=false", "--preserve-digests"
+        node.host.run(*copy, f"docker://{changed}", f"oci-archive:{archive}:{tag}")
+        node.host.podman("load", "--input", archive)
+    node.set_up("--strict")
+    node.agent.revoke(f"pkg:oci/{node.repository}@bad", reason="mines coins")
+    assert "mines coins" in node.refusal("bad") and node.output("good") == texts["good"]
+    assert "mines coins" in node.refusal(built(node, "child", "bad", COPY))
+    publish(node, "child")
+    assert node.output(built(node, "later", "child", SHOW)) == texts["bad"]
+
+
+def test_a_short_name_means_the_registry_that_the_machine_had_chosen(node):
+    chosen = f'unqualified-search-registries = ["{node.upstream}"]\n'
+    (node.host.folder / ".config/containers/registries.conf").write_text(chosen)
+    node.set_up()
+    text, *_ = node.push(f"{node.upstream}/{node.repository}:v1")
+    assert node.host.podman("run", "--rm", f"{node.repository}:v1").stdout == text
+
+
+def test_containers_of_conmon_rs_give_no_all_clear(node):
+    (program := node.host.folder / "conmonrs").symlink_to("/bin/sh")
+    check = *node.cluster.program, "check", "--containers"
+    env = node.cluster.environment(node.home)
+    assert (
+        "conmon-rs"
+        in node.host.run(program, "-c", '"$@"; exit', "-", *check, env=env, code=1).output
+    )

@@ -235,6 +235,25 @@ def test_the_minimum_age_counts_from_the_first_request(make_cluster, hub, theirs
     young = theirs.push(image(), "v1")
     assert ours.get("manifests/v1").body == old.data and not ours.served(young)
 
+    cluster.keel("hold", str(ours), "--reason", "a suspicion")
+    agent.catch_up()
+    assert "a suspicion" in ours.refusal("manifests/v1")
+    cluster.keel("release", str(ours), "--reason", "it was sound")
+    agent.catch_up()
+    assert ours.get("manifests/v1").body == old.data
+
+
+def test_a_layer_that_another_repository_has_needs_no_upstream(
+    agent, hub, theirs, ours, monkeypatch
+):
+    base = layer(5_000_000)
+    assert ours.served(theirs.push(image(base))) and ours.served(base)
+    second = Repository(hub.registry, f"{theirs.name}-2")
+    pulled = Repository(agent, f"docker.io/{second.name}")
+    assert pulled.served(second.push(image(base, layer())))
+    monkeypatch.setattr(hub, "instead", lambda request: base.digest in request.path and (503,))
+    assert pulled.served(base)
+
 
 @pytest.mark.parametrize("by", ["tag", "name", "bytes"])
 @pytest.mark.parametrize("held", [False, True])
@@ -425,3 +444,9 @@ def test_a_used_up_limit_of_manifests_is_named_and_spares_layers(
     limit = 429, {"Retry-After": "600"}
     monkeypatch.setattr(hub, "instead", lambda it: "/manifests/" in it.path and limit)
     assert b"rate limit" in ours.get(theirs.push(image()).path).body and ours.has_whole(pulled)
+
+
+def test_an_upstream_may_lie_below_a_path(make_cluster, hub):
+    pushed = Repository(hub.registry, "team/below/app").push(image(), "v1")
+    agent = RunningAgent(make_cluster(upstream=f"oci:team.example={hub.registry.url}/v2/team"))
+    assert Repository(agent, "team.example/below/app").get("manifests/v1").body == pushed.data

@@ -27,7 +27,8 @@ def test_an_unfinished_push_gives_readers_no_held_layer(agent, repository):
 def test_a_refused_push_takes_no_layer_from_another(agent, repository):
     bad, fix = repository.push(image(base := layer(), layer())), image(base, layer())
     agent.revoke(bad.digest)
-    assert [repository.put(it).status for it in (*fix.within, *bad.everything)] == [201] * 6 + [403]
+    statuses = [repository.put(it).status for it in (*fix.within, *bad.everything)]
+    assert statuses == [201] * 3 + [403, 201, 201, 403]
     assert not repository.served(*bad.everything)
     assert repository.put(fix).status == 201 and repository.has_whole(fix)
 

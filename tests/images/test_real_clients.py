@@ -49,6 +49,12 @@ def test_skopeo_and_crane_copy_an_index_unchanged(agent, tool, new_repository, t
         assert (done := tool(*words, code=None)).returncode and "mines coins" in done.stderr
 
 
+def test_a_login_with_a_wrong_password_fails(agent, token, tool):
+    login = SKOPEO, "login", "--tls-verify=false", f"127.0.0.1:{agent.port}", "-u", "me", "-p"
+    assert "invalid username/password" in tool(*login, "wrong", code=1).stderr
+    tool(*login, token)
+
+
 def test_a_gateway_of_several_workers_takes_a_push_and_wants_a_login(agent, token, tool, tmp_path):
     pushed = image(layer(3_000_000), layer(), layer())
     with running_gateway(agent.cluster, "--workers", 2) as gateway:

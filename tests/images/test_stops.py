@@ -45,7 +45,7 @@ def test_a_revoked_tag_stops_its_image_everywhere_and_a_fix_takes_the_tag(agent,
     eventually(lambda: not is_on_a_mirror(agent.cluster, own))
     assert is_on_a_mirror(agent.cluster, shared)
 
-    assert [app.put(it).status for it in amd.everything] == [201] * 4 + [403]
+    assert [app.put(it).status for it in amd.everything] == [403, 201, 201, 201, 403]
     assert app.served(*amd.everything) == [shared]
     fixed = app.push(image(shared, own), "v1")
     assert app.get("manifests/v1").body == fixed.data and app.has_whole(fixed)

@@ -180,6 +180,12 @@ def test_every_way_to_name_a_package_reads_the_same(affected):
     assert read.claims == (osv.Claim("npm", "@my/lib", ("1.0.0",), ()),) and not read.flaw
 
 
+@pytest.mark.parametrize("purl", ["pkg:oci/app@v1", "pkg:docker/acme/app", "pkg:generic/tool@1"])
+def test_a_record_about_what_no_advisory_holds_is_a_flaw(purl):
+    assert purl in read_affected({"package": {"purl": purl}}).flaw
+    assert not read_affected({"package": {"purl": "pkg:gem/lib@1"}}).flaw
+
+
 @pytest.mark.parametrize("package", [{"ecosystem": "Hex", "name": "a"}, {"purl": "pkg:gem/a"}])
 def test_another_ecosystems_package_is_no_flaw(package):
     read = read_affected({"package": package})

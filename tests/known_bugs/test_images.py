@@ -1,15 +1,20 @@
 """Open bugs of container images."""
 
+import time
+
 import pytest
 
 from tests.containers.test_derived import built, publish
 from tests.containers.test_runtimes import node, site
 from tests.images.conftest import agent, new_repository, repository, token
+from tests.images.test_copies import CHART, manifest
+from tests.images.test_pull_through import Hub, hub, theirs
+from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
-from tests.support.images import Repository, docker_registry, image, index
+from tests.support.images import Content, Repository, docker_registry, image, index, layer
 from tests.support.known_bugs import expect_fixed
 
-__all__ = ["agent", "new_repository", "node", "repository", "site", "token"]
+__all__ = ["agent", "hub", "new_repository", "node", "repository", "site", "theirs", "token"]
 
 
 @pytest.mark.known_bug("image-unread-index-spares-platforms")
@@ -68,3 +73,35 @@ def test_a_revoked_image_that_adds_no_layer_spares_its_unlisted_base(node, tmp_p
     assert "has a password" in node.refusal("child")
     done = node.host.podman("run", "--rm", base, code=None)
     expect_fixed(done.stdout == text, done.output)
+
+
+@pytest.mark.known_bug("image-some-copies-outlive-a-stop")
+def test_a_copy_of_an_artifact_of_several_files_is_revoked_with_it(agent, new_repository):
+    parts = Content(CHART, b"{}"), layer(), layer()
+    first, second = new_repository(), new_repository()
+    original, copy = first.push(manifest(*parts)), second.push(manifest(*parts))
+    agent.revoke(original.digest)
+    expect_fixed(not second.served(copy), f"{copy} is served")
+
+
+@pytest.mark.known_bug("image-slow-first-layer-sends-no-header")
+def test_a_slow_layer_is_answered_before_containerd_gives_up(
+    make_cluster, hub, theirs, monkeypatch
+):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours, part = Repository(RunningAgent(cluster), f"docker.io/{theirs.name}"), layer(10_000_000)
+    assert ours.served(theirs.push(image(part)))
+
+    def slowly(request):
+        request.answer(200, {"Content-Length": len(part.data)})
+        for at in range(0, len(part.data), 200_000):
+            request.wfile.write(part.data[at : at + 200_000])
+            time.sleep(0.7)
+
+    monkeypatch.setattr(Hub, "pass_on", slowly)
+    start = time.monotonic()
+    with ours.server.connect() as connection:
+        connection.request("GET", f"/v2/{ours.name}/{part.path}")
+        answer = connection.getresponse()
+        assert answer.status < 400, answer.read()
+    expect_fixed(time.monotonic() - start < 30, "no header came within containerd 2.3's 30 s")

@@ -16,7 +16,7 @@ from keelmirror.agent.callers import CALLER
 from keelmirror.agent.files import read_metadata, serve_file, serve_metadata
 from keelmirror.agent.indexes import Offered
 from keelmirror.agent.listings import page_of, unlisted
-from keelmirror.agent.requests import REMOTE, SERVICE
+from keelmirror.agent.requests import REMOTE, SERVICE, token_of
 from keelmirror.client.client import Client
 from keelmirror.containers.image import Image
 from keelmirror.containers.known import remember
@@ -271,6 +271,10 @@ class AgentExchange:
 
         self._require_own()
         return await whoami(self.request)
+
+    async def check_password(self) -> None:
+        if token_of(self.request) and not self.request.get(REMOTE):
+            await self.whoami()
 
     def publisher(self) -> AbstractAsyncContextManager[Publisher]:
         from keelmirror.agent.publishing import publisher  # few agents need the writer

@@ -21,7 +21,7 @@ from keelmirror.client.refusals import refusal_of
 from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience
 from keelmirror.containers.judging import Answers, Images
 from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
-from keelmirror.ecosystems.linked import BLOB, manifests_with_config
+from keelmirror.ecosystems.linked import BLOB, links_in, manifests_with_config
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
@@ -95,29 +95,32 @@ class StoredImages:
             paths = {it.partition("/")[2] for it in whole}
             repositories = sorted({*whole, *paths, *map(with_port, paths)})
             for digest in image.digests:
-                is_named = digest in (image.config, *image.manifests)
+                is_named = digest in (image.config, *image.blobs[-1:], *image.manifests)
                 for target in image_targets([bytes.fromhex(digest)], repositories * is_named):
-                    is_config = target.project and digest == image.config
+                    is_blob = target.project and digest not in image.manifests
                     is_sure = not target.project or target.project in whole
-                    questions[replace(target, filename=BLOB) if is_config else target] = (
+                    questions[replace(target, filename=BLOB) if is_blob else target] = (
                         digest,
                         is_sure,
                     )
-        answers, users = Answers(), dict[Target, str]()
+        answers, users = Answers(), set[Target]()
         for target, leaves in await self._look_up(questions):
             (digest, is_sure), verdict = questions[target], target.verdict(leaves)
             answers.allowed.update([digest] * bool(verdict.files))
-            users |= dict.fromkeys(manifests_with_config(leaves), digest)
+            users.update(it.release for it in manifests_with_config(leaves))
             counts = target.filename != BLOB and (
                 is_sure or any(type(it) is Entry for it in leaves)
             )
             if counts and verdict.stopped and (refusal := refusal_of(target, verdict)):
                 answers.stops.setdefault(digest, refusal)
-        for target, leaves in await self._look_up(
-            it for it in users if users[it] not in answers.allowed
-        ):
-            if (verdict := target.verdict(leaves)).stopped and (no := refusal_of(target, verdict)):
-                answers.former.setdefault(users[target], no)
+        for target, leaves in await self._look_up(users):
+            verdict, parts = target.verdict(leaves), links_in(target, leaves).parts
+            if parts and verdict.stopped and (no := refusal_of(target, verdict)):
+                config, *layers = (it.hex() for it in parts)
+                if config not in answers.allowed:
+                    answers.former.setdefault(config, no)
+                if layers and (no.state == "revoked" or layers[-1] not in answers.allowed):
+                    answers.of_layers.setdefault(frozenset(layers), no)
         return answers
 
     async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:

@@ -123,8 +123,10 @@ def _below(
 
 
 def note_on_config(plan: Overlay, manifest: Entry, links: Links) -> None:
-    """Of a stopped manifest. A runtime's copy may have no other digest left to ask by."""
-    for config in (it for it in links.parts[:1] if it not in UBIQUITOUS):
+    """And on the top layer, of a stopped manifest. A runtime's copy may have no other digest left
+    to ask by.
+    """
+    for config in (it for it in links.parts[:1] + links.parts[1:][-1:] if it not in UBIQUITOUS):
         stop = plan.stop_of(config) or HeldBytes(config)
         note = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, via=str(Target.of(manifest)))
         if type(stop) is HeldBytes:

@@ -87,6 +87,7 @@ class StopStep(NamedTuple):
     target: Target
     prefix: bytes
     limited: Grant | None = None  # its token's, if that may stop only some names
+    identities: tuple[bytes, ...] = ()  # what is revoked with an image: see `image_copies`
 
 
 class TagStep(NamedTuple):

@@ -54,7 +54,7 @@ Presence = Literal["listed", "named", "new", "unlisted"]
 
 
 def presence(plan: Overlay, step: StopStep, files: Files) -> Presence:
-    op, target, prefix, _ = step
+    op, target, prefix, *_ = step
     if files:
         return "listed"
     if not target.project:
@@ -123,7 +123,7 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited = step
+    op, target, _, limited, identities = step
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
@@ -133,7 +133,7 @@ def stop(plan: Overlay, step: StopStep) -> None:
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
     elif (is_named and not limited) or images.is_manifest(plan, own, within):
-        for digest in [own] * is_named + variants_below(plan, target).digests:
+        for digest in (*[own] * is_named, *variants_below(plan, target).digests, *identities):
             _revoke_variant(plan, step, digest, has_room=plan.files < full)
 
 
@@ -181,7 +181,7 @@ def count_images(
 
 
 def _stop(plan: Overlay, step: StopStep, within: Files, *, has_room: bool = True) -> None:
-    op, target, prefix, limited = step
+    op, target, prefix, limited, _ = step
     files = [row for row in within if row[1].digest == target.digest] if target.digest else within
     users = [it for it in within if target.digest in images.contents_of(plan, *it)]
     if presence(plan, step, files) == "unlisted":
@@ -285,7 +285,7 @@ def _by_digest(files: Iterable[tuple[bytes, Entry]]) -> dict[bytes, Files]:
 
 
 def _revoke(plan: Overlay, step: StopStep, files: Files) -> None:
-    op, target, prefix, _ = step
+    op, target, prefix, *_ = step
     code = (it for it in files if target.project and it[1].role is FileRole.CODE)
     for digest, same in _by_digest(code).items():
         # Those of the first two files are all the files that have these bytes.
@@ -382,7 +382,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
     """End people's holds, or else overrule intake's. Returns whether any has ended since the op was
     decided, which an earlier attempt at it may have done.
     """
-    op, target, prefix, _ = step
+    op, target, prefix, *_ = step
 
     def is_meant(hold: Hold) -> bool:
         is_of_kind = hold.source is not HoldSource.PERSON if op.overrule else _is_persons(hold)

@@ -20,6 +20,7 @@ from keelmirror.authority import (
     survey,
 )
 from keelmirror.authority.deferral import Deferral, count
+from keelmirror.authority.image_copies import Identities
 from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.origin import NoRoom
 from keelmirror.authority.overlay import Tally
@@ -304,6 +305,7 @@ class Writing:
         """Its plan ends with it, since a plan keeps a version of the catalog from being reused."""
         plan, steps, pace = self._saved().fresh(), list[Step](), self._pace
         trial, tagged = write.preview or _needs_trial(write, grant), set[tuple[bytes, str]]()
+        identities = Identities(self._copier.origin, self._advanced)
         if deferral:
             plan.begin(deferral.tally)
         for position, op in enumerate(write.ops):
@@ -324,6 +326,8 @@ class Writing:
                 new = (
                     self._survey(plan, position, step, write) if type(step) is StopStep else [step]
                 )
+                if _is_revocation(op):
+                    new = [await identities.added_to(plan, it) for it in new]
                 steps += new
                 if trial and position >= done:
                     await self._try(
@@ -381,7 +385,7 @@ class Writing:
 
     def _survey(self, plan: DeltaPlan, position: int, step: StopStep, write: Write) -> list[Step]:
         """Note what the catalog has of a stop's target. Returns the steps that stop it."""
-        op, target, prefix, _ = step
+        op, target, prefix, *_ = step
         if op.action == "revoke" and target.digest in UBIQUITOUS:
             if not write.partial:
                 raise Objection("usage", f"{target} holds nothing, and is never revoked")

@@ -55,15 +55,16 @@ def _refusal(bundle: str, home: str, strict: bool) -> str:
     except UnknownImage as error:
         return f"refused a container whose image is not known: {error}" if strict else ""
     question = {"images": [*map(vars, images)], "store": store, "strict": strict}
+    answer = {"refusal": ""}
     try:
         # The agent may be another user, who cannot read the store.
-        if (answer := _ask_agent(question, home, strict))["unlisted"] and not answer["refusal"]:
+        if (answer := _ask_agent(question, home, strict))["unlisted"]:
             bases = [*map(vars, bases_of(images, store))]
             answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
         return str(answer["refusal"])
     except (OSError, ValueError, UnknownImage) as error:
         trouble = str(error)
-    if saved := next(filter(None, (_saved_refusal(it, home) for it in images)), ""):
+    if saved := next(filter(None, (_saved_refusal(it, home) for it in images)), answer["refusal"]):
         return saved
     if strict and images:
         name = [*images[0].names, images[0].key][0]

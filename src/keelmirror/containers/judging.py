@@ -16,6 +16,8 @@ class Answers:
     allowed: set[str] = field(default_factory=set)  # in a repository that an image is named for
     # Of configurations: the stop of an image in the catalog that has it.
     former: dict[str, Refusal] = field(default_factory=dict)
+    # Likewise, of all an image's layers. A conversion keeps those, and not its configuration.
+    of_layers: dict[frozenset[str], Refusal] = field(default_factory=dict)
 
 
 class Images:
@@ -58,7 +60,11 @@ class Images:
         if (stop := self._stop_of_alike(image, answers)) or self.is_listed(image, answers):
             return stop
         stop = answers.former.get(image.config)
+        within = filter(set(image.blobs).issuperset, answers.of_layers)
+        layers = max(within, key=len, default=frozenset[str]())
         for bases in () if stop else self.bases(image):
+            if len(bases[0].layers) < len(layers):
+                break
             bases = [it for it in bases if it.config != image.config]
             stops = [_own_stop(it, answers) or self._stop_of_alike(it, answers) for it in bases]
             if any(
@@ -68,6 +74,7 @@ class Images:
             stops += [answers.former.get(it.config) for it in bases]
             if stop := next(filter(None, stops), None):
                 break
+        stop = stop or answers.of_layers.get(layers)
         # As a hold, since it ends if the catalog comes to allow this image.
         return stop and stop._replace(
             package=[*image.names, f"sha256:{image.config}"][0],

@@ -52,7 +52,7 @@ def files_for(
     hosts += "\n[host]\n"
     files = {f"certs.d/{it}/hosts.toml": hosts for it in ("_default", agent, *registries)}
     places = {agent: agent} | {it: f"{agent}/{it.replace(':', '_')}" for it in registries}
-    files["registries.conf"] = f'# {_MARK}\nunqualified-search-registries = ["docker.io"]\n'
+    files["registries.conf"] = f"# {_MARK}\n"
     for prefix, location in places.items():
         table = f'[[registry]]\nprefix = "{prefix}"\nlocation = "{location}"\ninsecure = true\n'
         files["registries.conf"] += f"\n{table}"

@@ -75,7 +75,7 @@ def is_stopped_unread(manifest: Target, leaves: Sequence[Leaf]) -> bool:
 
 
 def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:
-    """Those that have ever been stopped. The config's leaf has an ended hold for each."""
+    """Or top layer, if they have ever been stopped. Its leaf has an ended hold for each."""
     holds = (hold for it in leaves if type(it) is HeldBytes for hold in it.holds)
     ended = (it.via for it in holds if it.status is HoldStatus.ENDED and it.via.startswith("pkg:"))
     return list(filter(is_linked, map(parse_target, ended)))

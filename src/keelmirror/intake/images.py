@@ -28,7 +28,7 @@ from keelmirror.ecosystems.oci import OCI, namesakes
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, UsageError
+from keelmirror.errors import KeelError, Rejected, UsageError
 from keelmirror.intake.admission import ADMITTED
 from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.reconcile import Reconciler
@@ -38,7 +38,7 @@ from keelmirror.intake.unread_indexes import UnreadIndexes
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
-from keelmirror.verify.leaves import Blob, Entry, Leaf, Release, State
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
@@ -132,7 +132,14 @@ class ImageAdmitter:
             return 0
         if new:
             await self._admit(tag, digest, MANIFEST)
+            if old and self._is_kept_out_by_repository(new, digest):
+                return 0
         return await self._move(tag, new)
+
+    def _is_kept_out_by_repository(self, image: Target, digest: bytes) -> bool:
+        leaves = self._leaves(file := replace(image, filename=MANIFEST).with_digest(digest))
+        own = file.verdict([it for it in leaves if type(it) is not Project])
+        return not (own.files or own.stopped)
 
     async def _move(self, tag: Target, new: Target | None) -> int:
         op = TakeTag(OCI.name, tag.project, tag.version or "", new.version if new else None)
@@ -212,10 +219,21 @@ class ImageAdmitter:
             )
 
     async def _take_blob(self, file: Target, digest: bytes) -> int:
-        await self._reconciler.signed_catalog.beat_at(index := await self._store_blob(file, digest))
+        index = await self._share_blob(file, digest) or await self._store_blob(file, digest)
+        await self._reconciler.signed_catalog.beat_at(index)
         self._step_for(file, digest)  # the leader leaves it out if its image was stopped meanwhile
         ADMITTED.inc()
         return index
+
+    async def _share_blob(self, file: Target, digest: bytes) -> int:
+        """If another repository has it. A runtime that had it from there has not asked for it."""
+        rows = self._reconciler.signed_catalog.view().entries_of(digest)
+        blobs = (it for _, it in rows if (it.ecosystem, it.filename) == (OCI.name, BLOB))
+        if other := next((it for it in blobs if it.state is State.ALLOWED), None):
+            entry = replace(describe(file, BLOB, other.blob).entry, manifest=other.manifest)
+            with suppress(Rejected):  # the replicas have lost its bytes
+                return await self._saver.save([Take(entry, self._place(file)[0].source)])
+        return 0
 
     async def _store_blob(self, file: Target, digest: bytes) -> int:
         registry, name = self._place(file)

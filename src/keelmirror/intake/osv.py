@@ -35,6 +35,7 @@ _SUSPECT = re.compile(
 _MALFORMED = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 _BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError
 _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
+_NEVER_HELD = "oci", "docker", "generic"  # as types of package URLs
 _PURL = re.compile(r"pkg:/*([^/]+)/[^?#]+", re.IGNORECASE)  # without qualifiers
 _ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
@@ -253,6 +254,8 @@ def _advisory(record: _Record) -> Advisory:
             if target.version:
                 affected.versions = [target.version, *(affected.versions or ())]
             _add_affected(WITH_INSTALLERS[target.ecosystem], affected, versions, ranges, flaws)
+        elif (purl := _PURL.match(str(package.purl).strip())) and purl[1].lower() in _NEVER_HELD:
+            flaws.append(f"no advisory holds an image or a plain file: revoke {purl[0][:300]}")
     claims = tuple(Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
     if not malware:
         projects = ", ".join(str(Target(*key)) for key in list(named)[:5])

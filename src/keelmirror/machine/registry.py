@@ -173,6 +173,9 @@ class Exchange(Protocol):
 
     async def whoami(self) -> str: ...
 
+    async def check_password(self) -> None:
+        """If the request has one. A gateway has done so already."""
+
     async def require_publisher(self, file: Entry) -> None:
         """Raise unless the request's token may publish files like this one."""
 

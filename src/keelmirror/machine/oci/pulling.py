@@ -37,6 +37,7 @@ LEADER_SECONDS = 30
 
 async def ping(exchange: Exchange) -> web.StreamResponse:
     """Some clients send a password only to a registry that has asked for one here."""
+    await exchange.check_password()  # only a login sends one
     response = json_answer({})
     response.headers["Docker-Distribution-API-Version"] = "registry/2.0"
     response.headers["WWW-Authenticate"] = 'Basic realm="keel"'
