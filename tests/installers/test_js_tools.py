@@ -235,3 +235,12 @@ def test_a_switch_for_proxies_takes_no_other_word_with_it(js):
     assert not (js.project / "ran").exists()
     js.trial.run(*js.add, "--no-proxy", js.name)
     assert js.versions() and not js.other.requests
+
+
+@using("npm", "pnpm10", "yarn1")
+def test_an_option_for_proxies_may_lack_its_value(js):
+    """As where a script's variable is empty."""
+    js.publish(), js.manifest(scripts={"postinstall": "touch ran"})
+    js.trial.run(*js.add, js.name, "--proxy", "--https-proxy", "--ignore-scripts")
+    js.trial.run(*js.install, "--proxy", "--https-proxy", "--ignore-scripts")
+    assert js.versions() and not js.other.requests and not (js.project / "ran").exists()

@@ -112,11 +112,15 @@ class JsInstaller(Installer):
         yield from (Destination(it / trees.MODULES, False) for it in others if it not in members)
 
     def _without_proxies(self, arguments: Sequence[str]) -> list[str]:
-        """Without a value after `=`, some are switches, and so is any before another option."""
-        switches = {it for it, following in pairwise(arguments) if following.startswith("-")}
-        valued = (it for it in self.proxy_options if not it.startswith(("--no-", "--config.")))
-        words = Words(arguments, taking := {*valued} - switches)
-        return words.rewritten({*self.proxy_options} - ({*arguments} - taking))
+        """Without a value after `=`, some are switches, and stay. No option is another's value."""
+        valued = {it for it in self.proxy_options if not it.startswith(("--no-", "--config."))}
+        end = Words(arguments, ()).end
+        own = [
+            f"{it}=" if it in valued and following.startswith("-") else it
+            for it, following in pairwise([*arguments[:end], "--"])
+        ]
+        words = Words([*own, *arguments[end:]], valued)
+        return words.rewritten({*self.proxy_options} - ({*own} - valued))
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan, verb = Plan(), self.verb(call)
