@@ -15,11 +15,13 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
 
     from keelmirror.gate.interface import JudgeMaker
+
+    Watch = Callable[[int], None]
 else:
     import _signal as signal
     import _socket as socket
 
-_REFUSED, _MOST_DESCRIPTORS = 3, 1024
+_REFUSED, _MOST_DESCRIPTORS, _DIGITS = 3, 1024, 10
 _LOST = "keel: the gate's process was killed, so the command could not go on"
 
 
@@ -38,30 +40,45 @@ class Ungated:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
         try:
-            child = self._start(program, argv, env, mask)
+            witness = _Witness()
+            try:
+                self._start(program, argv, env, mask, witness.watch)
+            except BaseException:
+                witness.close()
+                raise
         except BaseException:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
             raise
-        witness = _Witness(child)
         on_io()
         while (code := self._poll()) is None:
             if (got := signal.sigwaitinfo(awaited).si_signo) == signal.SIGIO:
                 on_io()
             elif got != signal.SIGCHLD:
                 try:
-                    if not (witness.has(got) and os.getpgid(child) == os.getpgrp()):
-                        os.kill(child, got)
+                    if not (witness.has(got) and os.getpgid(self._pid) == os.getpgrp()):
+                        os.kill(self._pid, got)
                 except ProcessLookupError:  # the gate is about to say that it has ended
                     pass
         witness.close()
         return code
 
     def _start(
-        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]
-    ) -> int:
-        """Gives its id. SIGCHLD or SIGIO then says when to poll."""
-        self._pid = starting.spawn(program, argv, env, mask)
-        return self._pid
+        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int], watch: Watch
+    ) -> None:
+        """`watch` gets its process while that is still held. SIGCHLD or SIGIO says when to poll."""
+        ours, theirs = Channel.pair()
+        self._pid = os.fork()
+        if not self._pid:
+            ours.close()
+            starting.become_when_told(theirs, program, argv, env, mask)
+        theirs.close()
+        watch(self._pid)
+        ours.send("go on")
+        _, *error = ours.receive()
+        ours.close()
+        if error:
+            os.waitpid(self._pid, 0)
+            raise OSError(error[0], os.strerror(error[0]))
 
     def _poll(self) -> int | None:
         """Its exit code, once it has ended."""
@@ -87,14 +104,14 @@ class Joined(Ungated):
         self._gate, self._is_judged = gate, concludes
 
     def _start(
-        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]
-    ) -> int:
+        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int], watch: Watch
+    ) -> None:
         self._gate.send("begin" if self._is_judged else "nothing", argv, os.getcwd(), env)
         kind, *rest = self._gate.receive()
         if kind == "failed":
             raise GateRefused(1, [f"keel: the gate failed: {rest[0]}"])
         self._is_judged = kind == "begun"  # another user's is judged with the outer command
-        return super()._start(*_startable(program, argv), env, mask)
+        super()._start(*_startable(program, argv), env, mask, watch)
 
     def conclude(self, code: int) -> tuple[int | None, list[str]]:
         return _conclusion(self._gate, code) if self._is_judged else (None, [])
@@ -121,8 +138,8 @@ class Outermost(Ungated):
         theirs.close()
 
     def _start(
-        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]
-    ) -> int:
+        self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int], watch: Watch
+    ) -> None:
         order = *_startable(program, argv), env, [*map(int, mask)]
         self._gate.send("start", *order, fds=[0])
         orphans.adopt()  # while the gate starts the command
@@ -136,15 +153,18 @@ class Outermost(Ungated):
                     f"next: use `keel run --no-gate` or {below.NO_GATE}=1, which cover less",
                 ],
             )
+        if kind == "held":
+            self._pid = rest[0]
+            watch(self._pid)
+            self._gate.send("go on")
+            kind, *rest = self._gate.receive()
         if kind != "started":
             raise GateRefused(1, [f"keel: the gate failed: {rest[0]}" if rest else _LOST])
-        self._pid, *error = rest
-        if error:
-            raise OSError(error[0], os.strerror(error[0]))
+        if rest:
+            raise OSError(rest[0], os.strerror(rest[0]))
         self._is_last = False
         fcntl.fcntl(self._gate.fd, fcntl.F_SETOWN, os.getpid())
         fcntl.fcntl(self._gate.fd, fcntl.F_SETFL, os.O_ASYNC)
-        return int(self._pid)
 
     def _poll(self) -> int | None:
         while self._gate.has_message():
@@ -182,19 +202,30 @@ class _Witness:
     whole group, as a terminal's are, and so has reached the command already.
     """
 
-    def __init__(self, command: int) -> None:
+    def __init__(self) -> None:
         theirs, self._socket = socket.socketpair()
         self._pid = os.fork()
         if not self._pid:  # with the launcher's signals blocked, so they stay pending
             try:
                 os.dup2(theirs.fileno(), 0)
                 os.closerange(1, _MOST_DESCRIPTORS)
+                command = int(os.read(0, _DIGITS))  # which fails if the launcher has gone
                 while asked := os.read(0, 1):
                     os.write(0, b"+" if signal.sigtimedwait([asked[0]], 0) else b"-")
                 os.kill(command, signal.SIGKILL)  # as the launcher was, which could not pass it on
             finally:
                 os._exit(0)
         theirs.close()
+
+    def watch(self, command: int) -> None:
+        """It may have missed any signal so far. It still blocks them, so it gets none twice."""
+        try:  # noqa: SIM105 (contextlib is slow to import)
+            self._socket.send(b"%*d" % (_DIGITS, command))
+        except OSError:
+            pass
+        while got := signal.sigtimedwait(starting.PASSED, 0):
+            self.has(got.si_signo)
+            os.kill(command, got.si_signo)
 
     def has(self, number: int) -> bool:
         try:

@@ -16,7 +16,7 @@ from keelmirror.gate import below, kernel
 from keelmirror.gate.below import Channel
 from keelmirror.gate.loop import Loop
 from keelmirror.gate.plain_loop import peek
-from keelmirror.gate.starting import PASSED, exit_code, replace_process, suspends
+from keelmirror.gate.starting import PASSED, become_when_told, exit_code, suspends
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -58,15 +58,19 @@ class GateProcess:
             if kind != "listener":
                 raise kernel.NoGate(*rest)
             _require_sight(command)
+            self._tell("held", command)
             self._loop = Loop(self._admit)
             judge, judged = self._begin(argv, cwd, env, os.getpid())
             self._loop.start(rest[0])
+            if self._launcher.receive()[0] != "go on":
+                raise ProcessLookupError("the launcher has gone")
         except BaseException:
             os.kill(command, signal.SIGKILL)
             os.waitpid(command, 0)
             raise
-        ours.send("go on")
-        self._tell("started", command, *ours.receive()[1:])
+        with self._sending:  # or a request of the command's could overtake this
+            ours.send("go on")
+            self._launcher.send("started", *ours.receive()[1:])
         ours.close()
         self._concluded.acquire()
         _thread.start_new_thread(self._conclude_outermost, (judge, judged))
@@ -182,8 +186,7 @@ def _become_command(
     try:
         gate.send("listener", fds=[listener := kernel.install()])
         os.close(listener)  # or it would wait for ever for a gate that has died
-        if gate.receive()[0] == "go on":
-            replace_process(program, argv, env, mask)
+        become_when_told(gate, program, argv, env, mask)
     except kernel.NoGate as error:
         gate.send("no gate", *error.args)
     except OSError as error:

@@ -10,6 +10,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     import signal
     from collections.abc import Iterable
+
+    from keelmirror.gate.below import Channel
 else:
     import _signal as signal
 
@@ -23,13 +25,17 @@ PRIVILEGED = """sudo sudoedit su doas pkexec sg newgrp passwd crontab at mount u
 _SHELL = "/bin/sh"  # for a script without a `#!` line, as shells and `env` have it
 
 
-def spawn(program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]) -> int:
+def become_when_told(
+    parent: Channel, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int]
+) -> None:
+    """For a new fork. It does not return, and its parent hears only of a failure."""
     try:
-        return os.posix_spawn(program, argv, env, setsigmask=mask, setsigdef=_IGNORED_BY_PYTHON)
+        if parent.receive()[0] == "go on":
+            replace_process(program, argv, env, [*mask])
     except OSError as error:
-        if error.errno != errno.ENOEXEC or program == _SHELL:
-            raise
-    return spawn(_SHELL, [_SHELL, program, *argv[1:]], env, mask)
+        parent.send("cannot run", error.errno or errno.EIO)
+    finally:
+        os._exit(126)
 
 
 def replace_process(program: str, argv: list[str], env: dict[str, str], mask: list[int]) -> None:
