@@ -15,7 +15,12 @@ import time
 from keelmirror.gate import below, kernel, other_users
 from keelmirror.gate import plain_loop as plain
 from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
-from keelmirror.gate.programs import command_line, loads_packages
+from keelmirror.gate.programs import (
+    command_line,
+    has_native_verb,
+    has_size_of_installer,
+    loads_packages,
+)
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -37,6 +42,10 @@ _HIDDEN = (
     "the files of {}, and so denied them: the kernel hides a process that has changed its user or"
     " guards its memory. Start keel as that user, give it CAP_SYS_PTRACE, or use --no-gate"
 )
+_UNREADABLE = (
+    "{}, and so denied it: it may be run but not read, and its size and arguments are those of an"
+    " installer. Make it readable, or use --no-gate"
+)
 
 
 class Loop:
@@ -47,6 +56,7 @@ class Loop:
         self.failures: dict[str, None] = {}  # of calls that were denied for want of an answer
         self.forget = built.forget
         self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
+        self._seen_starting = set[int]()  # hashes of the command lines that could be an install's
         self._join, self._threads = join, list[None]()
 
     def start(self, listener: int) -> None:
@@ -109,6 +119,9 @@ class Loop:
                     (judge.made if question == plain.MADE else judge.moving)(path, pid)
                 return YES
             if question == plain.STARTED:
+                is_read = os.access(path, os.R_OK) or not os.access(path, os.F_OK)  # as a memfd
+                if self._may_be_unread_installer(pid, is_read=is_read):
+                    return NO
                 return all(judge.may_start(path, pid) for judge in judges)
             if (name := below.name_of(pid)) == below.OWN_NAME:
                 return THIS_ONCE
@@ -126,6 +139,16 @@ class Loop:
                 self.failures[f"{path or 'a file'}: {error!r}"] = None
             return -1 if question == plain.JOIN else NO
 
+    def _may_be_unread_installer(self, pid: int, *, is_read: bool) -> bool:
+        """Only its file shows that a program is none. One that hides later has shown it by then."""
+        if not (has_native_verb(call := command_line(pid)) and has_size_of_installer(pid)):
+            return False
+        if is_read:
+            self._seen_starting.add(hash(call))
+        if is_unread := hash(call) not in self._seen_starting:
+            self.failures[_UNREADABLE.format(os.fsdecode(below.name_of(pid)))] = None
+        return is_unread
+
     def _note_unseen(self, pid: int, name: str, error: int) -> int:
         """The kernel hides a process that guards secrets, as gpg does, or is another user's."""
         if error in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EOVERFLOW):
@@ -138,6 +161,8 @@ class Loop:
             return AGAIN
         if error == errno.EPERM and loads_packages(name, command_line(pid)):
             self.failures[_HIDDEN.format(name)] = None
+            return NO
+        if error == errno.EPERM and self._may_be_unread_installer(pid, is_read=False):
             return NO
         if name and error != errno.ESRCH and len(self.unseen) < _MOST_NOTES:
             self.unseen[name] = None

@@ -11,7 +11,7 @@ _NATIVE = {  # a text in each installer's file, and its verbs that install, as i
     b"bun": (b"BUN_INSTALL_CACHE_DIR", b"install i add a ci update x".split()),
     b"pnpm": (b"ERR_PNPM_NO_OFFLINE", b"install i add ci update up fetch deploy dlx".split()),
 }
-_SMALLEST_NATIVE = 8 << 20  # bytes
+_SMALLEST_NATIVE, _SMALLEST_CODE = 8 << 20, 4 << 20  # bytes
 _BUNS_END = b"---- Bun! ----"  # which an application that Bun has compiled has a second time
 _GO_COMMAND = b"path\tcmd/go\n"  # in the build information that Go's linker adds
 
@@ -29,6 +29,23 @@ def loads_packages(name: str, call: bytes) -> bool:
     first = call.partition(b"\0")[0].rpartition(b"/")[2].decode(errors="replace")
     names = (it.partition(".")[0].rstrip("0123456789") for it in (name, first))
     return any(it in (*_BUILDERS, *_JAVASCRIPT, "deno", "python", "pypy", "uv") for it in names)
+
+
+def has_native_verb(call: bytes) -> bool:
+    """Whether a uv, Bun, pnpm or Go with that command line would install or build."""
+    words = call.split(b"\0")[1:]
+    verbs = (verb for _, each in _NATIVE.values() for verb in each)
+    return not {*words}.isdisjoint(verbs) or any(it in _GO_VERBS for it in words[:1])
+
+
+def has_size_of_installer(pid: int) -> bool:
+    """The kernel shows how much code a process has, even where it hides the rest."""
+    try:
+        with open(f"/proc/{pid}/status", "rb") as file:
+            size = file.read().partition(b"\nVmExe:")[2].split()[:1]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return any(int(it) << 10 >= _SMALLEST_CODE for it in size)
 
 
 def call_of_installer(program: str, call: bytes) -> bytes:
