@@ -33,7 +33,7 @@ fault can arrange each of those.
 A stranger who has every file of a team's index that is no upstream, and uploads them all, makes that index look like a stale copy. keel then gives what pip alone gives.
 Naming the index as an upstream, reserving the name or publishing it ends that.
 
-The agent knows the indexes that a command has asked, and not those that it might ask. It forgets them if it is restarted during the command.
+The agent knows the indexes that a command has asked, and not those that it might ask. It [notes them on disk](bugs/run-restarted-agent-forgets-indexes.md) for its successor.
 
 ## The price
 

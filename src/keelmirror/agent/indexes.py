@@ -9,6 +9,7 @@ import asyncio
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
+from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -63,9 +64,9 @@ class _Answer(NamedTuple):
 
 
 class Indexes:
-    def __init__(self, client: Client, listings: Listings, withheld: Withheld) -> None:
+    def __init__(self, client: Client, listings: Listings, withheld: Withheld, home: Path) -> None:
         self._client, self._listings, self._withheld = client, listings, withheld
-        self._comparisons = Comparisons()
+        self._comparisons = Comparisons(home / "agent/asked")
         self._installers = RunningInstallers()
         self._batches: dict[Target, tuple[float, _Batch]] = {}  # and when each began
 
@@ -146,9 +147,10 @@ class Indexes:
     def _lasting(self, project: Target, address: str) -> Iterator[None]:
         """Around a comparison, which counts as refused unless it gets to its end."""
         why = f"{address} may have its own by that name, and"
-        outcome: Refused | None = unsafe(str(project), f"{why} was not compared", _WHEN_DOWN)
+        unfinished = unsafe(str(project), f"{why} was not compared", _WHEN_DOWN)
+        outcome: Refused | None = unfinished
         try:
-            with self._comparisons.under_way(project):
+            with self._comparisons.under_way(project, address, unfinished.refusals):
                 yield
             outcome = None
         except Refused as error:
@@ -202,11 +204,11 @@ class Indexes:
         listed = self._comparisons.listed(project)
         try:
             if answer.require_copy:  # which counts also if the installer passes over a refusal
-                listed[index] = answer.require_copy
+                self._comparisons.add_listed(project, index, answer.require_copy)
             for address, refusals in self._comparisons.refused(project).items():
                 if address != index:
                     raise Refused(refusals)
-            listed.setdefault(index)
+            self._comparisons.add_listed(project, index, None)
             await self._require_copies(project)
         except Refused as error:
             if files := await self._locked_files(project):
@@ -324,9 +326,11 @@ class Indexes:
         def unread(why: object) -> Refused:
             return unsafe(address, f"it may link to packages, and {why}", _WHEN_DOWN)
 
-        outcome: Refused | None = unread("it was not read")
+        unfinished = unread("it was not read")
+        outcome: Refused | None = unfinished
+        reading = self._comparisons.under_way(every, address, unfinished.refusals)
         try:
-            with self._comparisons.under_way(every) if may_be_source else nullcontext():
+            with reading if may_be_source else nullcontext():
                 async with IndexProbe(address, headers, CALLER.get()) as probe:
                     page = await probe.document(url, "text/html")
             outcome = None
@@ -353,7 +357,7 @@ class Indexes:
             by_project.setdefault(Target(file.ecosystem, file.project), []).append(file)
         for project, own in by_project.items():
             check = self._copy_check(project, address, own, headers, step)
-            self._comparisons.listed(project)[address] = check
+            self._comparisons.add_listed(project, address, check)
         # The other projects are compared if an index lists them, since no upstream is to hear of
         # all that the page has.
         for project in by_project:

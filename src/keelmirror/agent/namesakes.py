@@ -7,10 +7,15 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
 
 from keelmirror.agent.callers import CALLER, Process
+from keelmirror.agent.index_notes import IndexNotes, Note
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
+from keelmirror.machine.installer import unsafe
 
 REMEMBERED = 10_000  # refusals
 
@@ -23,18 +28,63 @@ def _key(project: Target) -> _Key:
     return caller.command if (caller := CALLER.get()) else "", project
 
 
+class _Asker(NamedTuple):
+    process: Process
+    listed: dict[Target, dict[str, RequireCopy | None]]  # by project and by address
+    refused: set[tuple[Target, str]]  # the projects and addresses for which its notes say so
+
+
+async def _uncompared(project: Target, address: str) -> None:
+    why = f"{address} may have its own by that name, and the agent was restarted since it was asked"
+    raise unsafe(str(project), why, "run it again")
+
+
 class Comparisons:
-    def __init__(self) -> None:
+    def __init__(self, notes: Path) -> None:
+        self._notes = IndexNotes(notes)
         self._refused: OrderedDict[_Key, dict[str, Sequence[Refusal]]] = OrderedDict()  # by address
         self._under_way: dict[_Key, list[asyncio.Event]] = {}
-        # By process, by project and by address.
-        self._listed: dict[str, tuple[Process, dict[Target, dict[str, RequireCopy | None]]]] = {}
+        self._askers: dict[str, _Asker] = {}
+
+    def _asker(self) -> _Asker | None:
+        """The calling process, with what an earlier agent has noted of it."""
+        if not ((caller := CALLER.get()) and (process := caller.process)):
+            return None
+        if process.identity not in self._askers:
+            self._askers = {key: it for key, it in self._askers.items() if it.process.alive}
+            self._notes.inherited.intersection_update(self._notes.prune())
+            asker = _Asker(process, {}, set())
+            for it in self._notes.take_over(process):
+                project = Target(it.ecosystem, it.project)
+                if it.refusals is None:
+                    check = partial(_uncompared, project, it.address) if it.may_be_own else None
+                    asker.listed.setdefault(project, {})[it.address] = check
+                else:
+                    asker.refused.add((project, it.address))
+                    self._remember(project, it.address, it.refusals)
+            self._askers[process.identity] = asker
+        return self._askers[process.identity]
+
+    def _note(
+        self, asker: _Asker | None, project: Target, address: str, refusals: Sequence[Refusal]
+    ) -> None:
+        if asker and (refusals or (project, address) in asker.refused):
+            (asker.refused.add if refusals else asker.refused.remove)((project, address))
+            note = Note(project.ecosystem, project.project, address, tuple(refusals))
+            self._notes.add(asker.process, note)
 
     def forget_refusals(self) -> None:
         self._refused.clear()
+        for asker in self._askers.values():
+            for project, address in [*asker.refused]:
+                self._note(asker, project, address, ())
 
     @contextmanager
-    def under_way(self, project: Target) -> Iterator[None]:
+    def under_way(
+        self, project: Target, address: str, unfinished: Sequence[Refusal]
+    ) -> Iterator[None]:
+        """`unfinished` is its outcome if this agent does not live to `keep` another."""
+        self._note(self._asker(), project, address, unfinished)
         self._under_way.setdefault(key := _key(project), []).append(ended := asyncio.Event())
         try:
             yield
@@ -52,6 +102,10 @@ class Comparisons:
 
     def keep(self, project: Target, address: str, refusals: Sequence[Refusal]) -> None:
         """An outcome, which stands until that address is asked again. With no refusals, success."""
+        self._note(self._asker(), project, address, refusals)
+        self._remember(project, address, refusals)
+
+    def _remember(self, project: Target, address: str, refusals: Sequence[Refusal]) -> None:
         if (key := _key(project))[0] and refusals:
             self._refused.setdefault(key, {})[address] = refusals
             if len(self._refused) > REMEMBERED:
@@ -61,16 +115,19 @@ class Comparisons:
 
     def refused(self, project: Target) -> dict[str, Sequence[Refusal]]:
         """By address."""
+        if self._notes.inherited:
+            self._asker()
         if not self._refused:
             return {}
         of_all = self._refused.get(_key(Target(project.ecosystem)), {})
         return self._refused.get(_key(project), {}) | of_all
 
     def listed(self, project: Target) -> dict[str, RequireCopy | None]:
-        """The addresses that have offered the calling process files of a project. Add to it."""
-        if not ((caller := CALLER.get()) and (process := caller.process)):
-            return {}
-        if process.identity not in self._listed:
-            self._listed = {key: it for key, it in self._listed.items() if it[0].alive}
-            self._listed[process.identity] = process, {}
-        return self._listed[process.identity][1].setdefault(project, {})
+        """The addresses that have offered the calling process files of a project."""
+        return asker.listed.setdefault(project, {}) if (asker := self._asker()) else {}
+
+    def add_listed(self, project: Target, address: str, require_copy: RequireCopy | None) -> None:
+        if (asker := self._asker()) and (require_copy or address not in self.listed(project)):
+            self.listed(project)[address] = require_copy
+            note = Note(project.ecosystem, project.project, address, None, bool(require_copy))
+            self._notes.add(asker.process, note)

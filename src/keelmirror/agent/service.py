@@ -40,7 +40,7 @@ class Service:
         self.caches, self.judge, self.addresses = caches, Judge(client), Addresses()
         self.restores = Restores(caches, client, self.judge)
         self.listings = Listings(client, withheld, self.addresses)
-        self.indexes = Indexes(client, self.listings, withheld)
+        self.indexes = Indexes(client, self.listings, withheld, home)
         self.images = StoredImages(client, home)
         self.handovers: deque[Handover] = deque(maxlen=4)
         self._requests, self.is_closed = 0, False

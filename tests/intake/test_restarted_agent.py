@@ -1,0 +1,57 @@
+"""What an index has told an installer still counts once the agent has been replaced."""
+
+import os
+import signal
+
+import pytest
+
+from keelmirror.agent import control
+from tests.intake.test_confusion import indexes, versions
+from tests.intake.test_other_indexes import proxy
+from tests.intake.test_pages_of_links import link
+from tests.support.upstream import Said, running_upstream
+
+PATIENT = "--retries=12"  # while no agent listens
+
+
+@pytest.fixture
+def fatal(site, tmp_path):
+    """An empty index, at whose first request the agent is killed."""
+    killed = []
+
+    def kill_once(said):
+        if not killed:
+            killed.append(control.find(site.cluster.home).pid)
+            os.kill(killed[0], signal.SIGKILL)
+        return said
+
+    with running_upstream(tmp_path / "fatal") as index:
+        index.twists["/simple/.*"] = kill_once
+        yield index
+    assert killed
+
+
+@pytest.mark.parametrize("first", ["team", "public"])
+def test_a_strangers_higher_version_stays_out(site, upstream, team, fatal, first):
+    upstream.add_python(name := f"restarted{first}", "1")
+    proxy(team, upstream, name)  # a file that the stranger has copied
+    upstream.add_python(name, "99"), team.add_python(name, "2")
+    one, other = (team, upstream) if first == "team" else (upstream, team)
+    words = *indexes(one, fatal), "--extra-index-url", f"{other.url}/simple"
+    assert versions(site, "pip", PATIENT, *words, name) == []
+
+
+@pytest.mark.parametrize("way", ["read", "down"])
+def test_so_it_does_beside_a_page_of_links(site, upstream, team, fatal, way):
+    upstream.add_python(name := f"restartedpage{way}", "99")
+    link(team, "/wheels/", [team.add_python(name, "1")])
+    if way == "down":
+        team.twists[".*"] = lambda _: Said(504)  # which pip does not retry
+    words = "-f", f"{team.url}/wheels/", *indexes(fatal, upstream)
+    assert versions(site, "pip", PATIENT, *words, name) == []
+
+
+def test_a_project_that_only_one_index_lists_installs(site, upstream, team, fatal):
+    upstream.add_python(name := "restartedalone", "1")
+    proxy(team, upstream, name)
+    assert versions(site, "pip", PATIENT, *indexes(team, fatal), name) == ["1"]
