@@ -152,6 +152,27 @@ def test_a_backup_may_be_copied_without_its_links_and_made_read_only(backed_up, 
     publish(cluster, [upload("new")])
 
 
+def test_a_backup_whose_link_was_skipped_is_restored_and_never_replaced_by_less(
+    backed_up, backup, tmp_path
+):
+    cluster = backed_up()
+    revoke_bad(cluster)
+    on_replica(cluster, "backup", newer := tmp_path / "newer")
+    (newer / "catalog/current").unlink()
+    restore_without_mirrors(cluster, backup)
+    healthy(cluster, A)
+    assert "left as it is" in on_replica(cluster, "backup", newer, code=1).stderr
+
+    (newer / "catalog/current").unlink(missing_ok=True)
+    stale = shutil.copytree(backup / "catalog/current", newer / "catalog/generation-stale")
+    cluster.wipe(A, M)
+    assert "ln -s" in on_replica(cluster, "restore", newer, "--without", M, code=1).stderr
+    shutil.rmtree(stale)
+    on_replica(cluster, "restore", newer, "--without", M)
+    cluster.start(A, M)
+    fetch(cluster, "bad", code=3)
+
+
 def restore_without_mirrors(cluster, backup):
     names = cluster.names("authority")
     cluster.kill(*cluster.names("mirror"))

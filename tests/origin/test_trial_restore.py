@@ -31,7 +31,7 @@ def test_a_copy_may_not_share_the_stores_of_a_running_cluster(server, cluster_wi
 
 
 @pytest.mark.option("restore --take-over-stores")
-@pytest.mark.parametrize("backup_knows", ["the buckets", "other buckets", "nothing"])
+@pytest.mark.parametrize("backup_knows", ["the buckets", "other buckets", "nothing", "nonsense"])
 def test_a_copy_takes_the_stores_of_a_silent_cluster_only_when_told(
     server, cluster_with, tmp_path, backup_knows
 ):
@@ -46,6 +46,8 @@ def test_a_copy_takes_the_stores_of_a_silent_cluster_only_when_told(
         origin.write_text(json.dumps(json.loads(origin.read_text()) | {"buckets": ["earlier"]}))
     elif backup_knows == "nothing":
         (tmp_path / "backup/origin.json").unlink()
+    elif backup_knows == "nonsense":
+        (tmp_path / "backup/origin.json").write_text("{")
     cluster.kill(NAME)
     original, url = file.read_text(), cluster.spare_url()
     peer = replace(config.authorities[0], url=url)

@@ -37,7 +37,6 @@ from keelmirror.wire.http import Caller
 FORMAT = 5
 LABEL = "keel-backup"
 ORIGIN = "origin.json"
-CATALOG_FILE = "catalog/current/data.mdb"
 RETRY_SECONDS = 2
 ELECTION_SECONDS = 30
 
@@ -98,6 +97,8 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     config, origin, kept = writer.config, OriginStore(writer, folder), folder / "catalog"
     make_folders(kept)
     store.relink(kept)
+    if generation := store.unlinked_generation(kept):
+        store.make_current(generation)
     if (kept / "current" / "data.mdb").exists() and await is_sound(kept):
         with closing(store.Catalog(kept)) as earlier:
             lacking = await _copy(origin, writer, caller, earlier.view())
@@ -222,14 +223,14 @@ async def restore(
             copy_files,
             check,
             take_over_stores=take_over_stores,
-            backed_up=_replicas_of(folder),
+            backed_up=origin.replicas if (origin := _origin_if_sound(folder)) else [],
         )
 
 
-def _replicas_of(folder: Path) -> list[str]:
+def _origin_if_sound(folder: Path) -> _Origin | None:
     with suppress(FileNotFoundError, Damaged):  # neither may keep a cluster from its data
-        return _read_origin(folder).replicas
-    return []
+        return _read_origin(folder)
+    return None
 
 
 async def repair_with(
@@ -251,14 +252,20 @@ async def repair_with(
 
 def _require_finished(config: NodeConfig, folder: Path) -> None:
     _check_label(config, folder)
-    if not (folder / CATALOG_FILE).exists():
+    if not _catalog_file(folder).exists():
         raise KeelError(f"the backup in {folder} was never finished")
+
+
+def _catalog_file(folder: Path) -> Path:
+    return (
+        store.unlinked_generation(folder / "catalog") or folder / "catalog/current"
+    ) / "data.mdb"
 
 
 async def _catalog_of(folder: Path, copy: NodeConfig) -> CatalogWriter | None:
     """A copy, since LMDB would write to the backup in opening it. None if it is damaged."""
     generation = store.new_generation(catalog_folder(copy))
-    shutil.copyfile(folder / CATALOG_FILE, generation / "data.mdb")
+    shutil.copyfile(_catalog_file(folder), generation / "data.mdb")
     store.make_current(generation)
     return CatalogWriter(copy) if await is_sound(catalog_folder(copy)) else None
 
@@ -301,7 +308,7 @@ async def _require_own_stores(
 
     The original can go on beside it unless the copy has a majority of its replicas' addresses.
     """
-    origin = _read_origin(folder) if config.stores and (folder / ORIGIN).exists() else None
+    origin = _origin_if_sound(folder) if config.stores else None
     elsewhere = {*origin.replicas} - {peer.url for peer in config.authorities} if origin else set()
     if origin and not elsewhere:
         return

@@ -37,7 +37,7 @@ from keelmirror.catalog.tables import (
 )
 from keelmirror.catalog.view import View
 from keelmirror.disk import format_of, keep_room, make_folders, seal, sync_folder, unseal
-from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
     RELEASE_BYTES,
@@ -95,6 +95,19 @@ def relink(folder: Path) -> None:
         current.rename(copied)
     if copied.is_dir():  # also after a crash between the two steps
         make_current(copied)
+
+
+def unlinked_generation(folder: Path) -> Path | None:
+    """That of a copy made by a tool that skips links, as `rsync -r` does."""
+    if (folder / "current" / "data.mdb").exists():
+        return None
+    found = [it.parent for it in folder.glob("generation-*/data.mdb")]
+    if len(found) > 1:
+        raise KeelError(
+            f"{folder} has several generations, and lacks the link that says which is current\n"
+            "next: copy it again with its links, or run `ln -s NEWEST current` there"
+        )
+    return found[0] if found else None
 
 
 def put_head(txn: Any, tables: Tables, record: Record, mark: bytes, beat: bytes | None) -> None:
