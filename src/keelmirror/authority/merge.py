@@ -12,10 +12,10 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from keelmirror.authority import images, logins, merged_holds, merged_values, sparing
+from keelmirror.authority import logins, merged_holds, merged_images, merged_values, sparing
 from keelmirror.authority.counting import blobs_named
 from keelmirror.authority.editor import Editor
-from keelmirror.authority.marking import active, add, drop_part, dropped, free_former, mark, sweep
+from keelmirror.authority.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.merged_values import Histories
 from keelmirror.authority.overlay import Overlay, same_name
 from keelmirror.authority.steps import Edit
@@ -23,7 +23,6 @@ from keelmirror.authority.stopping import with_hold
 from keelmirror.authority.unshared import ALL_VERSIONS, LATEST, Decision, HoldHistory, Unshared
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
-from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.verify.leaves import (
@@ -110,12 +109,13 @@ class Merge:
         self._theirs_did = Unshared()
         self._files: list[tuple[bytes, Entry]] = []  # whose state their history has decided
         self._blobs: list[tuple[bytes, Entry]] = []  # of images, in either history
+        self._variants: list[Edit] = []  # holds within indexes that were revoked unread
 
     def stages(self) -> list[Iterator[Edit]]:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
         stages = self._leaves, self._parts, self._decided_files, self._audit_log
         first = chain(self._sources(), self._unseen_versions(), self._unseen_holds())
-        return [first, *(stage() for stage in stages)]
+        return [chain(first, self._unread_variants()), *(stage() for stage in stages)]
 
     def _unseen_holds(self) -> Iterator[Edit]:
         """End our exemptions within a person's hold that only their history knows."""
@@ -130,6 +130,13 @@ class Merge:
                         is_free = files and not any(map(is_stopped, files))  # by their own
                         noted = Merged() if is_free else self._merged
                         yield Edit(partial(_end_exemptions, key, leaf, ended, noted))
+
+    def _unread_variants(self) -> Iterator[Edit]:
+        other, held = self._theirs.plan.view, self._merged.held_again
+        with self._ours() as view:
+            for revoker, reader in (view, other), (other, view):
+                self._variants += merged_images.unread_variants(revoker, reader, held)
+        yield from self._variants
 
     def _unseen_versions(self) -> Iterator[Edit]:
         """Hold what one history had published when the other revoked all the project's versions."""
@@ -148,7 +155,7 @@ class Merge:
         other = self._theirs.plan.view
         with self._ours() as view:
             self._theirs_did = Unshared.of(other, view)
-            self._blobs = list(dict.fromkeys([*_image_blobs(view), *_image_blobs(other)]))
+            self._blobs = list(dict.fromkeys(chain(*map(merged_images.parts, (view, other)))))
             ours, rows = Overlay(view), other.rows()
             for key in (key for key, _ in rows if key == own_key(key[:PROJECT_BYTES])):
                 for their in other.at(key):
@@ -229,7 +236,7 @@ class Merge:
     def _parts(self) -> Iterator[Edit]:
         """Which blobs are needed is known only once both histories' manifests are together."""
         for key, part in self._blobs:
-            yield Edit(partial(_keep_if_used, key, part, self._merged))
+            yield Edit(partial(merged_images.keep_if_used, key, part, self._merged.blobs))
 
     def _decided_files(self) -> Iterator[Edit]:
         with self._ours() as view:
@@ -238,29 +245,13 @@ class Merge:
             held = self._theirs_did.held_at(key, their)
             yield Edit(partial(_keep_held, key, their, held, ours_did, self._merged))
         yield from self._unseen_versions()  # again, since an older release may have come meanwhile
+        yield from self._variants
 
     def _audit_log(self) -> Iterator[Edit]:
         for key in reversed(self._theirs_did.lines):
             for event in self._theirs.plan.view.at(key):
                 assert isinstance(event, AuditEvent)
                 yield Edit(partial(_take_line, key, event, self._merged))
-
-
-def _image_blobs(view: View) -> Iterator[tuple[bytes, Entry]]:
-    for kind in (it.name for it in ECOSYSTEMS.values() if it.by_digest):
-        for name in view.projects(f"{kind}/"):
-            rows = view.leaves(Target(kind, name.partition("/")[2]).prefix)
-            yield from ((key, it) for key, it in rows if type(it) is Entry and images.is_part(it))
-
-
-def _keep_if_used(key: bytes, part: Entry, merged: Merged, plan: Overlay) -> None:
-    entry = plan.find(key, part) or part
-    if not images.is_used(plan, key, part):
-        if not entry.dropped:
-            drop_part(plan, key, entry)
-    elif entry.dropped:
-        merged.blobs += blobs_named([part])
-        add(plan, key, part)
 
 
 def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None:

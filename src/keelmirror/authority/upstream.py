@@ -170,11 +170,20 @@ def hold_late_variants(plan: Overlay, index: Entry, variants: tuple[bytes, ...])
     """
     revoked = plan.stop_of(index.digest)
     if type(revoked) is Tombstone and not variants_below(plan, Target.of(index)).digests:
-        reason = f"part of the revoked {index.version}: {revoked.reason}"[: writes.MAX_REASON]
-        for digest in image_holds.unrevoked(plan, index, variants):
-            stop = plan.stop_of(digest) or HeldBytes(digest)
-            if isinstance(stop, HeldBytes) and all(it.reason != reason for it in stop.holds):
-                _hold_bytes(plan, stop, [Hold(HoldSource.PERSON, "", reason, since=plan.version)])
+        hold_variants(plan, index, variants, revoked)
+
+
+def hold_variants(
+    plan: Overlay, index: Entry, variants: tuple[bytes, ...], revoked: Tombstone
+) -> list[bytes]:
+    """Returns those that did not have this hold yet."""
+    reason, held = f"part of the revoked {index.version}: {revoked.reason}"[: writes.MAX_REASON], []
+    for digest in image_holds.unrevoked(plan, index, variants):
+        stop = plan.stop_of(digest) or HeldBytes(digest)
+        if isinstance(stop, HeldBytes) and all(it.reason != reason for it in stop.holds):
+            _hold_bytes(plan, stop, [Hold(HoldSource.PERSON, "", reason, since=plan.version)])
+            held.append(digest)
+    return held
 
 
 def _hold_bytes(plan: Overlay, stop: HeldBytes, holds: list[Hold]) -> None:
