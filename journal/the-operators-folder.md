@@ -58,6 +58,7 @@ it never knew. One that has no webhooks does not seal later ones for a new key, 
 
 The leader calls a store filled once it has audited it and copied what it lacked. What only another store's outage prevents does not
 count, or a store that is lost for good could never be dropped. Adding is never refused, so there is always a way back.
+That let an outage of seconds give up every file. The leader now counts those blobs, and dropping the store that is down then takes `--give-up-files`.
 
 That still trusted the folder. An older copy, or a first store of three that had been down, left 10 of 10 later files unavailable.
 Now the replicas are always asked. The leader must confirm a store that stays if the change drops one that works, or one that the folder

@@ -113,7 +113,14 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
     is_flag=True,
     help="Take this folder's word for the present stores, as before the replicas' first start.",
 )
-def set_stores(path: Path, folder: Path, replicas_down: bool) -> None:
+# Lets a dead store be dropped although no other has its files. Off since an outage looks the same.
+# Use it once that store is lost for good. See journal/the-operators-folder.md.
+@click.option(
+    "--give-up-files",
+    is_flag=True,
+    help="Drop a store that is lost for good, although no other store has all its files.",
+)
+def set_stores(path: Path, folder: Path, replicas_down: bool, give_up_files: bool) -> None:
     """Move files to the S3-compatible stores that FILE's [[store]] tables name.
 
     Run it again to add or replace a store, or to change its keys.
@@ -121,7 +128,7 @@ def set_stores(path: Path, folder: Path, replicas_down: bool) -> None:
     deployment, stores = Deployment(folder), read_stores(path)
     if not (replicas_down or deployment.is_local):  # local replicas run from this folder's files
         require_majority(deployment.client_config(admin=True))
-    deployment.set_stores(stores)
+    deployment.set_stores(stores, give_up_files)
     replicas = [node.name for node in deployment.topology.of("authority")]
     if deployment.is_local:
         LocalCluster(deployment).restart_in_turn(replicas)

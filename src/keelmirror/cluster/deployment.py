@@ -198,7 +198,7 @@ class Deployment:
             _write_toml(path, msgspec.structs.replace(config, intake=intake))
             self.write_configs(upstreams=True)
 
-    def set_stores(self, stores: tuple[StoreConfig, ...]) -> list[str]:
+    def set_stores(self, stores: tuple[StoreConfig, ...], give_up_files: bool = False) -> list[str]:
         """Change the object stores. Returns the replicas that have to start again for it."""
         changed = []
         with self.changing():
@@ -206,7 +206,7 @@ class Deployment:
             configs = {name: read_toml(self.node_file(name), NodeConfig) for name in names}
             written = tuple(store for it in configs.values() for store in it.stores)
             admin = self.client_config(admin=True)
-            check_change(self.folder, admin, self.topology.stores, stores, written)
+            check_change(self.folder, admin, self.topology.stores, stores, written, give_up_files)
             self._set_topology(stores=stores)
             for name, config in configs.items():
                 if config.stores != stores:

@@ -37,7 +37,12 @@ def require_majority(admin: ClientConfig) -> None:
 
 
 def check_change(
-    folder: Path, admin: ClientConfig, old: Stores, new: Stores, written: Stores = ()
+    folder: Path,
+    admin: ClientConfig,
+    old: Stores,
+    new: Stores,
+    written: Stores = (),
+    give_up_files: bool = False,
 ) -> None:
     """Raises if the files could be in no store that stays. Notes the stores that are added.
 
@@ -56,13 +61,28 @@ def check_change(
     used = used or {it.place_id: it.name for it in written}
     doubted = before - after and (not leader or before & after <= unfilled)
     if doubted or used.keys() - before - after or _usable(leader) - after:
-        if not (filled := _filled(admin, leader, after)):
+        leader = _once_filled(admin, leader, after)
+        if not leader:
             raise KeelError(_why_not(used or {it.place_id: it.name for it in old}, after))
-        unfilled -= filled
+        unfilled -= set() if leader.stranded else after.intersection(leader.filled)
+    if leader and leader.stranded and not give_up_files:
+        _require_kept(leader, after)
     # The first stores count as filled, since the replicas keep what those lack.
     added = {place for known in (before, set(used)) if known for place in after - known}
     if added or path.exists():
         replace_file(path, msgspec.json.encode(_NewStores(1, unfilled | added)))
+
+
+def _require_kept(leader: Status, after: set[str]) -> None:
+    """Only the operator can tell an outage from a store that is lost for good."""
+    dropped = (name for place, name in _names(leader).items() if place not in after)
+    if names := ", ".join(it for it in dropped if not leader.stores[it]):
+        raise KeelError(
+            f"{names} does not work, and may have the only copies of files that the other stores"
+            " lack, so nothing was changed\nnext: run this again once `keel status` says that the"
+            " stores are up to date. If it is lost for good, use `keel admin set-stores"
+            " --give-up-files`"
+        )
 
 
 def _why_not(present: dict[str, str], after: set[str]) -> str:
@@ -104,12 +124,12 @@ def _usable(leader: Status | None) -> set[str]:
     return {at for at, name in _names(leader).items() if leader.stores[name]} if leader else set()
 
 
-def _filled(admin: ClientConfig, leader: Status | None, places: set[str]) -> set[str]:
-    """Those that have every file. It waits a while for the audit that follows each election."""
+def _once_filled(admin: ClientConfig, leader: Status | None, places: set[str]) -> Status | None:
+    """The leader, if one of those is filled. It waits a while for the audit after an election."""
     deadline = time.monotonic() + AUDIT_SECONDS
     while leader and _usable(leader) & places and time.monotonic() < deadline:
-        if filled := places.intersection(leader.filled):
-            return filled
+        if places.intersection(leader.filled):
+            return leader
         time.sleep(0.5)
         leader = _ask(admin)[1]
-    return set()
+    return None

@@ -167,6 +167,7 @@ class Status(msgspec.Struct, omit_defaults=True):
     filled: list[str] = []  # a leader's: the stores that have every file to be had, by `place_id`
     # A replica's: each version of the last second, and the seconds since it was applied.
     recent: list[tuple[int, float]] | None = None
+    stranded: int = 0  # a leader's: blobs that `filled` stores lack, and one that is down may have
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -79,4 +79,5 @@ class Stores:
             status.places = [store.config.place_id for store in self._stores]
             both = zip(self._stores, self._upkeep, strict=True)
             status.filled = [store.config.place_id for store, it in both if it.is_filled()]
+            status.stranded = self._offloader.stranded()
             status.warnings += filter(None, (store.warning() for store in self._stores))

@@ -52,8 +52,12 @@ class Offloader:
 
     def is_restoring(self) -> bool:
         """Whether a store lacks a blob, other than those that a store's outage keeps from it."""
+        return len(self._absent) > self.stranded()
+
+    def stranded(self) -> int:
+        """How many blobs a working store lacks, and could not be given while another is down."""
         outage = any(store.down for store in self._origin.stores)
-        return any(not (outage and digest in self._timers) for digest in self._absent)
+        return len(self._timers.keys() & self._absent) if outage else 0
 
     def add(self, digests: Iterable[bytes]) -> None:
         for digest in digests:
