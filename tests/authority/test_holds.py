@@ -286,3 +286,31 @@ def test_a_revocation_on_an_advisorys_word_spares_a_named_upstreams_file(offline
     offline.write(theirs, copy, advise("1"), replace(revoke(f"{PROJECT}@1"), advised=True))
     assert offline.state(copy) is State.REVOKED
     assert not offline.catalog.view().tombstone(theirs.entry.digest)
+
+
+def test_an_advisory_reaches_bytes_that_were_learnt_after_their_revocation(offline):
+    copy, original = take("1", seed="x"), take("1", "b", seed="x")
+    offline.write(copy, take("2", "b"))
+    for op in (revoke("pkg:pypi/b@1"), original, release(digest_of(copy))):
+        offline.write(op)
+    assert not held(offline, "1")
+    offline.write(advise("1", name="b"))
+    assert held(offline, "1")
+    offline.write(advise(name="b"))
+    assert not held(offline, "1")
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        [replace(advise("1", name="b"), reason="MAL-1: in other words")],
+        [advise("1", name="b", id="MAL-2"), advise(name="b")],
+    ],
+    ids=["reworded", "replaced"],
+)
+def test_a_copy_stays_held_when_the_advisory_of_a_spared_file_changes(offline, later):
+    ours, original = add("ours", "1", seed="x"), take("1", "b", seed="x")
+    offline.write(ours, original, take("1", seed="x"), advise("1", name="b"))
+    for op in (replace(revoke("pkg:pypi/b@1"), advised=True), *later):
+        offline.write(op)
+        assert held(offline, "1") and offline.state(ours) is State.ALLOWED

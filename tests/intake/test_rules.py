@@ -61,9 +61,12 @@ def revoked(leaves):
     return {key for key, leaf in leaves.items() if leaf.state is State.REVOKED}
 
 
-def without_claimed_holds(leaves):
+def without_holds_of(op, leaves, before):
+    """An advisory's hold on an internal name is claimed, unless it is older than the publish."""
+    holds = (hold for it in before.values() if type(it) is Project for hold in it.holds)
+    own = op.id, all(it.claimed for it in holds if it.id == op.id)
     return leaves | {
-        key: replace(leaf, holds=tuple(hold for hold in leaf.holds if not hold.claimed))
+        key: replace(leaf, holds=tuple(it for it in leaf.holds if (it.id, it.claimed) != own))
         for key, leaf in leaves.items()
         if type(leaf) is Project
     }
@@ -113,7 +116,9 @@ def test_intake_undoes_no_stop_changes_no_bytes_and_touches_nothing_internal(ops
             after, by_intake = leaves(catalog), type(op) not in (Publish, Stop)
             if by_intake and any(type(it) is Project and not it.upstream for it in before.values()):
                 assert after == before or type(op) is Advise  # which holds the public namesake
-                assert without_claimed_holds(after) == without_claimed_holds(before)
+                if after != before:
+                    rest = without_holds_of(op, after, before)
+                    assert rest == without_holds_of(op, before, before)
             for key, new in after.items():
                 old = before.get(key)
                 if type(new) is Entry and new.digest and catalog.view().tombstone(new.digest):

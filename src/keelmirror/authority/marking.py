@@ -231,7 +231,7 @@ def holds_for_bytes(
 ) -> list[Hold]:
     """The holds on a file that are also holds on its bytes: the advisories', which spare what is
     published here, and that of a revocation which awaits a second person. A review's adds nothing
-    to the advisories'. Bytes that were spared get only a person's later one.
+    to the advisories'. Bytes that were spared get no proposal but a person's later one.
     """
     holds, via = (file := Target.of(entry)).holds(leaves), str(file)
     advised = [it for it in holds if it.source is HoldSource.ADVISORY]
@@ -242,6 +242,7 @@ def holds_for_bytes(
         if (
             entry.role is FileRole.CODE
             or (type(old) is HeldBytes and hold in old.holds)
+            or (it.source is HoldSource.ADVISORY and was_spared(entry, old, 0))
             or (it.proposer and it.claimed and was_spared(entry, old, it.since))
         ):
             passed.setdefault(hold.owner, hold)
