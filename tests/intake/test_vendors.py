@@ -166,6 +166,29 @@ def test_a_new_registry_with_a_wrong_login_passes_no_name_on(make_site, team, na
     assert [*site.fetch("pkg:npm/billing@1.0.0").files.values()] == [*team.files.values()]
 
 
+def test_a_new_registry_that_answers_only_its_ping_passes_no_name_on(make_site, team):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("billing", files={"theirs": ""}), site.upstream.add_npm("lib")
+    team.add_npm("billing")
+    team.twists = {"/npm/[^-].*": lambda _: Said(404), "/npm/-/all": lambda _: Said(404)}
+    with_vendor(site, team)
+    site.fetch("pkg:npm/billing@1.0.0", code=6)
+    del team.twists["/npm/[^-].*"]
+    assert [*site.fetch("pkg:npm/billing@1.0.0").files.values()] == [*team.files.values()]
+    site.fetch("pkg:npm/lib@1.0.0")
+
+
+def test_an_empty_registry_passes_names_on_by_its_own_list_or_the_operators(make_site, team):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("lib"), site.upstream.add_npm("other")
+    with_vendor(site, team)
+    site.fetch("pkg:npm/lib@1.0.0")
+    team.twists["/npm/-/all"] = lambda _: Said(404)
+    assert "--upstream-names 'npm:vendor=NAMES'" in site.fetch("pkg:npm/other@1.0.0", code=6).stdout
+    with_vendor(site, team, "--upstream-names=npm:vendor=@acme/*")
+    site.fetch("pkg:npm/other@1.0.0")
+
+
 def test_the_default_upstream_hears_of_no_private_name(make_site, team):
     site = make_site(refresh=3600)
     site.upstream.twists["/npm/-/all"] = lambda _: Said(404)  # like the public registry

@@ -4,13 +4,12 @@ from hashlib import sha256
 
 import pytest
 
-from tests.intake.conftest import make_site, team
-from tests.intake.test_vendors import with_vendor
+from tests.intake.conftest import make_site
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball, wheel
-from tests.support.upstream import Said, advisory
+from tests.support.upstream import advisory
 
-__all__ = ["make_site", "team"]
+__all__ = ["make_site"]
 
 
 @pytest.mark.known_bug("stop-false-digest-refuses-later-bytes")
@@ -34,17 +33,6 @@ def test_an_advisory_reaches_the_copy_of_a_file_that_upstream_has_deleted(make_s
     site.upstream.after("/feed.json", 10)
     state = site.state("pkg:npm/copy@1.0.0")
     expect_fixed(state == "held", f"the copy is {state}")
-
-
-@pytest.mark.known_bug("intake-ping-only-upstream-passes-names-on")
-def test_a_new_registry_that_answers_only_its_ping_passes_no_name_on(make_site, team):
-    site = make_site(refresh=3600)
-    site.upstream.add_npm("billing", files={"theirs": ""})
-    team.add_npm("billing")
-    team.twists = {"/npm/[^-].*": lambda _: Said(404), "/npm/-/all": lambda _: Said(404)}
-    with_vendor(site, team)
-    result = site.fetch("pkg:npm/billing@1.0.0", code=None)
-    expect_fixed(not result.files, "the stranger's package was fetched")
 
 
 @pytest.mark.known_bug("intake-open-feed-sends-private-name-upstream")

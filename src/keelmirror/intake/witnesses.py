@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import AddressedUpstream
 from keelmirror.errors import KeelError
 from keelmirror.intake.memory import Memory
 from keelmirror.intake.registry import Registry
@@ -93,7 +94,8 @@ class Witnesses:
             else:
                 trouble = (
                     f"the upstream {name} shows no project, so no new name comes from those after"
-                    " it: check its credentials, `keel fetch` a package that it has, or remove it"
+                    " it: check its credentials, `keel fetch` a package that it has, or say which"
+                    f" names are its own with `keel up --upstream-names '{name}=NAMES'`"
                 )
         self._memory.trouble(f"witness {name}", trouble)
         if trouble:
@@ -131,8 +133,9 @@ class Witnesses:
             self._earlier.note("first page")
         # A project may have come from it meanwhile.
         late = [it for it in islice(reversed(self._answering), 1) if it not in known]
-        # A registry may show a wrong login its first page, and no package.
-        is_empty = not names and bool(listed or not registry.logs_in)
+        # A ping says nothing of what a registry has, and a wrong login may be shown an empty list.
+        shows_contents = listed is not None or isinstance(registry.protocol, AddressedUpstream)
+        is_empty = not names and bool(listed or (shows_contents and not registry.logs_in))
         witness = bool(await self._first_answering(late))
         return _Round(witness, first_page, bool(names), was_new, is_empty)
 
