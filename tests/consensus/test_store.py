@@ -81,6 +81,19 @@ def test_a_log_of_another_cluster_size_is_refused(path):
         load(path, 5)
 
 
+@pytest.mark.parametrize("content", [None, b"x" * 1024], ids=["missing", "damaged"])
+def test_a_lasting_marker_that_shows_nothing_is_reported(path, caplog, content):
+    marker = path.parent / "lasting"
+    if content:
+        marker.write_bytes(content)
+    for reports in (True, False):
+        caplog.clear()
+        (store := LogStore(path, lasting=marker)).load(3)
+        store.note_applying(Position(1, 19))
+        store.close()
+        assert ("cannot tell whether this is an older disk" in caplog.text) == reports
+
+
 def test_a_lasting_marker_that_cannot_be_written_is_reported_while_that_lasts(path):
     store = LogStore(path, lasting=(marker := path.parent / "state" / "marker"))
     store.load(3)

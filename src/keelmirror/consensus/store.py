@@ -23,6 +23,7 @@ NO_LASTING_MARKER = (
     "after a reboot it would not notice an older disk: {}."
     " Set XDG_STATE_HOME to a lasting folder that it can write"
 )
+UNKNOWN_AGE = "it cannot tell whether this is an older disk, since %s is missing or damaged"
 _HEADER_ROW = 0  # every other row's number is its entry's index
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -77,6 +78,8 @@ class LogStore:
             if self._lasting:
                 make_folders(self._lasting.parent)
                 self._lasting_applied = read_applied(self._lasting) or START
+                if last.index and self._lasting_applied == START and self.disk is not Disk.CURRENT:
+                    logger.warning(UNKNOWN_AGE, self._lasting)
         except OSError as error:
             self.lasting_warning = NO_LASTING_MARKER.format(error)
         applied = self._lasting_applied
