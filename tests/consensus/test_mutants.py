@@ -88,7 +88,7 @@ MUTANTS = {
     ),
     "superseded votes are forgotten": (
         "replica.py",
-        "self._campaign.votes.discard(peer)",
+        "campaign.votes.discard(peer)",
         "pass",
         "test_the_vote_of_a_replica",
     ),
@@ -382,7 +382,7 @@ MUTANTS = {
     ),
     "a stalled follower falls silent": (
         "replica.py",
-        " and now.steady - self._synced_at < self._settings.stalled_ms",
+        " and now.steady - self._synced_at < self._stalled_ms()",
         "",
         "test_followers_whose_disks_have_stalled",
     ),
@@ -390,7 +390,25 @@ MUTANTS = {
         "replica.py",
         "1 << failures",
         "1",
-        "test_a_leader_is_elected_however",
+        "test_an_election_outlasts_votes",
+    ),
+    "late votes count": (
+        "replica.py",
+        "ballot if trial else",
+        "None if trial else",
+        "test_a_vote_counts_however_long",
+    ),
+    "no pre-vote while a vote is saved": (
+        "replica.py",
+        "granted &= not self._is_saving_vote()",
+        "pass",
+        "test_a_vote_counts_however_long",
+    ),
+    "a slow disk is not a stalled one": (
+        "replica.py",
+        "3 * self._last_save_ms",
+        "0",
+        "test_a_vote_counts_however_long",
     ),
     "a recovery's timeout grows": (
         "recovery.py",

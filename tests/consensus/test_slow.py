@@ -2,7 +2,7 @@
 
 import pytest
 
-from keelmirror.consensus.messages import Fetched
+from keelmirror.consensus.messages import Fetched, Vote
 from tests.consensus.director import Director
 
 FOR_GOOD = 10**9
@@ -82,6 +82,33 @@ def test_a_leader_is_elected_however_the_survivors_syncs_differ(syncs):
         node.crash()
     for node, ms in zip(world.nodes[-len(syncs) :], syncs, strict=True):
         node.sync_ms = ms
+    world.signed_write(45_000)
+
+
+@pytest.mark.parametrize("syncs", [(1, 20_000), (20_000, 20_000), (1, 1, 20_000), (1, 40_000)])
+def test_a_vote_counts_however_long_it_took_to_save(syncs):
+    world = Director(2 * len(syncs) - 1)
+    world.runners = world.nodes
+    for node in world.nodes[: -len(syncs)]:
+        node.crash()
+    for node, ms in zip(world.nodes[-len(syncs) :], syncs, strict=True):
+        node.sync_ms = ms
+    world.signed_write(8 * max(syncs))
+    world.signed_write(3 * max(syncs))
+    assert len(world.promises.leaders) == 2
+
+
+def test_an_election_outlasts_votes_that_are_slower_than_pre_votes():
+    """As are those of an earlier release with a slow disk."""
+    world = Director(3)
+    world.runners, route = world.nodes, world.route
+    world.nodes[0].crash()
+
+    def slow_votes(sender, receiver, message):
+        is_vote = isinstance(message.body, Vote) and not message.body.trial
+        return [5000] if is_vote else route(sender, receiver, message)
+
+    world.route = slow_votes
     world.signed_write(45_000)
 
 

@@ -67,6 +67,9 @@ class Replica:
         self.witnesses = PeerClocks(state.settings)
         self.recovery: Recovery | None = None
         self._campaign: _Campaign | None = None
+        # Its real campaign of this term. Late votes for that count during later trials too.
+        self._ballot: _Campaign | None = None
+        self._last_save_ms = 0
         self._progress: dict[int, _Progress] = {}
         self._voted_in = self._led_in = 0  # terms; the second is the last with a known leader
         self._invited_in = -1  # the term whose leader has handed over to this replica
@@ -148,7 +151,7 @@ class Replica:
 
     def saved(self, now: Now) -> None:
         self.state.saved()
-        self._synced_at = now.steady
+        self._last_save_ms, self._synced_at = now.steady - self._synced_at, now.steady
         if self.recovery:
             self.tick(now)
 
@@ -244,8 +247,8 @@ class Replica:
         """The peer has restarted, and may have lost whatever it told us it had stored."""
         if self.recovery:
             self.recovery.forget(peer)
-        if self._campaign:
-            self._campaign.votes.discard(peer)
+        for campaign in filter(None, (self._ballot, self._campaign)):
+            campaign.votes.discard(peer)
         if self._progress:
             self._progress[peer] = _Progress(self.state.log.last.index)
 
@@ -253,6 +256,7 @@ class Replica:
 
     def _follow(self, leader: int | None, now: Now) -> None:
         self.leader, self._campaign, self._progress = leader, None, {}
+        self._ballot = None
         self._loyal_until = now.steady + (0 if leader is None else self._settings.loyalty_ms)
         self._timer = now.steady + int(self._settings.election_ms * self._random.uniform(1, 1.4))
         if leader is not None:
@@ -270,9 +274,10 @@ class Replica:
         self._timer = now.steady + (self._timer - now.steady) * backoff
 
     def _canvass(self, trial: bool, now: Now) -> None:
-        state = self.state
+        state, ballot = self.state, self._ballot
         self._follow(None, now)
         self._campaign = _Campaign(trial, now.steady, set())
+        self._ballot = ballot if trial else self._campaign
         if not trial:
             state.term = self._voted_in = state.term + 1
             self._timer += self._settings.election_ms  # real votes wait for disks
@@ -286,6 +291,7 @@ class Replica:
         granted = term == state.term and canvass.last >= state.log.last
         if canvass.trial:
             granted &= not self._progress and now.steady >= self._loyal_until
+            granted &= not self._is_saving_vote()  # a new term would waste that
             if granted and (not self._campaign or self._yields_to(peer, canvass)):
                 self._campaign = None
                 self._timer = max(self._timer, now.steady + self._settings.courtesy_ms)
@@ -298,17 +304,23 @@ class Replica:
             self._wait_for_votes(now)
         state.promise(peer, Vote(False, granted, canvass.sent, now.wall))
 
+    def _is_saving_vote(self) -> bool:
+        return not self.state.synced and self._led_in < self._voted_in == self.state.term
+
     def _yields_to(self, peer: int, canvass: Canvass) -> bool:
         """Of two that try at once, one gives way, which spares a split vote."""
         return (canvass.last, peer) > (self.state.log.last, self._me)
 
     def _on_vote(self, peer: int, term: int, vote: Vote, now: Now) -> None:
-        campaign = self._campaign
-        if not campaign or term != self.state.term:
+        campaigns = [it for it in (self._ballot, self._campaign) if it]
+        if not campaigns or term != self.state.term:
             return
-        if vote.granted and (vote.trial, vote.sent) == (campaign.trial, campaign.started):
-            campaign.votes.add(peer)
-        won = self._me in campaign.votes and len(campaign.votes) >= self._settings.majority
+        for campaign in campaigns:
+            if vote.granted and (vote.trial, vote.sent) == (campaign.trial, campaign.started):
+                campaign.votes.add(peer)
+            won = self._me in campaign.votes and len(campaign.votes) >= self._settings.majority
+            if won:
+                break
         if won and not vote.trial and not self.witnesses.support(now):
             # A vote that has waited for a disk is too old to vouch for our clock.
             for each in self._settings.peers:
@@ -318,7 +330,7 @@ class Replica:
         if campaign.trial:
             self._canvass(False, now)
         else:
-            self.leader, self._campaign = self._me, None
+            self.leader, self._campaign, self._ballot = self._me, None, None
             self._led_in, self._to_reach = term, (0, now.steady)
             last = self.state.log.last.index
             self._progress = {each: _Progress(last) for each in range(self._settings.replicas)}
@@ -389,11 +401,15 @@ class Replica:
             entry = state.log.entry(matched)
             if entry.term == term and entry.dated_ms > now.wall + self._settings.allowance_ms:
                 matched -= 1
-        saving = not state.synced and now.steady - self._synced_at < self._settings.stalled_ms
+        saving = not state.synced and now.steady - self._synced_at < self._stalled_ms()
         if saving and not stretch.entries:
             # This promises nothing, and keeps the leader from resigning over a slow save.
             state.send(peer, Ack(True, 0, append.sent, now.wall, state.applied))
         state.promise(peer, Ack(True, matched, append.sent, now.wall, state.applied))
+
+    def _stalled_ms(self) -> int:
+        settings = self._settings
+        return min(max(settings.stalled_ms, 3 * self._last_save_ms), settings.most_stalled_ms)
 
     def _on_ack(self, peer: int, ack: Ack, now: Now) -> None:
         state, progress = self.state, self._progress[peer]

@@ -21,6 +21,7 @@ class ReplicaSettings:
     quorum_ms: int = 2500
     lag_ms: int = 4000  # a leader resigns once it is this far behind a majority of the others
     stalled_ms: int = 15_000  # a follower whose save takes longer no longer keeps a leader in place
+    most_stalled_ms: int = 60_000  # to which that grows on a disk whose last save was slow too
     max_backoff: int = (
         8  # the most by which failures multiply an election's or a recovery's timeout
     )
