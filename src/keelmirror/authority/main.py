@@ -34,7 +34,7 @@ from keelmirror.authority.scraping import ScrapeRoutes
 from keelmirror.authority.sequencer import Sequencer
 from keelmirror.authority.stores.main import Stores
 from keelmirror.authority.writing import serve_write
-from keelmirror.catalog.failures import is_exhaustion
+from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion, may_be_damage
 from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
 from keelmirror.consensus.marker import Disk
 from keelmirror.dashboard.routes import Dashboard
@@ -47,7 +47,13 @@ from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.replicas import serve_replicas
 from keelmirror.node.server import GRANT, Handler, Server, mirrors_of, read_message, reply
 from keelmirror.node.serving import BlobService, version_in
-from keelmirror.node.signed_catalog import AUDIT_FIRST_BYTES, CatalogWriter, is_sound
+from keelmirror.node.signed_catalog import (
+    AUDIT_FIRST_BYTES,
+    CatalogWriter,
+    catalog_folder,
+    give_up_damaged,
+    is_sound,
+)
 from keelmirror.signin.routes import SignInRoutes
 from keelmirror.trust import signing
 from keelmirror.trust.clock import SYSTEM
@@ -70,7 +76,18 @@ AUDIT_AGES = 240  # the catalog is audited once in this many `max-age`: six hour
 
 
 async def main(config: NodeConfig) -> None:
-    catalog_writer = await CatalogWriter.open(config, expendable=len(config.authorities) > 1)
+    """A large catalog is opened before it is audited, so the start itself may meet damage."""
+    folder, expendable = catalog_folder(config), len(config.authorities) > 1
+    while True:
+        try:
+            return await _serve(await CatalogWriter.open(config, expendable=expendable))
+        except CATALOG_FAILURES as error:
+            if not may_be_damage(error) or await is_sound(folder):
+                raise
+            give_up_damaged(folder, expendable=expendable)
+
+
+async def _serve(catalog_writer: CatalogWriter) -> None:
     dialback = Dialback(catalog_writer)
     caller = catalog_writer.caller().using(dialback).through(dialback.pool)
     try:

@@ -189,10 +189,7 @@ class CatalogWriter(SignedCatalog):
         elif not await is_sound(
             folder, whole=bool(crashed) or data.stat().st_size <= AUDIT_FIRST_BYTES
         ):
-            if not expendable:
-                raise Damaged(f"the catalog in {folder} is damaged: run `keel repair`")
-            log.error("the catalog is damaged, and will be copied from another node")
-            store.set_aside(folder)
+            give_up_damaged(folder, expendable=expendable)
         elif crashed:
             await _rewrite(folder)
         if crashed:
@@ -263,6 +260,14 @@ class CatalogWriter(SignedCatalog):
                 log.error("writing the catalog anew, because a write failed: %s", error)
                 await _rewrite(self.catalog.folder)
             raise
+
+
+def give_up_damaged(folder: Path, *, expendable: bool) -> None:
+    """Set aside a catalog that has failed its audit. Raises Damaged if nobody has a copy."""
+    if not expendable:
+        raise Damaged(f"the catalog in {folder} is damaged: run `keel repair`")
+    log.error("the catalog is damaged, and will be copied from another node")
+    store.set_aside(folder)
 
 
 async def _rewrite(folder: Path) -> None:
