@@ -7,14 +7,16 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from keelmirror.authority import reservations, sequencer, staged_publishes
 from keelmirror.authority.payload import Payload
 from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.writing import Writing
 from keelmirror.consensus.messages import Position
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Rejected
-from keelmirror.verify.leaves import State
+from keelmirror.verify.leaves import Release, State
 from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import ENTRY_FILES, Advise, Stop, Write
 from tests.support.authority import publish, upload
@@ -191,3 +193,31 @@ async def test_a_publish_that_never_comes_back_blocks_nobody_for_good(offline, m
     async with leading(offline, held=False) as term:
         assert not (await term.write(RIVAL)).problems
     assert not any(offline.catalog.view().settings(reservations.RESERVED).values())
+
+
+async def test_a_version_is_marked_for_as_long_as_it_has_only_a_part(offline, monkeypatch):
+    def file(number):
+        op = add("wide", seed=str(number))
+        return replace(op, entry=replace(op.entry, filename=f"wide-1.0-{number}-py3-none-any.whl"))
+
+    def state():
+        leaves = offline.catalog.view().leaves(Target.of(files[0].entry).release.prefix)
+        marks = [it.unfinished for _, it in leaves if type(it) is Release]
+        return sum(offline.state(it) is State.ALLOWED for it in files), any(marks)
+
+    files = [*map(file, range(10))]
+    async with leading(offline) as term:
+        ours = term.write(*files, *OURS)
+        await term.begun.wait()
+    with suppress(Deposed):
+        await ours
+    assert 0 < state()[0] < 10 and state()[1]
+    monkeypatch.setattr(reservations, "KEPT_SECONDS", 0)
+    async with leading(offline, held=False) as term:
+        assert (await term.write(RIVAL)).problems and state() == (10, False)
+    async with leading(offline) as term:
+        again = term.write(*files, *OURS)
+        await term.begun.wait()
+        assert state() == (10, False)
+        term.go_on.set()
+        await again

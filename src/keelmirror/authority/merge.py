@@ -18,6 +18,7 @@ from keelmirror.authority.editor import Editor
 from keelmirror.authority.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.merged_values import Histories
 from keelmirror.authority.overlay import Overlay, same_name
+from keelmirror.authority.reservations import RESERVED
 from keelmirror.authority.steps import Edit
 from keelmirror.authority.stopping import with_hold
 from keelmirror.authority.unshared import ALL_VERSIONS, LATEST, Decision, HoldHistory, Unshared
@@ -295,7 +296,12 @@ def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
     date = _date_of(plan, their) if type(their) is Setting else 0
     if type(their) is Setting and change.date > date:
         plan.put_setting(their.group, their.name + DATE_SUFFIX, b"%d" % change.date)
-    if (leaf := _result(change, old, merged, date)) == old:
+    leaf = _result(change, old, merged, date)
+    if type(leaf) is Release and type(their) is Release and their.unfinished:
+        has_ended = plan.setting(RESERVED, their.unfinished) == b""
+        own_mark = old.unfinished if type(old) is Release else ""
+        leaf = replace(leaf, unfinished=own_mark if has_ended else their.unfinished)
+    if leaf == old:
         return
     if isinstance(leaf, _Holder):
         own = old.holds if isinstance(old, _Holder) else ()

@@ -9,6 +9,7 @@ from keelmirror.authority.latest import ImpliedLatest
 from keelmirror.authority.marking import add, sweep
 from keelmirror.authority.overlay import Files, Overlay
 from keelmirror.authority.steps import Add, NoticeStep, Objection, TagStep
+from keelmirror.authority.unfinished import unmark
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import MANIFEST, is_linked
 from keelmirror.ecosystems.targets import Target
@@ -44,7 +45,9 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
     if old and old.blob != entry.blob:
         # Poetry's --skip-existing looks for the first words.
         raise _rejected(entry, "it already exists, taken by other bytes: use a new version")
-    release = plan.release(entry, key)[1]
+    release_key, release = plan.release(entry, key)
+    if not step.passed:  # so no long publish of this project is under way
+        unmark(plan, release_key, release)
     if not (old or step.passed) and release.state is State.REVOKED:
         raise _rejected(entry, f"version {release.version} was revoked ({release.reason})")
     if step.links:

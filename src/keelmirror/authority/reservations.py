@@ -10,6 +10,7 @@ from hashlib import sha256
 from keelmirror.authority import staged_publishes
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Add, DescribeStep, Step, TagStep
+from keelmirror.authority.unfinished import unmark_projects
 from keelmirror.verify.leaves import PROJECT_BYTES
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import AnyOp, Publish
@@ -89,6 +90,7 @@ class Reservations:
         """End those whose publishes have not come back, and cannot be finished without them."""
         for name in [name for name, end in self._ends.items() if end <= time.monotonic()]:
             if not staged_publishes.is_staged(plan, name):
+                unmark_projects(plan, self._held[name].projects)
                 del self._ends[name], self._held[name]
                 plan.put_setting(RESERVED, name, b"")
         for name in self._ended - self._held.keys():

@@ -18,6 +18,7 @@ from keelmirror.authority.progress import WriteProgress, read_progress, save_pro
 from keelmirror.authority.reservations import RESERVED, Reservation, Reservations
 from keelmirror.authority.second_person import SecondPersonRule
 from keelmirror.authority.steps import Objection, Step, StopStep, Sweep
+from keelmirror.authority.unfinished import UnfinishedMarks, unmark_projects
 from keelmirror.consensus.driver import NotAppended, ReplicatedLog
 from keelmirror.consensus.messages import Position
 from keelmirror.errors import KeelError, UnknownFate
@@ -53,6 +54,7 @@ class WriteJob:
     rule: SecondPersonRule | None = None
     whole: bool = False  # without a reservation, its steps are saved in one version or not at all
     reservation: Reservation | None = None
+    marks: UnfinishedMarks | None = None
     needs_reservation: bool = False  # it is whole, and does not fit into one version
     left: Callable[[], None] = lambda: None  # called as it leaves the queue
     taken: int = 0
@@ -334,6 +336,11 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
             plan.put_setting(RESERVED, job.reservation.name, value)
         if not value:
             staged_publishes.clear(plan, job.reservation.name)
+        if job.problem:
+            unmark_projects(plan, job.reservation.projects if start else ())
+        elif migration.written_format(plan) == FORMAT:  # an older leader would clear no mark
+            job.marks = job.marks or UnfinishedMarks(job.reservation.name, job.steps)
+            job.marks.update(plan, start, job.taken)
     if failed:
         return
     if logs is None or job.burst is None:

@@ -1,5 +1,6 @@
 """Getting the verdicts of one call: fetching what they need, until a fresh beat permits them."""
 
+import asyncio
 import time
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -10,13 +11,15 @@ from keelmirror.client.downloads import Downloads
 from keelmirror.client.fetcher import Fetcher
 from keelmirror.client.freshness import BRIEFLY, CATCH_UP, RECENT_MS, Link
 from keelmirror.client.patience import Patience
-from keelmirror.client.refusals import behind, refusal_of, unavailable, unconfirmed
+from keelmirror.client.refusals import behind, half_published, refusal_of, unavailable, unconfirmed
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf, State
-from keelmirror.verify.verdict import Verdict
+from keelmirror.verify.verdict import Verdict, unfinished_releases
 from keelmirror.wire.pool import IS_LATE
+
+PUBLISH_POLL_SECONDS = 0.5
 
 
 class Decision(NamedTuple):
@@ -133,6 +136,8 @@ class Lookup:
         may_extend = True
         while True:
             refusals = self._refusals()
+            if strict and not refusals and self._half_published():
+                refusals = await self._await_publishes()
             files = [] if refusals else [list(it.files) for it in self.verdicts if it]
             if self.downloads and files:
                 entries = [entry for each in files for entry in each]
@@ -158,6 +163,34 @@ class Lookup:
             if self.evidence.permits_release(head) and not overtaken:
                 return Decision(head, files, refusals)
             await self.prove()
+
+    def _half_published(self) -> list[Refusal]:
+        """Of targets that are whole versions, and all proved."""
+        findings = self.evidence.findings
+        return [
+            half_published(target, at)
+            for at, target in enumerate(self.targets)
+            if not (found := findings[self.prefixes[at]]).rolls
+            and target.version
+            and not (target.filename or target.digest)
+            and any(map(target.concerns, unfinished_releases(found.leaves)))
+        ]
+
+    async def _await_publishes(self) -> list[Refusal]:
+        """For as long as they keep adding files. Gives the refusals that stand then."""
+        trusted, most, deadline = self._link.trusted, 0, 0.0
+        while not (refusals := self._refusals()) and (refusals := self._half_published()):
+            found = [self.evidence.findings[self.prefixes[no.position]] for no in refusals]
+            if (count := sum(len(it.files) for it in self.verdicts if it)) > most:
+                most, deadline = count, self.patience.deadline()
+            if time.monotonic() >= deadline:
+                break
+            await asyncio.sleep(PUBLISH_POLL_SECONDS)
+            await self._link.catch_up(self._link.clock.since_boot())
+            if trusted.head and any(it.version < trusted.head.version for it in found):
+                self.evidence.require_head()
+                await self.prove()
+        return refusals
 
     async def _saved_head(self, refusals: list[Refusal], *, releases: bool) -> Statement:
         link, install = self._link, self.install if releases else installs.NO_INSTALL

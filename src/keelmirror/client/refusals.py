@@ -49,6 +49,12 @@ def unavailable(target: Target, what: str, trouble: str, position: int = -1) -> 
     return _refusal(target, Cause.UNAVAILABLE, "unavailable", reason, position)
 
 
+def half_published(target: Target, position: int) -> Refusal:
+    reason = "its publish has saved only a part of its files so far"
+    refusal = _refusal(target, Cause.UNAVAILABLE, "unavailable", reason, position)
+    return refusal._replace(next_step="try again, check `keel status`, or publish it again")
+
+
 def undecided(target: Target, why: str, position: int = -1) -> Refusal | None:
     """If that is what intake says of it."""
     if why.startswith(NOT_COMPARED):

@@ -8,7 +8,7 @@ import msgspec
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, own_key
 from keelmirror.verify.records import DOUBT_BYTES, Record
-from keelmirror.verify.verdict import allowed_files
+from keelmirror.verify.verdict import allowed_files, unfinished_releases
 
 MAX_FACTS = 100_000
 KEPT_RECORD_BYTES = 64 << 10
@@ -27,7 +27,9 @@ class ProvedLeaves(msgspec.Struct, frozen=True, gc=False):
 
 def finding(prefix: bytes, leaves: Sequence[Leaf], says: Statement) -> ProvedLeaves:
     allowed = len(allowed_files(leaves))
-    is_all = allowed == len(leaves) or allowed == sum(type(leaf) is Entry for leaf in leaves)
+    is_all = allowed == len(leaves) or (
+        allowed == sum(type(leaf) is Entry for leaf in leaves) and not unfinished_releases(leaves)
+    )
     rolls = allowed > 0 and is_all and _is_of_files(prefix)
     return ProvedLeaves(leaves, says.version, says.record, says.keys, rolls, says.dated)
 

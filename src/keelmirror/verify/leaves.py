@@ -186,6 +186,7 @@ class Release(Packed, frozen=True, tag=1):
     flags: dict[str, str] = {}  # format 1's
     holds: tuple[Hold, ...] = ()
     links: Links | None = None
+    unfinished: str = ""  # the name of a publish that has saved only some of its files
 
 
 class Project(Packed, frozen=True, tag=2):

@@ -111,6 +111,10 @@ def allowed_files(leaves: Sequence[Leaf]) -> list[Entry]:
     return [leaf for leaf in leaves if type(leaf) is Entry and leaf.state is _ALLOWED]
 
 
+def unfinished_releases(leaves: Sequence[Leaf]) -> list[Release]:
+    return [leaf for leaf in leaves if type(leaf) is Release and leaf.unfinished]
+
+
 def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> Verdict:
     """What the stops themselves say, listed or not. The authority stores it in each file's entry
     before it calls a stop saved, and `verdict` reads it from there.
