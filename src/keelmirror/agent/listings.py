@@ -28,6 +28,7 @@ from keelmirror.ecosystems.listing import (
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project
+from keelmirror.verify.lost import LOST_MANIFEST
 from keelmirror.verify.verdict import is_stopped
 
 T = TypeVar("T")
@@ -155,7 +156,7 @@ class Listings:
                     leaves = await prove()
                     if not target.filename:
                         files = {it for it in leaves if type(it) is Entry}
-                        leaves = await self._client.lost.left_out(leaves, self._client.head)
+                        leaves = await self._client.lost.marked_in(leaves, self._client.head)
                         self._withheld.lost(files - {it for it in leaves if type(it) is Entry})
                     elif not done and leaves == before:
                         await self._client.lost.refuse(target, leaves, self._client.head)
@@ -275,6 +276,7 @@ class Listings:
     async def _gather(self, project: Target, leaves: list[Leaf], whole: bool = False) -> Listing:
         upstream = await self._upstream(project, leaves, whole)
         entries = [it for it in offered(leaves) if not (upstream and upstream.record_of(it))]
+        entries = [it for it in entries if it.manifest != LOST_MANIFEST]
         manifests: dict[bytes, bytes] | None = None
         if not ecosystem(project.ecosystem).resolves_by_files:
             manifests = await attachments(self._client, entries)

@@ -39,6 +39,7 @@ from keelmirror.verify.verdict import allowed_files
 
 PROMPT_SECONDS = 3.0  # well within what installers wait for an answer
 LEARNING_SECONDS = 1.0
+SLOW_SECONDS = 0.5  # for blobs, after which it asks whether a restore has lost some
 
 
 class Beginning(NamedTuple):
@@ -403,6 +404,17 @@ class Client:
                 content.read_bytes() if isinstance(content, Path) else bytes(content)
             )
         return found
+
+    async def blobs_ahead(self, blobs: Iterable[Blob]) -> dict[bytes, bytes]:
+        """As `blobs`, for work ahead of an installer, which must not wait for what is lost."""
+        task = asyncio.ensure_future(self.blobs(wanted := list(blobs)))
+        try:
+            done, _ = await asyncio.wait([task], timeout=SLOW_SECONDS)
+            if done or not (lost := await self.lost.among(wanted, self.head)):
+                return await task
+        finally:
+            task.cancel()
+        return await self.blobs(it for it in wanted if it.digest.hex() not in lost)
 
     async def blobs_if_prompt(self, blobs: Sequence[Blob]) -> dict[bytes, bytes] | None:
         """None if they do not come soon, and third parties may have the archives instead."""

@@ -10,7 +10,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Setting, setting_key
-from keelmirror.verify.lost import ANY_LOST, LOST_SETTINGS
+from keelmirror.verify.lost import ANY_LOST, LOST_MANIFEST, LOST_SETTINGS
 from keelmirror.verify.verdict import is_stopped
 
 PATIENCE = 2
@@ -33,8 +33,8 @@ class LostBlobs:
         self._asked_at: Statement | None = None  # so that slow listings add one question a beat
         self._is_any_lost = False
 
-    async def left_out(self, leaves: list[Leaf], head: Statement | None) -> list[Leaf]:
-        """A project's leaves, without the page and the files whose descriptions are lost.
+    async def marked_in(self, leaves: list[Leaf], head: Statement | None) -> list[Leaf]:
+        """A project's leaves, with no page that is lost, and LOST_MANIFEST for each that is.
 
         Only a signed mark counts: a mirror that withholds a manifest must not choose the version.
         """
@@ -45,6 +45,8 @@ class LostBlobs:
                 kept.append(leaf)
             elif type(leaf) is Project:
                 kept.append(replace(leaf, document=None))
+            elif type(leaf) is Entry:
+                kept.append(replace(leaf, manifest=LOST_MANIFEST, metadata=None))
         return kept
 
     async def refuse(self, file: Target, leaves: list[Leaf], head: Statement | None) -> None:

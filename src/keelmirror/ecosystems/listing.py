@@ -12,9 +12,12 @@ from keelmirror.ecosystems.manifest import Manifest, decode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import PAGE_URL, is_contradicted, unpack_document
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release
+from keelmirror.verify.lost import LOST_MANIFEST
 from keelmirror.verify.verdict import is_stopped
 
 _NO_MANIFEST = Manifest()
+# Names a dependency that no installer can get, so that none locks a version without its true ones.
+LOST_DEPENDENCY = "lost-in-a-restore"
 
 
 class FileRecord(NamedTuple):
@@ -45,6 +48,11 @@ class Offer(NamedTuple):
     notice: str | None  # why its version is yanked or deprecated
     record: FileRecord | None = None
     address: str = ""  # if it is not the registry's usual one
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether nothing describes it. It is listed, or installers would take an older version."""
+        return not self.record and self.entry.manifest == LOST_MANIFEST
 
 
 class Listing(NamedTuple):
@@ -105,7 +113,7 @@ def gather(
 
     def offer(entry: Entry) -> Offer:
         record = upstream.record_of(entry) if upstream else None
-        blob = None if record else entry.manifest
+        blob = None if record or entry.manifest == LOST_MANIFEST else entry.manifest
         manifest = (
             decode_manifest(manifests[blob.digest])
             if blob and manifests is not None

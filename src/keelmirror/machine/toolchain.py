@@ -73,7 +73,7 @@ async def fetch_listings(agent: AgentServices, projects: Sequence[Target]) -> li
         return []
     with agent.listings.coming(projects):
         found = await agent.listings.lookup(projects)
-        await agent.client.blobs({blob for leaves in found for blob in listing_blobs(leaves)})
+        await agent.client.blobs_ahead({it for leaves in found for it in listing_blobs(leaves)})
         return offered(it for leaves in found for it in leaves)
 
 

@@ -8,6 +8,7 @@ from urllib.parse import quote, unquote, urlsplit
 
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.listing import (
+    LOST_DEPENDENCY,
     FileRecord,
     Listing,
     Offer,
@@ -151,6 +152,8 @@ def _from_catalog(offer: Offer) -> dict[str, Any]:
         dist["shasum"] = manifest.shasum
     # The catalog's word comes last, so that nothing a package says of itself can replace it.
     version = manifest.document | {"name": entry.project, "version": entry.version, "dist": dist}
+    if offer.is_lost:  # its own name, which no stranger can take
+        version["dependencies"] = {LOST_DEPENDENCY: f"npm:{entry.project}@0.0.0-{LOST_DEPENDENCY}"}
     if offer.notice is not None:
         version["deprecated"] = offer.notice or "deprecated"
     return version | {"_id": f"{entry.project}@{entry.version}"}

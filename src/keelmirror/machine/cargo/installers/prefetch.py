@@ -77,7 +77,8 @@ async def _resolve(agent: AgentServices, plan: CargoPlan) -> None:
                 admitted = [Target.of(it).release for it in new if it.state is State.ALLOWED]
                 downloads.create_task(_files(agent, plan, admitted))
                 pages = (blob for leaves in found for blob in listing_blobs(leaves))
-                blobs = await agent.client.blobs({*pages, *new.values()})
+                blobs = await agent.client.blobs_ahead({*pages, *new.values()})
+            new = {it: blob for it, blob in new.items() if blob.digest in blobs}
             lines |= {it: decode_manifest(blobs[blob.digest]).document for it, blob in new.items()}
             needs = []
             for entry, need in picks:

@@ -52,7 +52,7 @@ async def _releases(agent: AgentServices, plan: Plan, releases: Sequence[Target]
                 chosen += [Target.of(best)] if best.size <= LARGEST_GUESS else []
         # Before the files, which would hold them up: an installer resolves first.
         if wanted := list(filter(None, blobs)):
-            await agent.client.blobs(wanted)
+            await agent.client.blobs_ahead(wanted)
     await _files(agent, plan, chosen)
 
 
@@ -79,11 +79,12 @@ async def _tree(agent: AgentServices, projects: Sequence[Target]) -> None:
                 files = [it for it in files if not agent.caches["pypi"].has_served(it)]
                 downloads.append(asyncio.create_task(client.prefetch(files)))
                 wanted = {best.metadata for _, best in guesses}.union(*map(listing_blobs, found))
-                blobs = await client.blobs(filter(None, wanted))
+                blobs = await client.blobs_ahead(filter(None, wanted))
             following = {
                 it.project: it
                 for need, best in guesses
-                for it in needs(blobs[best.metadata.digest] if best.metadata else b"", need.extras)
+                if best.metadata
+                for it in needs(blobs.get(best.metadata.digest, b""), need.extras)
                 if it.project not in seen
             }
             level = list(following.values())
