@@ -38,4 +38,4 @@ def plan_install(request: InstallRequest) -> Layout | None:
             raise NotUnderstood(f"the lockfile is that of {root}")
         return kind(project, root / name)
     except NotUnderstood as reason:
-        raise kind.unsupported(request, str(reason)) from None
+        raise kind.unsupported(project, str(reason)) from None

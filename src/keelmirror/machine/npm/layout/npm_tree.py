@@ -108,11 +108,11 @@ class NpmLayout(Layout):
         self._contestants: dict[str, dict[str, bytes]] = {}  # their commands' files
 
     @staticmethod
-    def unsupported(request: InstallRequest, reason: str) -> Unsupported:
-        return whole_install(request, ("npm", "ci", *_options(request)), reason)
+    def unsupported(project: JsProject, reason: str) -> Unsupported:
+        return whole_install(project.request, ("npm", "ci", *_options(project.request)), reason)
 
     def hand_over(self, reason: str) -> Unsupported:
-        return self.unsupported(self._project.request, reason)
+        return self.unsupported(self._project, reason)
 
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)

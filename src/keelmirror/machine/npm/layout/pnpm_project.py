@@ -70,7 +70,9 @@ _SECTIONS |= {"patchedDependencies"}  # pnpm applies them, and compares them wit
 _OVERRIDE = re.compile(rf"(?:({NAME})(?:@.*?)?(?<![ |@])>)?({NAME})(?:@(.*))?")
 
 
-class PnpmProject:
+class PnpmSettings:
+    """Which pnpm a project uses, and with what settings, whether or not keel understands them."""
+
     def __init__(self, project: JsProject) -> None:
         self._project, env = project, project.request.env
         self._workspace = _read_yaml(project.root / "pnpm-workspace.yaml")
@@ -87,14 +89,39 @@ class PnpmProject:
             self.version = semver.clean(project.manager[1]) or ""
         self.version = self.version or project.machine.version("pnpm") or "12.0.0"
         self.major = int(self.version.partition(".")[0])
+        self.settings = older if self.major <= 10 else newer
+        self._field, self._users, self._variables = field, users, variables
+
+    def store(self) -> str:
+        """Where pnpm keeps packages. It purges a tree whose state names another place."""
+        project, env = self._project, self._project.request.env
+        data = Path(env.get("XDG_DATA_HOME") or project.user / ".local/share")
+        store = Path(env.get("PNPM_HOME") or data / "pnpm", "store")
+        if stated := self.settings.get("store-dir"):
+            store = project.root / str(stated).replace("~/", f"{project.user}/", 1)
+        elif _device(store) != (device := _device(project.root)):
+            around = reversed((project.root, *project.root.parents))
+            mounted = (it for it in around if _device(it) == device and os.access(it, os.W_OK))
+            store = next(mounted, project.root) / ".pnpm-store"
+        return os.path.normpath(store / f"v{min(self.major, 11)}")
+
+
+class PnpmProject(PnpmSettings):
+    def __init__(self, project: JsProject) -> None:
+        super().__init__(project)
+        env, field, users, variables = (
+            project.request.env,
+            self._field,
+            self._users,
+            self._variables,
+        )
         if not 10 <= self.major <= 12:
             raise NotUnderstood(f"the project uses pnpm {self.major}")
         for name in sorted(field.keys() - _IN_MANIFEST) if self.major == 10 else ():
             raise NotUnderstood(f"pnpm may not read the setting {name[:80]} from package.json")
-        self.settings = older if self.major == 10 else newer
         check_defaults(self.settings, _DEFAULTS)
         if self.major > 10:
-            check_defaults(newer, {"production": None})  # pnpm 12 ignores it
+            check_defaults(self.settings, {"production": None})  # pnpm 12 ignores it
             # It takes none of these from the user's file, and reads a variable's list as JSON.
             for name in (*users.keys() & _HOISTING, *variables.keys() & _PATTERNS):
                 raise NotUnderstood(f"the setting {name} is not in pnpm-workspace.yaml")
@@ -160,19 +187,6 @@ class PnpmProject:
 
     def is_version(self, wanted: object) -> bool:
         return not wanted or satisfies(self.version, str(wanted), True)
-
-    def store(self) -> str:
-        """Where pnpm keeps packages. It purges a tree whose state names another place."""
-        project, env = self._project, self._project.request.env
-        data = Path(env.get("XDG_DATA_HOME") or project.user / ".local/share")
-        store = Path(env.get("PNPM_HOME") or data / "pnpm", "store")
-        if stated := self.settings.get("store-dir"):
-            store = project.root / str(stated).replace("~/", f"{project.user}/", 1)
-        elif _device(store) != (device := _device(project.root)):
-            around = reversed((project.root, *project.root.parents))
-            mounted = (it for it in around if _device(it) == device and os.access(it, os.W_OK))
-            store = next(mounted, project.root) / ".pnpm-store"
-        return os.path.normpath(store / f"v{min(self.major, 11)}")
 
     def read_lock(self, text: str) -> PnpmLock:
         try:

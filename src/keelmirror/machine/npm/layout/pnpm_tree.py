@@ -5,14 +5,14 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
 
 from keelmirror.ecosystems.documents import yaml_documents
-from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding, as_node_decodes, read_bytes
 from keelmirror.errors import KeelError
 from keelmirror.machine.layout import (
     InstallerCommand,
@@ -48,7 +48,7 @@ from keelmirror.machine.npm.layout.pnpm_plan import (
     current_lockfile,
     with_dependents,
 )
-from keelmirror.machine.npm.layout.pnpm_project import PnpmProject
+from keelmirror.machine.npm.layout.pnpm_project import PnpmProject, PnpmSettings
 from keelmirror.machine.npm.layout.project import (
     INSTALL_SCRIPTS,
     JsProject,
@@ -123,16 +123,19 @@ class PnpmLayout(Layout):
             self._check_unbuilt(key)
 
     @staticmethod
-    def unsupported(request: InstallRequest, reason: str) -> Unsupported:
+    def unsupported(project: JsProject, reason: str) -> Unsupported:
         """pnpm would keep what is no longer needed for a week, stopped or not."""
         env = {f"{it}_config_modules_cache_max_age": "0" for it in ("npm", "pnpm")}
-        return whole_install(request, _frozen_install(request), reason, **env)
+        request = project.request
+        (command,) = whole_install(request, _frozen_install(request), reason, **env).commands
+        with suppress(NotUnderstood, *READ_ERRORS):  # pnpm says best what is wrong with them
+            store = os.path.dirname(PnpmSettings(project).store())
+            at_end = partial(_name_store, project.root / MODULES_STATE, store)
+            command = command._replace(at_end=at_end)
+        return Unsupported(command)
 
     def hand_over(self, reason: str) -> Unsupported:
-        (command,) = self.unsupported(self._project.request, reason).commands
-        store = os.path.dirname(self._pnpm.store())
-        at_end = partial(_name_store, self.base / MODULES_STATE, store)
-        return Unsupported(command._replace(at_end=at_end))
+        return self.unsupported(self._project, reason)
 
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)
