@@ -236,3 +236,21 @@ def test_plain_files_are_served_and_recorded_too(gateway, shared_cluster, tmp_pa
     shared_cluster.publish("--as", "pkg:generic/tool@1", path)
     assert gateway.get("/generic/tool/1/tool.bin").body == b"a tool"
     eventually(lambda: fetches(shared_cluster, "pkg:generic/tool@1"))
+
+
+def test_a_download_outlasts_a_few_failures_of_its_report(shared_cluster, published):
+    failures = [503] * 5
+
+    async def fails_at_first(liar, request, body):
+        return web.Response(status=failures.pop()) if request.path == SERVED and failures else None
+
+    with lying_mirror(shared_cluster) as mirror:
+        own = {"home": "patient", "env": {"KEEL_MIRRORS": mirror.url}}
+        with running_gateway(shared_cluster, "--workers", 1, **own) as gateway:
+            mirror.lie = fails_at_first
+
+            def outlasts_them():
+                failures[:] = [503] * 5
+                return gateway.get(SMALL).status == 200 and not failures
+
+            eventually(outlasts_them)

@@ -9,7 +9,6 @@ from keelmirror.machine.registry import Problem
 from keelmirror.wire.gateways import MAX_CALLERS, SERVED, GatewayCaller, Report
 
 REPORT_BYTES = 512 << 10
-ROUNDS = 3  # of asking every mirror, before callers are turned away
 _CALLER_BYTES = 3200  # the most that one takes, besides its token
 
 
@@ -22,7 +21,7 @@ class Reports:
         self._noted = asyncio.Event()
 
     def tell(self, caller: GatewayCaller, digest: bytes) -> asyncio.Future[None]:
-        """Done once a mirror has it. Raises a 503 if none takes it."""
+        """Done once a mirror has it. Raises a 503 if none takes it within the timeout."""
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting.append((caller, digest, future))
         self._noted.set()
@@ -62,5 +61,5 @@ class Reports:
             taken.append(await link.caller.read(url, SERVED, report, patience=patience))
 
         race = link.race(Until(lambda: bool(taken), send), lambda _: True)
-        await race.run(rounds=ROUNDS)
+        await race.run()
         return "" if taken else f"no mirror takes the record of downloads: {race.trouble()}"
