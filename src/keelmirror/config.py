@@ -6,6 +6,7 @@ import sys
 import time
 import tomllib
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import cache
 from hashlib import sha256
 from ipaddress import ip_address
@@ -334,10 +335,31 @@ def login_path(config: ClientConfig, env: Mapping[str, str] = os.environ) -> Pat
     return _own_file(env).with_name("logins") / f"{token_id(cluster)[:32]}.toml"
 
 
+def earlier_login_path(latest: Path, identity: str) -> Path:
+    """Where a sign-in goes, by its token's id, once another is the user's latest."""
+    return latest.with_suffix(f".{identity[:32]}.earlier")
+
+
+def own_login_path(latest: Path, env: Mapping[str, str] = os.environ) -> Path:
+    """It has the token's id of the last sign-in that was made with this KEEL_HOME."""
+    return latest.with_suffix(f".{token_id(ascii(os.path.realpath(home_of(env))))[:32]}.home")
+
+
+def _chosen_login(latest: Path, env: Mapping[str, str]) -> Login:
+    """Jobs that share a user are told apart by their KEEL_HOME."""
+    login = read_toml(latest, Login)  # first, since it is kept as an earlier one before it goes
+    with suppress(FileNotFoundError, ValueError):
+        identity = own_login_path(latest, env).read_text()
+        own = earlier_login_path(latest, identity)
+        if identity != token_id(login.token) and os.path.exists(own):
+            return read_toml(own, Login)
+    return login
+
+
 def _signed_in(config: ClientConfig, env: Mapping[str, str]) -> ClientConfig | None:
     if not os.path.exists(path := login_path(config, env)):
         return None
-    if (login := read_toml(path, Login)).expires <= time.time():
+    if (login := _chosen_login(path, env)).expires <= time.time():
         _tell_once("keel: your sign-in has ended: run `keel login` again, or `keel logout`")
         return None
     return msgspec.structs.replace(

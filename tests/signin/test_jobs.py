@@ -190,3 +190,21 @@ def test_rules_that_would_be_unsafe_or_useless_are_refused(company, old, new, ca
 def test_rules_may_have_a_bom_and_crlf(company):
     company.set_rules(rules="\ufeff" + RULES.replace("\n", "\r\n"))
     company.job()
+
+
+def test_jobs_of_one_user_each_publish_as_themselves(company, tmp_path):
+    def sign_in(job):
+        token = company.provider.job_token(repository="acme/colors", ref="refs/tags/v1", sub=job)
+        company.keel("login", "--identity-token", "-", input=token, home=tmp_path / job)
+
+    def publishes_as(job, home, version):
+        company.keel("publish", wheel(tmp_path, "colors", version), home=tmp_path / home)
+        assert f"colors@{version}" in company.cluster.keel("log", "--by", f"job:{job}").stdout
+
+    sign_in("first")
+    sign_in("second")
+    publishes_as("first", "first", "7.1")
+    publishes_as("second", "second", "7.2")
+    publishes_as("second", "without a sign-in of its own", "7.3")
+    company.keel("logout")
+    assert not [it for it in (company.home / "config").rglob("*") if it.is_file()]

@@ -1,10 +1,13 @@
 """`keel login` and `keel logout`."""
 
 import asyncio
+import fcntl
+import os
 import threading
 import time
 import webbrowser
-from contextlib import aclosing, suppress
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import TextIO
@@ -21,7 +24,16 @@ from keelmirror.cli.report import finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.client.login import LoginClient
 from keelmirror.client.roster import RETRY_SECONDS, current
-from keelmirror.config import ClientConfig, Login, Peer, load_client_config, login_path, read_toml
+from keelmirror.config import (
+    ClientConfig,
+    Login,
+    Peer,
+    earlier_login_path,
+    load_client_config,
+    login_path,
+    own_login_path,
+    read_toml,
+)
 from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.trust.tokens import Grant, token_id
@@ -87,14 +99,40 @@ def login(
     if print_token:
         return finish(as_json, fields | {"token": saved.token}, saved.token)
     make_folders((path := login_path(config)).parent)
-    _keep_for_logout(path)
-    replace_file(path, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
+    with _alone_in(path.parent):
+        _keep_for_logout(path)
+        replace_file(path, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
+        replace_file(own_login_path(path), token_id(saved.token).encode())
+    _forget_homes(path.parent)
     limits = {"publish": names, "revoke": grant.stoppable}
     may = ", ".join(
         f"{it} (only {', '.join(limits[it])})" if limits.get(it) and "*" not in limits[it] else it
         for it in grant.scopes
     )
     return finish(as_json, fields, f"{grant.name} may {may}, until {utc(grant.expires)}.")
+
+
+@contextmanager
+def _alone_in(folder: Path) -> Iterator[None]:
+    """Of two sign-ins at once, one would be saved nowhere."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        with suppress(OSError):  # some network file systems lock no folder
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _forget_homes(folder: Path) -> None:
+    """Those whose own sign-in is no longer saved."""
+    with suppress(FileNotFoundError), _alone_in(folder):
+        for each in list(folder.glob("*.home")):
+            with suppress(OSError, ValueError, KeelError):
+                latest, identity = each.with_suffix("").with_suffix(".toml"), each.read_text()
+                is_latest = latest.exists() and token_id(read_toml(latest, Login).token) == identity
+                if not (is_latest or earlier_login_path(latest, identity).exists()):
+                    each.unlink()
 
 
 def _earlier(path: Path) -> list[Path]:
@@ -107,7 +145,7 @@ def _keep_for_logout(path: Path) -> None:
         with suppress(OSError, KeelError):  # another command has moved it, or it is damaged
             saved = read_toml(each, Login)
             if each == path:
-                kept = path.with_suffix(f".{token_id(saved.token)[:32]}.earlier")
+                kept = earlier_login_path(path, token_id(saved.token))
                 replace_file(kept, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
             elif saved.expires < time.time() - KEPT_SECONDS:
                 each.unlink()
@@ -172,6 +210,7 @@ def logout(timeout: float) -> None:
             continue
         each.unlink(missing_ok=True)
         ended = True
+    _forget_homes(path.parent)
     if unread:
         advice = "next: delete it. An operator can end your tokens with `keel token withdraw`"
         left = (
