@@ -49,3 +49,11 @@ def test_an_empty_replica_learns_that_a_token_of_its_configuration_is_withdrawn(
     cluster.start(name, wait=False)
     eventually(lambda: status(name, old) == 401)
     assert status(name, cluster.admin_config.token) == 200
+
+
+def test_the_log_says_when_an_issued_token_expires(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    token(cluster, "issue", "guest", "--for", 3600, "--out", tmp_path / "guest.toml")
+    token(cluster, "issue", "staff", "--out", tmp_path / "staff.toml")
+    eventually(lambda: "token staff may read\n" in cluster.keel("log").stdout)
+    assert "token guest may read until 2" in cluster.keel("log").stdout

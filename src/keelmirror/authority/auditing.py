@@ -162,7 +162,7 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
     if isinstance(step, Restate):
         return "revoke", "the rest of a write that was interrupted"
     if isinstance(step, SignIn):
-        return "login", f"{_rights(step.grant)} until {utc(step.grant.expires)}"
+        return "login", _rights(step.grant)
     if isinstance(step, SignOut):
         return "login", f"signed out: {step.name or ('one token' if step.token_id else 'all')}"
     if isinstance(step, StopStep):
@@ -188,7 +188,8 @@ def _is_revoked_file(leaf: Leaf) -> bool:
 def _rights(grant: Grant) -> str:
     names = [*grant.names, *grant.prefixes]
     limit = f" under {', '.join(names)}" if names and all(names) else ""
-    return f"{grant.name} may {', '.join(grant.scopes)}{limit}"
+    until = f" until {utc(grant.expires)}" if grant.expires else ""
+    return f"{grant.name} may {', '.join(grant.scopes)}{limit}{until}"
 
 
 def _setting(op: Set) -> str:
