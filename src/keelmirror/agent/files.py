@@ -39,6 +39,7 @@ async def serve_file(
         delivery = await client.fetch([target], large=False)
     ((entry,),) = delivery.files
     service.withheld.served(target)
+    service.withheld.sent_whole(entry)
     await (check := delivery.final_check).confirm()
     if _may_be_cached(request, target):
         await service.caches[entry.ecosystem].note([entry], [*check.carriers])

@@ -22,7 +22,7 @@ from keelmirror.agent.commands import Command
 from keelmirror.agent.gate_verdicts import OFFLINE
 from keelmirror.agent.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.leftovers import left_anywhere, require_clear
-from keelmirror.agent.missed import was_missed
+from keelmirror.agent.missed import read_sent_wheels, was_missed
 from keelmirror.agent.mount_views import sees_as
 from keelmirror.agent.preparing import Preparer
 from keelmirror.agent.service import Service
@@ -136,6 +136,8 @@ class LaunchServer:
                     # A signal, or the cause that ended it, says more. Both are failures too.
                     if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
                         raise
+                if ending["code"] > 0:
+                    await read_sent_wheels(service, mark, command)
                 say(_closing_words(request, service, command, mark, ending["code"]))
                 for above in self._guard.commands.above(command.process) if command.told else ():
                     above.told |= command.told

@@ -3,9 +3,28 @@
 from contextlib import suppress
 
 from keelmirror.agent.commands import Command
+from keelmirror.agent.service import Service
 from keelmirror.agent.withheld import Withheld
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import Cause, Refusal
+from keelmirror.errors import Cause, KeelError, Refusal
+
+METADATA_SECONDS = 10
+
+
+async def read_sent_wheels(service: Service, mark: int, failed: Command) -> None:
+    """Learn the requirements that pip has read in wheels, where a listing offered no metadata."""
+    withheld = service.withheld
+    for pid in [it.process.pid for it in (failed, *failed.below) if _is_pips_install(it)]:
+        stopped = (it for it in withheld.since(mark, pid)[1] if it.cause is Cause.REVOKED)
+        if any(withheld.served_versions(parse_target(it.package).whole, pid) for it in stopped):
+            with suppress(KeelError, OSError):  # pip's own exit code then stands
+                found = await service.client.blobs(withheld.unread_metadata(pid), METADATA_SECONDS)
+                for metadata in found.values():
+                    withheld.read(metadata, frozenset([pid]))
+
+
+def _is_pips_install(command: Command) -> bool:
+    return bool(command.installs and command.call and command.call.name.startswith("pip"))
 
 
 def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
@@ -18,7 +37,7 @@ def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
         public = Target("pypi", release.project, (release.version or "").partition("+")[0])
         is_its_build = public.prefix in pinned and not withheld.served_versions(release.whole, pid)
         return release.prefix in pinned or is_its_build
-    if not (command.installs and command.call and command.call.name.startswith("pip")):
+    if not _is_pips_install(command):
         return False
     tried = withheld.served_versions(release.whole, pid)
     return not tried or any(_admits_only(it, release, tried) for it in withheld.requirements(pid))

@@ -8,7 +8,7 @@ from keelmirror.agent.callers import CALLER
 from keelmirror.client.lost import refusal_of_lost
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
-from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.wire.wants import MIN_AGE
 
 REMEMBERED = 2000
@@ -28,6 +28,7 @@ class Withheld:
         self._notes: OrderedDict[tuple[Pids, object], tuple[int, _Note]]
         self._notes = OrderedDict()
         self._required = deque[tuple[Pids, bytes]](maxlen=REMEMBERED)
+        self._unread = deque[tuple[Pids, Blob]](maxlen=REMEMBERED)
 
     def refused(self, refusal: Refusal, pids: Pids = frozenset()) -> None:
         self._note((refusal.package, refusal.cause), refusal, pids)
@@ -50,10 +51,20 @@ class Withheld:
         keys = (key for pids, key in self._notes if type(key) is tuple and pid in pids)
         return [it[2] for it in keys if it[:2] == (_SERVED, project)]
 
-    def read(self, metadata: bytes) -> None:
+    def read(self, metadata: bytes, pids: Pids = frozenset()) -> None:
         """The caller has been given a wheel's metadata."""
-        if (caller := CALLER.get()) and (lines := _REQUIRED.findall(metadata)):
-            self._required.append((caller.pids, b"\n".join(lines[:_MOST_REQUIRED])))
+        if not pids and (caller := CALLER.get()):
+            pids = caller.pids
+        if pids and (lines := _REQUIRED.findall(metadata)):
+            self._required.append((pids, b"\n".join(lines[:_MOST_REQUIRED])))
+
+    def sent_whole(self, entry: Entry) -> None:
+        """The caller may read the metadata in the file itself."""
+        if entry.metadata and (caller := CALLER.get()):
+            self._unread.append((caller.pids, entry.metadata))
+
+    def unread_metadata(self, pid: int) -> set[Blob]:
+        return {it for pids, it in self._unread if pid in pids}
 
     def requirements(self, pid: int) -> set[str]:
         """Those in the metadata that was read below a process, without their markers."""
