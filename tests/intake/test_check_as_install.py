@@ -393,3 +393,41 @@ def test_the_settings_in_an_archive_hold_for_its_packages(site, it, files, is_pu
     (it.project / "layer.tar.gz").write_bytes(tar_bytes(members))
     it.keel("check", "layer.tar.gz", code=None if is_public else 1)
     assert any(it.name in path for path in site.upstream.hits) == is_public
+
+
+@pytest.mark.parametrize(("needed", "code"), [(">=1.0", 3), (">=7", 1)])
+def test_a_requirement_that_pip_has_read_in_a_wheel_can_give_exit_3(site, it, needed, code):
+    site.upstream.add_python(it.name, "0.9")
+    site.upstream.add_python(it.name, "1.0.0")
+    site.upstream.add_python(f"{it.name}top", dependencies=[it.name + needed])
+    it.keel("fetch", it.victim, "--to", it.dist)
+    it.revoke()
+    it.require(it.name, f"{it.name}top")
+    it.keel("install", code=code)
+
+
+@pytest.mark.parametrize(
+    ("files", "is_public"),
+    [
+        ({"requirements-gpu.txt": "{index}\ncupy==1.0\n"}, True),
+        ({"docs/requirements.txt": "{index}\nsphinx\n"}, True),
+        ({"requirements-gpu.txt": "{index}\n"}, False),
+        ({"requirements-gpu.txt": "{index}\ncupy\n{name}dep==2\n"}, False),
+        ({"requirements-gpu.txt": "{index}\ncupy; sys_platform == 'win32'\n"}, False),
+        ({"requirements-gpu.txt": "{index}\ncupy\n-r requirements.txt\n"}, False),
+        ({"constraints.txt": "{index}\ncupy\n"}, False),
+        ({"req.txt": "{index}\ncupy\n", "requirements.txt": "-c req.txt\n{name}\n"}, False),
+        ({"req.txt": "{index}\ncupy\n", "requirements.txt": "{name}dep\n"}, False),
+    ],
+)
+def test_the_index_of_a_list_that_was_not_installed_does_not_count(site, it, files, is_public):
+    for name, needs in ((it.name, [f"{it.name}dep"]), (f"{it.name}dep", [])):
+        unpack(path := wheel(it.dist, name, dependencies=needs), it.site)
+        site.upstream.add_file(name, path.name, path.read_bytes())
+    index = f"--extra-index-url {it.serve(it.dist)}/simple"
+    for path, text in (
+        {"requirements.txt": "{name}==1.0\n", ".venv/pyvenv.cfg": ""} | files
+    ).items():
+        it.write(path, text.format(index=index, name=it.name))
+    it.keel("check", ".venv", code=0 if is_public else 1)
+    assert any(it.name in path for path in site.upstream.hits) == is_public

@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from glob import escape, glob
+from glob import glob
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import (
@@ -17,6 +17,7 @@ from keelmirror.ecosystems.pins import (
 )
 from keelmirror.machine.pypi.projects import script_block
 from keelmirror.machine.pypi.requirements import decode
+from keelmirror.machine.pypi.unused_lists import unused_lists
 from keelmirror.machine.settings_files import texts
 
 _FILES = (
@@ -53,13 +54,15 @@ def indexes(site: Path, env: Mapping[str, str], searched: Sequence[Path]) -> lis
         above = (it for folder in _folders_above(site, searched) for it in _settings_below(folder))
         names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
-    for path in (
-        it
+    lists = {
+        folder / it
         for folder in _projects_of(site)
         for at in _LISTS
-        for it in glob(f"{escape(str(folder))}/{at}")
-    ):
-        files.append(_text_of(path))
+        for it in glob(at, root_dir=folder)
+    }
+    if site.name.endswith("-packages"):
+        lists -= unused_lists(site, lists, env)
+    files += (_text_of(str(it)) for it in lists)
     return _named_in(files, env)
 
 
