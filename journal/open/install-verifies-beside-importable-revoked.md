@@ -18,4 +18,11 @@ The install had intake list such releases, by the check's rule for private names
 upstream whose index was in `requirements-dev.txt`, and in an outage its wait outlasted the beat. Both could be mended. But an index that was only on
 pip's command line leaves no trace, so every later install would still have told upstream that private name. That is more common than this bug, so the change was undone.
 
-Not tried: having intake find out which release a digest belongs to when that is revoked.
+## Other rules, weighed and not built
+
+| Rule | Why not |
+|---|---|
+| Ask only for projects that the catalog already takes from an upstream | It leaks nothing, but intake follows those projects by itself. The bug is about the others. |
+| Refuse beside any unlisted package, while some digest is revoked that belongs to no known release | One such revocation, which is for good, would fail every environment with a private package. |
+| Have intake find the release when the digest is revoked | The simple API lists files by project, and cannot be asked for a digest. |
+| Have intake download upstream's list of all names, and list only a project that is on it | The likeliest fix. It needs a new kind of request that an older intake refuses, and an upstream that offers that list. A private name that a stranger has registered would still be asked for. |
