@@ -2,7 +2,7 @@
 
 ## The problem
 
-We had taken a manifest's digest for the image. An independent tester showed that two everyday commands change it: `podman push` compresses the layers again, and `helm push` adds a date.
+We had taken a manifest's digest for the image. An independent tester showed that two everyday commands change it: `podman push` writes the manifest anew and may compress the layers again, and `helm push` adds a date.
 Both copies outlived the original's revocation, and the hook took the first for a fix because the catalog allowed it.
 
 ## The options
@@ -21,10 +21,11 @@ A false manifest can name another image's configuration, and its revocation then
 
 ## What stays open
 
-`image-some-copies-outlive-a-stop` stands for three cases.
+`image-some-copies-outlive-a-stop` stands for four cases.
 
 - An artifact with several files has no one digest that only its copies have. A fix may share any one file.
 - A hold, or a revocation that awaits a second person, still covers only the manifest.
 - The leader may lack the configuration: nobody has pulled it yet, or only the object stores have it. A revocation does not wait for a store.
+- An image that has a revoked layer in another compression can be pulled, and only the hook refuses it. The catalog would need each image's unpacked digests, which is a new format.
 
-In each, stopping the `sha256:` of the configuration or of the bad file reaches every copy.
+In the first three, stopping the `sha256:` of the configuration or of the bad file reaches every copy.

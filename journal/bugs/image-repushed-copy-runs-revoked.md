@@ -2,7 +2,7 @@
 
 - **Found by:** an independent tester
 - **How it showed:** A copy that `podman pull` and `podman push` had made outlived the revocation of the original, and ran under `--strict`.
-- **Cause:** Podman compresses layers again, so the copy had another manifest, and a revocation reached only the manifest's digest.
+- **Cause:** Podman writes the manifest anew, and a revocation reached only the manifest's digest.
 - **Fix:** The configuration is revoked too. [Copies of images](../copies-of-images.md) has the options, and what stays open.
 - **Cost:** The leader reads one small file for each revoked image; not measured. A fix needs another configuration, so it cannot differ only in annotations.
 - **Test:** tests/images/test_copies.py

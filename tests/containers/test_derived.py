@@ -1,8 +1,13 @@
 """What Podman makes of a stopped image: mounts, builds and folders."""
 
+import gzip
+
 import pytest
 
 from tests.containers.test_runtimes import build, node, pulled, site
+from tests.images.test_copies import manifest
+from tests.support.cluster import eventually
+from tests.support.images import CONFIG, LAYER, Content, Repository
 from tests.support.tools import CRANE, SKOPEO
 
 __all__ = ["node", "site"]
@@ -166,3 +171,47 @@ def test_containers_of_conmon_rs_give_no_all_clear(node):
         "conmon-rs"
         in node.host.run(program, "-c", '"$@"; exit', "-", *check, env=env, code=1).output
     )
+
+
+def test_a_revoked_layer_does_not_start_in_another_compression(node):
+    node.set_up("--strict")
+    node.push(f"{node.own}/{node.repository}:plain")
+    repository = Repository(node.agent, node.repository, node.cluster.admin_config.token)
+    plain = repository.get("manifests/plain").json
+    described = plain["config"], *plain["layers"]
+    config, *layers = (repository.get(f"blobs/{it['digest']}").body for it in described)
+    layers = [gzip.decompress(it) if it.startswith(b"\x1f\x8b") else it for it in layers]
+    for level in (0, 1):
+        packed = [Content(LAYER, gzip.compress(it, level)) for it in layers]
+        repository.push(manifest(Content(CONFIG, config), *packed), f"v{level}")
+    node.agent.revoke(packed[-1].digest, reason="mines coins")
+    node.pull(name := f"{node.own}/{node.repository}:v0")
+    assert "mines coins" in node.refusal(name)
+
+
+def test_a_repositorys_hold_is_saved_for_an_image_that_the_catalog_lacks(node):
+    node.push(name := f"{node.upstream}/{node.repository}:v1")
+    node.pull(name, any_http=True)
+    node.set_up("--strict")
+    digest = node.host.podman("inspect", "-f", "{{.Digest}}", name).stdout.strip()
+    assert node.output(name)
+    _, other, _ = node.push(f"{node.own}/{node.repository}-2:v1")
+    node.agent.revoke(other)
+    stopped = node.home / "images/stopped"
+    eventually((stopped / other[7:]).exists, 120)  # so the agent has looked at all that it knows
+    node.cluster.keel(
+        "hold", f"pkg:oci/{node.upstream}/{node.repository}", "--reason=why", code=None
+    )
+    eventually((stopped / digest[7:]).exists, 180)
+
+
+def test_strict_starts_an_empty_folder_as_that_of_a_pod_is(node):
+    node.set_up("--strict")
+    (bad, _, digest), (good, text, _) = pulled(node), pulled(node, "good")
+    node.agent.revoke(digest, reason="mines coins")
+    (empty := node.host.folder / "empty").mkdir()
+    parts = (it for it in exported(node, good).iterdir() if it.name not in ("dev", "proc", "sys"))
+    volumes = [f"--volume={it}:/{it.name}" for it in parts]
+    assert run_folder(node, empty, *volumes).stdout == text
+    mount = f"--mount=type=image,source={bad},destination=/m"
+    assert "mines coins" in run_folder(node, empty, *volumes, mount).stderr

@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
@@ -450,3 +451,69 @@ def test_an_upstream_may_lie_below_a_path(make_cluster, hub):
     pushed = Repository(hub.registry, "team/below/app").push(image(), "v1")
     agent = RunningAgent(make_cluster(upstream=f"oci:team.example={hub.registry.url}/v2/team"))
     assert Repository(agent, "team.example/below/app").get("manifests/v1").body == pushed.data
+
+
+def test_revoking_all_versions_holds_a_repository_that_nobody_has_pulled(agent, theirs, ours):
+    theirs.push(image(), "v1")
+    done = agent.cluster.revoke(str(ours), "--all-versions", reason="mines coins", code=None)
+    agent.catch_up()
+    assert "mines coins" in ours.refusal("manifests/v1") and "it is held" in str(done)
+
+
+def test_a_fix_that_takes_a_revoked_tag_upstream_is_listed(agent, theirs, ours):
+    for tag in ("v0", "v1"):
+        assert theirs.push(image(), tag).data == ours.get(f"manifests/{tag}").body
+    agent.revoke(f"{ours}@v1")
+    assert ours.get("tags/list").json["tags"] == ["v0"]
+    theirs.push(image(), "v1")
+    eventually(lambda: ours.get("tags/list").json["tags"] == ["v0", "v1"])
+
+
+def test_pulled_referrers_outlast_an_outage_and_no_others_are_called_absent(
+    hub, theirs, ours, monkeypatch
+):
+    signed, plain = theirs.push(image()), theirs.push(image())
+    signature = theirs.push(image(subject=signed.descriptor))
+    assert len(ours.served(signed, plain, signature)) == 3
+    monkeypatch.setattr(hub, "instead", lambda request: "/referrers/" in request.path and (500,))
+    for subject, expected in (signed, [signature.digest]), (signature, []):
+        listed = ours.get(f"referrers/{subject.digest}").json["manifests"]
+        assert [it["digest"] for it in listed] == expected
+    assert ours.get(f"referrers/{plain.digest}").status == 503
+
+
+def test_stalled_downloads_of_one_upstream_hold_up_no_other(make_cluster, hub, theirs, monkeypatch):
+    upstreams = [f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}"]
+    agent = RunningAgent(make_cluster(upstream=[*upstreams, f"oci:b.example={hub.registry.url}"]))
+    slow, sound = (Repository(agent, f"{it}/{theirs.name}") for it in ("docker.io", "b.example"))
+    large, small = theirs.push(image(*(layer() for _ in range(15)))), theirs.push(image())
+    assert slow.served(large) and sound.served(small)
+    stalled, over = set(), threading.Event()
+
+    def stall(request):
+        if "/blobs/" in request.path:
+            stalled.add(request.path)
+            over.wait()
+
+    monkeypatch.setattr(hub, "instead", stall)
+    with ThreadPoolExecutor(16) as pool:
+        try:
+            for it in large.within:
+                pool.submit(slow.get, it.path)
+            eventually(lambda: len(stalled) == 16)
+            assert sound.has_whole(small)
+        finally:
+            over.set()
+
+
+def test_a_running_agent_knows_a_new_upstream_at_once(make_cluster, hub, theirs):
+    first, second = (f"oci:{it}.example={hub.registry.url}" for it in "ab")
+    agent, pushed = RunningAgent(make_cluster(upstream=first, max_age=600)), theirs.push(image())
+    assert Repository(agent, f"a.example/{theirs.name}").served(pushed)
+    agent.cluster.keel(
+        "up", "--dir", agent.cluster.folder, "--upstream", first, "--upstream", second
+    )
+    fresh, name = RunningAgent(agent.cluster, "fresh"), f"b.example/{theirs.name}"
+    eventually(lambda: Repository(fresh, name).get(pushed.path).status == 200)
+    agent.catch_up()
+    assert Repository(agent, name).served(pushed)

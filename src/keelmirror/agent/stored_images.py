@@ -135,7 +135,7 @@ class StoredImages:
         saying so waits for a random while, or each write would have the whole fleet ask.
         """
         beat, seen_at, due = asyncio.Event(), b"", 0.0
-        judged, held, unsure = set[bytes](), set[bytes](), set[bytes]()  # encoded images
+        judged, changeable, unsure = set[bytes](), set[bytes](), set[bytes]()  # encoded images
         self._client.listeners.append(lambda *_: beat.set())
         while True:
             await beat.wait()
@@ -145,7 +145,7 @@ class StoredImages:
             doubts: set[bytes] | None = set()
             if head.record != seen_at:
                 doubts, seen_at = self._client.doubts_since(seen_at), head.record
-                unsure |= judged if doubts is None else held
+                unsure |= judged if doubts is None else changeable
                 judged -= {
                     it.encoded() for it in self._images if doubts and _is_doubted(it, doubts)
                 }
@@ -165,7 +165,11 @@ class StoredImages:
                 logging.warning("cannot look for stops of stored images: %s", error)
                 continue
             stops = {it.encoded(): known.stop_of(it, answers) for it in asked}
-            held = held & judged | {data for data, it in stops.items() if it and it.state == "held"}
+            changeable = changeable & judged | {
+                data for data, it in stops.items() if it and it.state == "held"
+            }
+            # No beat doubts what the catalog lacks when its repository is held.
+            changeable |= {it.encoded() for it in asked if not known.is_listed(it, answers)}
             judged = set(images)
             if known_stops(self._home).update({}):
                 await self._note_doubts(

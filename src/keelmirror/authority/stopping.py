@@ -132,7 +132,7 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
-    elif (is_named and not limited) or images.is_manifest(plan, own, within):
+    elif (is_named and not limited) or identities or images.is_manifest(plan, own, within):
         for digest in (*[own] * is_named, *variants_below(plan, target).digests, *identities):
             _revoke_variant(plan, step, digest, has_room=plan.files < full)
 

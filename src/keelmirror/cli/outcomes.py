@@ -114,6 +114,9 @@ def shortfalls(ops: Sequence[Stop], saved: SavedStops, *, preview: bool) -> Iter
         if at in by_name:
             done = f"{'would be' if preview else 'is'} {DONE[op.action]}"
             step = f"check the name and the version; it {done} by name, should upstream have had it"
+        if op.target in saved.held:
+            verb = "would be" if preview else "is"
+            step = f"check the name; it {verb} held, should upstream have it"
         if at in outcome.only_held:
             digest, verb = parse_target(op.target).version, "would be" if preview else "is"
             step = (

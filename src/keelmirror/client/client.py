@@ -28,7 +28,7 @@ from keelmirror.client.replicas import find_replicas
 from keelmirror.client.sharing import Sharing
 from keelmirror.client.upstream import Upstream
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, ClientConfig, Peer
-from keelmirror.ecosystems.linked import tagged
+from keelmirror.ecosystems.linked import is_linked, tagged
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
@@ -364,6 +364,10 @@ class Client:
             for leaf in lookup.leaves(at)
             if type(leaf) is Project and project.concerns(leaf) and leaf.upstream
         }
+        if repositories := [it for it in projects if is_linked(it)]:  # which nobody lists whole
+            addresses = await self.upstream.proved_addresses({it.ecosystem for it in repositories})
+            hosts = tuple(f"{it.source}/" for it in addresses)
+            upstream.update(it for it in repositories if it.project.startswith(hosts))
         young = {projects[no.position] for no in lookup.misses.values() if is_too_young(no)}
         return Listed({projects[no.position]: no.reason for no in failed}, upstream, young)
 

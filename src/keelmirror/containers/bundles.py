@@ -26,7 +26,7 @@ def images_of(
         try:
             return podman.images_of(bundle)
         except MadeFromFolder:
-            if not by_files:
+            if not (by_files or podman.has_empty_root(bundle)):
                 raise
         return podman.images_in_folder(bundle, home)
     except UNREADABLE as error:

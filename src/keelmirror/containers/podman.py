@@ -58,6 +58,17 @@ def images_in_folder(bundle: str, home: str) -> tuple[list[Image], str]:
     return own + _images(_images_behind(paths, _mounts())), store
 
 
+def has_empty_root(bundle: str) -> bool:
+    """As a pod's own container has, which runs only what it mounts."""
+    folders = [_sources(bundle)[0]]
+    for entry in (it for folder in folders for it in os.scandir(folder)):
+        if entry.is_dir(follow_symlinks=False):
+            folders.append(entry.path)
+        elif entry.is_file(follow_symlinks=False) and entry.stat().st_size:
+            return False
+    return True
+
+
 def _is_copy(root: str, driver: str, top: str | None, parents: dict[str, str | None]) -> bool:
     from keelmirror.containers.folders import has_files_of
 

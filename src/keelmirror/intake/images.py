@@ -42,7 +42,7 @@ from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
-SPOOLED_BLOBS = 16
+SPOOLED_BLOBS = 16  # of each upstream
 MANIFESTS_AT_ONCE = 8
 MAX_MANIFESTS = 2000  # within one image, at any depth
 
@@ -64,7 +64,7 @@ class ImageAdmitter:
         self._names = upstream_names(reconciler.config)
         self._first_seen = reconciler.memory.folder / "first-seen"
         self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
-        self._turns = asyncio.Semaphore(SPOOLED_BLOBS)
+        self._turns = {it: asyncio.Semaphore(SPOOLED_BLOBS) for it in registries}
         self._unread = UnreadIndexes(reconciler, self._list_if_there)
 
     def __len__(self) -> int:
@@ -237,7 +237,7 @@ class ImageAdmitter:
 
     async def _store_blob(self, file: Target, digest: bytes) -> int:
         registry, name = self._place(file)
-        async with self._turns:
+        async with self._turns[registry]:
             with tempfile.NamedTemporaryFile(dir=self._spool) as spool:
                 await registry.download(name, digest, path := Path(spool.name))
                 blob, chunks = await asyncio.to_thread(hash_file, path)

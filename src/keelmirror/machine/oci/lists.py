@@ -3,11 +3,13 @@
 import asyncio
 import re
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from keelmirror.ecosystems.linked import (
     MANIFEST,
@@ -28,7 +30,7 @@ from keelmirror.machine.oci.names import (
 )
 from keelmirror.machine.oci.routes import OciProblem
 from keelmirror.machine.registry import Exchange, Problem, json_answer
-from keelmirror.verify.leaves import Blob, Entry, Release
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Release
 
 AT_ONCE = 16  # manifests that are read
 
@@ -46,11 +48,13 @@ async def tags(exchange: Exchange) -> web.StreamResponse:
     if not (is_upstreams or any(type(it) is Entry for it in leaves)):
         await sure_refusals(exchange, project)
         leaves = await leaves_of(exchange, project)
-    allowed = {it.version for it in project.verdict(leaves).files if it.filename == MANIFEST}
-    known = {it.version: it.links.points_to for it in leaves if type(it) is Release and it.links}
-    admitted = [tag for tag, version in known.items() if version in allowed]
-    if is_upstreams and (listed := await _upstreams_tags(exchange, project, bool(admitted))):
-        names = [it for it in _read(listed, list[str]) if not known.get(it) or known[it] in allowed]
+    admitted, stopped = _tags_by_state(project, leaves)
+    if is_upstreams and (listed := await _upstreams(exchange, "tags", project, bool(admitted))):
+        names = _read(listed, list[str])
+        if hidden := [it for it in names if it in stopped]:
+            await asyncio.gather(*(_follow(exchange, project, it) for it in hidden[-AT_ONCE:]))
+            _, stopped = _tags_by_state(project, await leaves_of(exchange, project))
+        names = [it for it in names if it not in stopped]
     elif any(type(it) is Entry for it in leaves):
         names = admitted
     else:
@@ -61,13 +65,29 @@ async def tags(exchange: Exchange) -> web.StreamResponse:
     return _continued(exchange, response, page[-1]) if 0 < len(page) < len(names) else response
 
 
-async def _upstreams_tags(exchange: Exchange, project: Target, optional: bool) -> bytes | None:
-    """What is admitted keeps working while upstream is down, so then they are `optional`."""
+def _tags_by_state(project: Target, leaves: list[Leaf]) -> tuple[list[str], set[str]]:
+    """Those that point to an allowed image, and those that point to another."""
+    allowed = {it.version for it in project.verdict(leaves).files if it.filename == MANIFEST}
+    known = {it.version: it.links.points_to for it in leaves if type(it) is Release and it.links}
+    admitted = [tag for tag, version in known.items() if version in allowed]
+    return admitted, {tag for tag, version in known.items() if version}.difference(admitted)
+
+
+async def _follow(exchange: Exchange, project: Target, tag: str) -> None:
+    """A fix may have taken it upstream."""
+    with suppress(Refused):
+        await exchange.client.tagged(replace(project, version=tag), from_upstream=True)
+
+
+async def _upstreams(
+    exchange: Exchange, kind: str, subject: Target, optional: bool
+) -> bytes | None:
+    """What is admitted keeps working while upstream is down. Then an `optional` list is empty."""
     try:
-        return await exchange.ask_upstream("tags", [project])
+        return await exchange.ask_upstream(kind, [subject]) or None
     except Refused as error:
         if optional and error.cause is Cause.UNAVAILABLE:
-            return None
+            return b""
         raise
 
 
@@ -101,8 +121,13 @@ async def referrers(exchange: Exchange) -> web.StreamResponse:
 async def _upstreams_referrers(
     exchange: Exchange, subject: Target, after: str
 ) -> AsyncIterator[Descriptor]:
-    if not (listed := await exchange.ask_upstream("referrers", [subject])):
+    optional = await _was_pulled_with_referrers(exchange, subject)
+    if (listed := await _upstreams(exchange, "referrers", subject, optional)) is None:
         raise Problem(404, "its upstream lists no referrers")  # clients then look for a tag
+    if not listed:
+        async for descriptor in _own_referrers(exchange, subject, after):
+            yield descriptor
+        return
     by_digest = {digest_in(str(it.get("digest"))): it for it in _read(listed, list[Descriptor])}
     digests = sorted(it for it in by_digest if it and version_of(it) > after)
     files = [file_by_digest(subject, it, MANIFEST).with_digest(it) for it in digests]
@@ -110,6 +135,14 @@ async def _upstreams_referrers(
     for digest in digests:
         if digest not in stopped:
             yield by_digest[digest]
+
+
+async def _was_pulled_with_referrers(exchange: Exchange, subject: Target) -> bool:
+    """Or as one. Of any other, the catalog cannot say that it has none."""
+    leaves, file = await leaves_of(exchange, subject), replace(subject, filename=MANIFEST)
+    if links_in(subject, leaves).referrers:
+        return True
+    return bool(file.verdict(leaves).files and read_manifest(await exchange.content(file)).subject)
 
 
 async def _own_referrers(

@@ -18,8 +18,9 @@ class Repository(NamedTuple):
 
 async def repository(exchange: Exchange, name: str = "") -> Repository:
     """containerd puts the host in `ns`. One that is no upstream's is a name for this registry."""
-    name, hosts = name or exchange.parts["name"], await _upstream_hosts(exchange)
-    if (host := exchange.request.query.get("ns", "").lower()) in hosts:
+    name, host = name or exchange.parts["name"], exchange.request.query.get("ns", "").lower()
+    hosts = await _upstream_hosts(exchange, host or with_port(name).partition("/")[0])
+    if host in hosts:
         name = f"{host}/{name}"
     elif with_port(name).partition("/")[0] in hosts:
         name = with_port(name)
@@ -32,10 +33,13 @@ async def repository(exchange: Exchange, name: str = "") -> Repository:
     return Repository(Target(OCI.name, name), bool(rest) and host in hosts)
 
 
-async def _upstream_hosts(exchange: Exchange) -> set[str]:
+async def _upstream_hosts(exchange: Exchange, sought: str) -> set[str]:
+    """Those that were last proved will do, unless they lack what may be a host."""
     await (upstream := exchange.client.upstream).learn([OCI.name])
     known = await upstream.proved_addresses([OCI.name]) if OCI.name in upstream.ecosystems else ()
-    return {it.source for it in known}
+    if {".", ":"} & {*sought} and all(it.source != sought for it in known):
+        known = [it for node in await upstream.announcements() for it in node.upstreams]
+    return {it.source for it in known if it.ecosystem == OCI.name}
 
 
 async def leaves_of(exchange: Exchange, *targets: Target) -> list[Leaf]:
