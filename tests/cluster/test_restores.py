@@ -173,6 +173,17 @@ def test_a_backup_whose_link_was_skipped_is_restored_and_never_replaced_by_less(
     fetch(cluster, "bad", code=3)
 
 
+def test_a_replicas_folder_whose_link_was_skipped_keeps_its_catalog(backed_up):
+    cluster = backed_up()
+    cluster.kill(A)
+    generation = (link := cluster.data(A) / "catalog/current").resolve()
+    link.unlink()
+    cluster.start(A)
+    healthy(cluster, A)
+    assert link.resolve() == generation
+    fetch(cluster, "good")
+
+
 def restore_without_mirrors(cluster, backup):
     names = cluster.names("authority")
     cluster.kill(*cluster.names("mirror"))

@@ -183,7 +183,9 @@ def test_a_revoked_layer_does_not_start_in_another_compression(node):
     layers = [gzip.decompress(it) if it.startswith(b"\x1f\x8b") else it for it in layers]
     for level in (0, 1):
         packed = [Content(LAYER, gzip.compress(it, level)) for it in layers]
-        repository.push(manifest(Content(CONFIG, config), *packed), f"v{level}")
+        repository.push(
+            manifest(Content(CONFIG, config + b" " * (1 + level)), *packed), f"v{level}"
+        )
     node.agent.revoke(packed[-1].digest, reason="mines coins")
     node.pull(name := f"{node.own}/{node.repository}:v0")
     assert "mines coins" in node.refusal(name)

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -508,12 +509,14 @@ def test_stalled_downloads_of_one_upstream_hold_up_no_other(make_cluster, hub, t
 
 def test_a_running_agent_knows_a_new_upstream_at_once(make_cluster, hub, theirs):
     first, second = (f"oci:{it}.example={hub.registry.url}" for it in "ab")
-    agent, pushed = RunningAgent(make_cluster(upstream=first, max_age=600)), theirs.push(image())
+    cluster, pushed = make_cluster(upstream=first, max_age=600), theirs.push(image())
+    unchanging = shutil.copy(cluster.admin_file, cluster.base / "machine.toml")
+    agent = RunningAgent(cluster, env={"KEEL_CONFIG": str(unchanging)})
     assert Repository(agent, f"a.example/{theirs.name}").served(pushed)
     agent.cluster.keel(
         "up", "--dir", agent.cluster.folder, "--upstream", first, "--upstream", second
     )
     fresh, name = RunningAgent(agent.cluster, "fresh"), f"b.example/{theirs.name}"
     eventually(lambda: Repository(fresh, name).get(pushed.path).status == 200)
-    agent.catch_up()
-    assert Repository(agent, name).served(pushed)
+    assert Repository(agent, f"a.example/{theirs.name}").served(theirs.push(image()))  # a new beat
+    assert Repository(agent, name).served(theirs.push(image()))

@@ -1,6 +1,7 @@
 """A tag moves and a digest does not: what revoking and holding images stops, and what it spares."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
 from socket import gethostname
 
 import pytest
@@ -310,3 +311,16 @@ def test_bytes_that_everybody_shares_spread_no_stop(agent, repository, tmp_path)
     ]
     assert stopped == ["tool"] and repository.has_whole(artifact)
     assert agent.get("/generic/tool/1/settings").status == 403
+
+
+def test_a_revocation_by_tag_waits_for_the_authority(make_cluster):
+    agent = RunningAgent(cluster := make_cluster(mirrors=1, max_age=300))
+    app = Repository(agent, "acme/app", cluster.admin_config.token)
+    pushed = app.push(image(), "v1")
+    cluster.pause("authority-0")
+    with ThreadPoolExecutor() as pool:
+        revoking = pool.submit(agent.revoke, f"{app}@v1", "--timeout", "150")
+        wait([revoking], 10)
+        cluster.resume("authority-0")
+        revoking.result()
+    assert not app.served(pushed)

@@ -198,12 +198,14 @@ def test_a_uv_past_the_shim_gets_nothing_stopped_from_its_own_cache(py, own):
 
 def test_many_uvs_past_the_shim_are_each_refused(py):
     archive = py.bad_wheel()
-    script = f"for n in 1 2 3 4 5 6 7 8; do {BIN}/uv pip install -t $n {archive} & done; wait"
+    install = f"{BIN}/uv pip install -t $n {archive} 2>$n.log"  # it writes a line in pieces
+    script = f"for n in 1 2 3 4 5 6 7 8; do {install} & done; wait"
     py.trial.run("sh", "-c", script)
     assert len(list(py.trial.project.glob(f"?/{py.name}"))) == 8
     py.trial.revoke()
     result = py.trial.run("sh", "-c", script.replace("$n", "x$n"))
-    assert result.stderr.count("error:") == 8 and REASON in result.stderr
+    errors = [it.read_text().count("error:") for it in py.trial.project.glob("x?.log")]
+    assert errors == [1] * 8 and REASON in result.stderr
     assert not list(py.trial.project.glob(f"x?/{py.name}"))
 
 

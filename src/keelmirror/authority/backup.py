@@ -96,9 +96,7 @@ async def backup(config: NodeConfig, folder: Path) -> Backup:
 async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup:
     config, origin, kept = writer.config, OriginStore(writer, folder), folder / "catalog"
     make_folders(kept)
-    store.relink(kept)
-    if generation := store.unlinked_generation(kept):
-        store.make_current(generation)
+    store.restore_link(kept)
     if (kept / "current" / "data.mdb").exists() and await is_sound(kept):
         with closing(store.Catalog(kept)) as earlier:
             lacking = await _copy(origin, writer, caller, earlier.view())

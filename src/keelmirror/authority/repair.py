@@ -88,7 +88,7 @@ async def repair(
         if Alarm(config).restoring:
             raise KeelError("a restore has not been finished: run `keel restore` again")
         folder, copy, own = catalog_folder(config), starting_copy(config), None
-        store.relink(folder)
+        store.restore_link(folder)
         if (folder / "current" / "data.mdb").exists():
             if await is_sound(folder, copy_to=catalog_folder(copy)):
                 own = CatalogWriter(copy)

@@ -110,6 +110,14 @@ def unlinked_generation(folder: Path) -> Path | None:
     return found[0] if found else None
 
 
+def restore_link(folder: Path) -> bool:
+    """As `relink`, also where it was skipped. Returns whether it was."""
+    relink(folder)
+    if generation := unlinked_generation(folder):
+        make_current(generation)
+    return bool(generation)
+
+
 def put_head(txn: Any, tables: Tables, record: Record, mark: bytes, beat: bytes | None) -> None:
     encoded = seal(FORMAT, msgspec.msgpack.encode(record))
     txn.put(b"record", encoded, db=tables.meta)

@@ -1,6 +1,7 @@
 """Reading the tags among a command's targets as the images that they name."""
 
 import asyncio
+import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
@@ -20,6 +21,7 @@ from keelmirror.verify.leaves import Entry, Project
 from keelmirror.wire.queries import UpstreamQuery
 
 AT_ONCE = 32
+RETRY_SECONDS = 0.25
 UPSTREAM_SECONDS = 10  # a stop does not wait long for that
 
 
@@ -30,14 +32,18 @@ async def images_meant(
     pulled means what upstream has. A tag that names nothing stays as it is.
     """
     meant: dict[Target, Target] = {}
+    deadline = time.monotonic() + client.timeout
 
     async def tagged(tag: Target, from_upstream: bool) -> Target | None:
-        try:
-            return await client.tagged(tag.release, from_upstream=from_upstream, current=True)
-        except Refused as error:
-            if error.cause not in (Cause.UNLISTED, Cause.REVOKED):
-                raise
-            return None
+        while True:
+            try:
+                return await client.tagged(tag.release, from_upstream=from_upstream, current=True)
+            except Refused as error:
+                if error.cause in (Cause.UNLISTED, Cause.REVOKED):
+                    return None
+                if error.cause is not Cause.STALE or time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(RETRY_SECONDS)  # an election may be under way
 
     async def resolve(tag: Target) -> None:
         image = await tagged(tag, False)

@@ -183,13 +183,13 @@ class CatalogWriter(SignedCatalog):
         # Damage may be what crashed it, and would again before an audit in the background ends.
         if crashed := crash.exists() and crash.read_text(errors="replace"):
             log.error("auditing the catalog first, because the last run crashed: %s", crashed)
-        store.relink(folder)
+        was_unlinked = store.restore_link(folder)  # or a crash cut its first start short
         if not data.exists():
             store.reset(folder)
         elif not await is_sound(
             folder, whole=bool(crashed) or data.stat().st_size <= AUDIT_FIRST_BYTES
         ):
-            give_up_damaged(folder, expendable=expendable)
+            give_up_damaged(folder, expendable=expendable or was_unlinked)
         elif crashed:
             await _rewrite(folder)
         if crashed:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from keelmirror.authority.inventory import COLLECT_AGES, BlobInventory
+from keelmirror.authority.lost_files import is_lost
 from keelmirror.authority.origin import LOOKUP, OriginStore
 from keelmirror.authority.stores.contents import is_offloadable, stored_as
 from keelmirror.authority.stores.store import ObjectStore, in_two_regions
@@ -148,6 +149,8 @@ class Offloader:
         if not ((writing := suspect or self._leading()) or stored.is_file):
             return True
         await self.throttle.wait()
+        if is_lost(self._view(), digest) and await self._is_nowhere(blob):
+            return True  # which `keel status` says already
         stores = [store for store in origin.stores if store.usable]
         if writing:
             holders = await self._repair(blob, stores)
@@ -162,6 +165,12 @@ class Offloader:
         if stored.is_file and in_two_regions(holders):
             self._spare.append(digest)
         return done
+
+    async def _is_nowhere(self, blob: Blob) -> bool:
+        stores = self._origin.stores
+        if not await self._origin.not_on_disk([blob]) or any([await it.has(blob) for it in stores]):
+            return False
+        return all(it.usable for it in stores)
 
     async def _confirm(self, blob: Blob, stores: list[ObjectStore]) -> list[ObjectStore]:
         holders = [store for store in stores if await store.has(blob)]
