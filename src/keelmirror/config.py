@@ -342,7 +342,12 @@ def earlier_login_path(latest: Path, identity: str) -> Path:
 
 def own_login_path(latest: Path, env: Mapping[str, str] = os.environ) -> Path:
     """It has the token's id of the last sign-in that was made with this KEEL_HOME."""
-    return latest.with_suffix(f".{token_id(ascii(os.path.realpath(home_of(env))))[:32]}.home")
+    home = token_id(ascii(os.path.realpath(home_of(env))))[:32]
+    return login_homes(latest.parent) / f"{latest.stem}.{home}"
+
+
+def login_homes(logins: Path) -> Path:
+    return logins.with_name("login-homes")
 
 
 def _chosen_login(latest: Path, env: Mapping[str, str]) -> Login:

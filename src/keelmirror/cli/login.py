@@ -30,6 +30,7 @@ from keelmirror.config import (
     Peer,
     earlier_login_path,
     load_client_config,
+    login_homes,
     login_path,
     own_login_path,
     read_toml,
@@ -99,6 +100,7 @@ def login(
     if print_token:
         return finish(as_json, fields | {"token": saved.token}, saved.token)
     make_folders((path := login_path(config)).parent)
+    make_folders(login_homes(path.parent))
     with _alone_in(path.parent):
         _keep_for_logout(path)
         replace_file(path, tomli_w.dumps(msgspec.to_builtins(saved)).encode())
@@ -127,9 +129,9 @@ def _alone_in(folder: Path) -> Iterator[None]:
 def _forget_homes(folder: Path) -> None:
     """Those whose own sign-in is no longer saved."""
     with suppress(FileNotFoundError), _alone_in(folder):
-        for each in list(folder.glob("*.home")):
+        for each in list(login_homes(folder).glob("[!.]*")):
             with suppress(OSError, ValueError, KeelError):
-                latest, identity = each.with_suffix("").with_suffix(".toml"), each.read_text()
+                latest, identity = folder / f"{each.stem}.toml", each.read_text()
                 is_latest = latest.exists() and token_id(read_toml(latest, Login).token) == identity
                 if not (is_latest or earlier_login_path(latest, identity).exists()):
                     each.unlink()
