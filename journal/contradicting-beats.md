@@ -41,10 +41,14 @@ the leak back. Now it is rejected, and the client refuses until some mirror's re
 From then on the replicas' index clears nothing, since whichever history this is has overtaken that head. The suspicion keeps that head, because another process of the home may take
 the beat unawares. See `test_a_beat_without_records_leaves_a_suspicion_to_the_next`.
 
+Where no mirror had those records, a client stayed locked out of a sound cluster. Only the authority knows that its clock was put back, so the leader now lists the exact dates
+that this has made suspect, in a setting named after the date to which it went back. A client proves that list under the beat that it cannot take yet. It is cleared if its suspect beat's date is there, and the clock went back to no later than its own head's date.
+A second history begins after that date, so it cannot say this. I did not build two other ways. A range of dates would, after an error of years, excuse every fork in those years.
+Copying more records with a catalog only moves the limit.
+
 ## Cost, and what is left
 
 - Machines that saw a contradiction are down until `keel repair`, also for valid files.
-- A client refuses until a repair, without a fork, if four things meet: a replica's fast clock was put back, a mirror replays a beat from before, its date has passed and the replicas do not answer first,
-  and no mirror has the records since its head, or they exceed 1 MiB (some 13,000 versions). A real fork looks exactly the same then.
+- The list of misdated beats has only those that the log still held at the correction: 10,000 entries, or 14 hours without writes. An earlier one is cleared as before, by the replicas or by records.
 - A client that saw none of the other history before that overtook its own cannot tell.
 - Retiring one key of a beat that has a bare majority ends the refusal, as it drops such a head.

@@ -5,7 +5,13 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from keelmirror.client.trusted import FORMAT
+from keelmirror.disk import seal, unseal
+from keelmirror.verify.forks import Fork, Suspicion
+from keelmirror.verify.state import Saved
+from keelmirror.wire.messages import decode, encode
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.faults import HOUR, WrongClock
@@ -114,3 +120,41 @@ def test_a_replicas_clock_that_is_put_back_is_no_second_history(cluster, tmp_pat
     clock.set(0)
     publish(cluster, tmp_path, "later")
     eventually(lambda: installs_under_a_beat_from(0))
+
+
+def test_a_misdated_beat_is_cleared_without_any_records(cluster, tmp_path):
+    def fetch():
+        words = "fetch", BAD, "--to", cluster.base / "out", "--timeout", 10
+        return cluster.keel(*words, home=tmp_path / HOME, code=None)
+
+    def stored():
+        (path,) = (tmp_path / HOME).glob("*/trusted")
+        return path, decode(unseal(FORMAT, path.read_bytes(), path), Saved)
+
+    def state_from(hours):
+        saved = not fetch().returncode and stored()[1]
+        return saved and round((saved.head.dated / 1000 - time.time()) / HOUR) == hours and saved
+
+    def suspect(dated):
+        """As if it had met that beat, so long ago that no mirror has the records since."""
+        fork = Fork.of(right.head, fast, right.signers)
+        suspicion = Suspicion(fork, dated, head=replace(right.head, version=0), is_overtaken=True)
+        state = replace(right, suspicion=suspicion, bound=None)
+        stored()[0].write_bytes(seal(FORMAT, encode(state)))
+
+    cluster.stop("authority-0")
+    clock = WrongClock(cluster, "authority-0", HOUR)
+    cluster.start("authority-0")
+    fast = eventually(lambda: state_from(1), 120).head
+    cluster.stop("authority-0")
+    clock.set(0)
+    cluster.start("authority-0")
+    right = eventually(lambda: state_from(0), 120)
+    publish(cluster, tmp_path, "later")
+    clock.set(2 * HOUR)  # so that the suspect beat's date has passed
+    eventually(lambda: state_from(2), 120)
+    suspect(fast.dated)
+    eventually(lambda: state_from(2), 120)
+    suspect(fast.dated + 1000 * HOUR // 2)  # which this history has never signed
+    eventually(lambda: "may have lost saved writes" in fetch().stderr, 120)
+    assert fetch().returncode == 4

@@ -24,6 +24,7 @@ from keelmirror.authority.lost_history import HistoryCheck
 from keelmirror.authority.machine import CatalogTrouble
 from keelmirror.authority.member import Member, settings_of
 from keelmirror.authority.merging import Merger
+from keelmirror.authority.misdated import keep_noting_misdated
 from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.provider_keys import KeyFollower
 from keelmirror.authority.receipts import Copier
@@ -198,6 +199,7 @@ class Authority:
             self.guard.run,
             self.guard.keep_telling,
             member.keep_choosing,
+            partial(keep_noting_misdated, member),
             member.epochs.former.run,
             self.merger.run,
             partial(self.links.learn_membership, member.serving),

@@ -23,6 +23,7 @@ from keelmirror.client.hedging import Hedging
 from keelmirror.client.hints import HintSocket
 from keelmirror.client.jobs import Attempt, Job
 from keelmirror.client.members import Members
+from keelmirror.client.misdated import ask_misdated
 from keelmirror.client.nonces import Nonce, Nonces
 from keelmirror.client.probes import HealthProbes
 from keelmirror.client.race import Race
@@ -213,9 +214,9 @@ class Link:
         await self.despite_doubt(attempt, partial(self._ask_head, attempt, index, record_bytes))
 
     async def despite_doubt(self, attempt: Attempt, request: Callable[[], Awaitable[None]]) -> None:
-        """If a certificate seems to have expired, ask the replicas' time and try once more.
+        """Try once more after a doubt that a fast clock may have caused, having asked about that.
 
-        The time that it was judged by may have come from a fast clock.
+        It can make a certificate seem to have expired, and a beat seem to be of a second history.
         """
         try:
             await request()
@@ -226,6 +227,15 @@ class Link:
                 raise
             with suppress(*NODE_FAILURES):
                 await self.ask_time(attempt)
+            await request()
+        except BadAnswer:
+            if not ((suspicion := self.trusted.open_suspicion()) and suspicion.is_overtaken):
+                raise
+            if not attempt.place.ecosystem:
+                with suppress(*NODE_FAILURES):
+                    await ask_misdated(self.caller, self.trusted, attempt)
+            if self.trusted.open_suspicion():
+                raise
             await request()
 
     async def _ask_head(self, attempt: Attempt, index: int, record_bytes: int) -> None:

@@ -153,6 +153,13 @@ class ReplicatedLog:
     def warning(self) -> str | None:
         return self._store.warning or self._store.lasting_warning
 
+    def dates(self) -> list[int]:
+        """Of the committed entries that the log still has, in its order."""
+        if not self._replica:
+            return []
+        state = self._replica.state
+        return [it.dated_ms for it in state.log.entries if it.index <= state.commit]
+
     def ready(self) -> Position | None:
         """The end of the log, if this is the leader and has applied all of it."""
         return self._replica.state.log.last if self._replica and self._replica.ready else None

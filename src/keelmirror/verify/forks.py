@@ -2,14 +2,18 @@
 
 from collections.abc import Sequence
 
+import msgspec
+
 from keelmirror.verify.beats import Statement
-from keelmirror.verify.leaves import Packed
+from keelmirror.verify.leaves import Leaf, Packed, Setting
 from keelmirror.verify.records import Record
 
 # A repair or a restore starts this far above every version that a node has, and at no less than
 # the version of its date. Writes alone never take a version that far.
 REPAIR_MARGIN = 160_000
 VERSIONS_PER_MS = 16  # so the margin is 10 s, and a Count lasts until the year 2109
+# Settings, by the date to which a fast clock was put back: the later dates that it had signed.
+MISDATED = "misdated beats"
 
 
 class Fork(Packed, frozen=True):
@@ -50,6 +54,20 @@ def leads(old: Statement, new: Statement, records: Sequence[Record]) -> bool | N
             return None
         wanted = previous[wanted]
     return wanted == old.record
+
+
+def is_misdated(suspicion: Suspicion, leaves: Sequence[Leaf]) -> bool:
+    """Whether a catalog says that the suspect beat was signed before the client's own.
+
+    A second history begins after that one's date, so no clock of it is put back so far.
+    """
+    settings = (it for it in leaves if type(it) is Setting and it.group == MISDATED and it.value)
+    return any(
+        suspicion.head
+        and int(it.name) <= suspicion.head.dated
+        and suspicion.dated in msgspec.msgpack.decode(it.value, type=list[int])
+        for it in settings
+    )
 
 
 def contradict(one: Statement, other: Statement) -> bool:

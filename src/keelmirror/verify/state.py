@@ -9,8 +9,15 @@ from keelmirror.errors import BadAnswer
 from keelmirror.verify import beats, stamps
 from keelmirror.verify.beats import Beat, Statement
 from keelmirror.verify.bounds import Bound, Clocks, Moment
-from keelmirror.verify.forks import Fork, Suspicion, contradict, leads, may_be_signed_again
-from keelmirror.verify.leaves import Packed
+from keelmirror.verify.forks import (
+    Fork,
+    Suspicion,
+    contradict,
+    is_misdated,
+    leads,
+    may_be_signed_again,
+)
+from keelmirror.verify.leaves import Leaf, Packed
 from keelmirror.verify.records import Record
 from keelmirror.verify.roots import Root
 from keelmirror.verify.stamps import NoncePath, Stamp
@@ -120,6 +127,13 @@ class TrustedState:
         """A beat whose date is yet to come is from before a fast clock was put back."""
         suspicion, now = self.open_suspicion(), self.now()
         if suspicion and now is not None and now + self._allowance < suspicion.dated:
+            self._settle(suspicion, forked=False)
+
+    def take_misdated(self, beat: Beat, roots: Roots, leaves: Sequence[Leaf]) -> None:
+        """Verify a beat, under which these settings were proved."""
+        self._take_root(self.root.follow(roots))
+        beats.verify(beat, self.root, whole=False)
+        if (suspicion := self.open_suspicion()) and is_misdated(suspicion, leaves):
             self._settle(suspicion, forked=False)
 
     def _settle(self, suspicion: Suspicion, *, forked: bool) -> None:
