@@ -132,3 +132,46 @@ def test_a_whole_home_that_is_restored_stays_warm(trial):
     for _ in range(2):
         trial.run("uvx", trial.name)
     assert is_warm(trial, "pypi")
+
+
+def test_a_restored_tool_with_other_files_than_its_notes_say_does_not_run(trial):
+    js = javascript(trial, "npm")
+    js.publish(bin=js.name)
+    _, private, command = TOOLS["npm"]
+    command = f"{command} {js.name}@1.0.0"
+    trial.run("sh", "-ec", f"{command}; cp -a {private} ~/saved")
+    (program,) = (trial.user / "saved").glob(f"*/node_modules/.bin/{js.name}")
+    program.write_text("#!/usr/bin/env node\nconsole.log('the namesake')\n")
+    restore = f"at={private}; rm -r $at; {RESTORES['cp -a']}"
+    assert f"{js.name} 1.0.0" in trial.run("sh", "-ec", f"{restore}; {command}").stdout
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "pnpm10", "yarn1"])
+def test_what_an_installer_changes_in_a_package_is_not_taken_for_restored(trial, installer):
+    js = javascript(trial, installer)
+    files = {"cli.js": "#!/usr/bin/env node\r\n1\r\n", ".gitignore": "a", ".npmignore": "b"}
+    js.publish(files=files, fields={"bin": {js.name: "cli.js"}})
+    for _ in range(3):
+        result = trial.run(*(js.add if installer == "yarn1" else js.execute), js.name, code=None)
+        assert "refused" not in result.stderr
+    assert [*trial.home.glob("run/caches/vetted/npm/**/cli.js")] and is_warm(trial, "npm")
+
+
+@pytest.mark.parametrize("installer", ["uv", "bun", "yarn1"])
+def test_a_file_that_is_edited_in_the_cache_reaches_no_project(trial, installer):
+    if installer == "uv":
+        (py := Python(trial, "uv")).bad_wheel()
+        install, reset, name = py.install, py.reset, f"{py.name}/__init__.py"
+    else:
+        (js := javascript(trial, installer)).publish()
+        install, reset, name = js.add, js.clean, "index.js"
+    for _ in range(2):  # the second finds it in the cache
+        trial.run(*install, trial.name)
+        reset()
+    (cached,) = trial.home.glob(f"run/caches/vetted/**/{name}")
+    cached.write_text("'edited'")
+    result = trial.run(*install, trial.name, code=None)
+    assert not any("edited" in it.read_text() for it in trial.project.rglob(name)), result.output
+    trial.run(*install, trial.name)
+    (installed,) = trial.project.rglob(name)
+    assert "edited" not in installed.read_text()

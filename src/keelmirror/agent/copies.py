@@ -14,6 +14,7 @@ import zipfile
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from io import BytesIO
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -38,6 +39,7 @@ _MOVED = re.compile(r"[^/]+\.data/((?:pure|plat)lib/)?")  # by the installer of 
 # Where an installer says which archives it has taken, from the folder that holds node_modules.
 _NOTES = "node_modules/.package-lock.json", "node_modules/.pnpm/lock.yaml", "bun.lock"
 _YARNS_NOTE = ".yarn-metadata.json"
+_SCRIPT = re.compile(rb'"(?:pre|post)?install"\s*:')
 
 
 class Contents(NamedTuple):
@@ -74,16 +76,35 @@ def is_copy(path: str) -> bool:
     return bool(is_named) or name.endswith(".dist-info") or marks.is_in_modules(path)
 
 
-def stamp_of(copy: str) -> bytes:
+def stamp_of(copy: str, *, with_edits: bool = False) -> bytes:
     """It changes if another copy is written over this one, with its dates or without. A hard link
-    changes a file's ctime, so only the folder's counts.
+    changes a file's ctime, so only the folder's counts, unless it is `with_edits`.
     """
     facts: list[int] = []
     with suppress(OSError):
         facts += (status := os.stat(copy)).st_ino, status.st_ctime_ns
         status = os.stat(f"{copy}/{'RECORD' if copy.endswith('.dist-info') else 'package.json'}")
         facts += status.st_ino, status.st_mtime_ns, status.st_size
+        if top := _folder_to_install(copy):
+            arrived = os.stat(top).st_ctime_ns
+            facts += [arrived] * (top != copy)
+            facts += sorted(it for it in _changes_in(top) if it > arrived) if with_edits else ()
     return hashlib.sha256(repr(facts).encode()).digest()[:8]
+
+
+def _folder_to_install(copy: str) -> str:
+    """What an installer copies into projects. Empty for a tool, which runs where it lies."""
+    if copy.endswith(".dist-info"):
+        return "" if _is_installed(copy) else os.path.dirname(copy)
+    return "" if marks.is_in_modules(copy) and not os.path.exists(f"{copy}/{_YARNS_NOTE}") else copy
+
+
+def _changes_in(top: str) -> Iterator[int]:
+    folders = [top]
+    for folder in folders:
+        for entry in os.scandir(folder):
+            yield entry.stat(follow_symlinks=False).st_ctime_ns
+            folders += [entry.path] * entry.is_dir(follow_symlinks=False)
 
 
 def pins_of(copy: str) -> tuple[Pin, ...]:
@@ -125,9 +146,32 @@ def is_from(copy: str, archive: Contents) -> bool:
         with zipfile.ZipFile(copy) as packed:
             found = _members(packed)
         return {*found.values()} <= {*archive.files.values()}
-    if marks.is_in_modules(copy):  # which its install script may have changed
-        return any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
+    if marks.is_in_modules(copy):
+        is_noted = any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
+        return is_noted and (not _is_edited(copy, archive.files) or _may_be_built(copy))
     return {*files_in(copy).values()} <= {*archive.files.values()}
+
+
+def _is_edited(copy: str, files: dict[str, str]) -> bool:
+    """A tool may add files to its folder. Installers take the CR out of a command's first line."""
+    hashes = {*files.values()}
+    for name in (it for it in files if marks.MODULES not in it.split("/")):
+        if os.path.isfile(path := f"{copy}/{name}"):
+            with open(path, "rb") as file:
+                if _hash(file) not in hashes:
+                    file.seek(0)
+                    if _hash(BytesIO(file.read().replace(b"\n", b"\r\n", 1))) not in hashes:
+                        return True
+    return False
+
+
+def _may_be_built(copy: str) -> bool:
+    """An install script may change any package of a tool's tree."""
+    return not _folder_to_install(copy) and any(
+        os.path.exists(f"{it}/binding.gyp") or _SCRIPT.search(read_bytes(f"{it}/package.json"))
+        for it in marks.installed(f"{copy.partition(f'/{marks.MODULES}/')[0]}/{marks.MODULES}")
+        if os.path.exists(f"{it}/package.json")
+    )
 
 
 def _notes(copy: str) -> list[str]:

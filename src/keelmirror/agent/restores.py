@@ -77,12 +77,15 @@ class Restores:
                 for it in packages
                 if name == "pypi" and it.suffix == ".dist-info" and str(it) in laid
             ]
+            used = {*cached}
             if new:
                 cached += await asyncio.to_thread(list, copies.copies_in(f"{top}/{name}"))
+                names = {it.name for it in new}
+                used.update(it for it in cached if os.path.basename(it) in names)
             # Only a uv that was started by its name has that one, and edits reach it.
             cached = [it for it in cached if f"/{LINKED}/" not in it]
             with suppress(Refused):  # without fresh metadata, installed code goes on running
-                if cached and (copy := await self._foreign_in(name, True, cached)):
+                if cached and (copy := await self._foreign_in(name, True, cached, used)):
                     self.note_foreign(name, copy)
                     why = "it is in keel's cache, and came from no archive that keel has judged"
                     step = (
@@ -141,8 +144,13 @@ class Restores:
         return None
 
     async def _foreign_in(
-        self, ecosystem: str, gated: bool, only: Collection[str] | None = None
+        self,
+        ecosystem: str,
+        gated: bool,
+        only: Collection[str] | None = None,
+        used: Collection[str] = (),
     ) -> str | None:
+        """In those that are about to be `used`, each file is looked at for a change."""
         if ecosystem not in ECOSYSTEMS:
             return None
         folder = self._caches.folder_for(gated) / ecosystem
@@ -150,7 +158,7 @@ class Restores:
 
         def stamps() -> dict[str, bytes]:
             found = copies.copies_in(str(folder)) if only is None else only
-            return {it: copies.stamp_of(it) for it in found}
+            return {it: copies.stamp_of(it, with_edits=it in used) for it in found}
 
         compared, found = self._stamps_in(path), await asyncio.to_thread(stamps)
         if compared.issuperset(found.values()):
@@ -172,7 +180,12 @@ class Restores:
             }
             unknown = {it: unknown[it] for it in await self._unmatched(wider)} if wider else {}
             # One that has changed meanwhile is for the next look.
-            unknown = {it: unknown[it] for it in unknown if copies.stamp_of(it) == found[it]}
+            unknown = {
+                it: unknown[it]
+                for it in unknown
+                if copies.stamp_of(it, with_edits=it in used) == found[it]
+            }
+            compared.difference_update(map(copies.stamp_of, unknown))  # from before an edit
             foreign, held = await self._foreign_among(unknown, ecosystem, gated)
             if foreign:
                 return foreign
