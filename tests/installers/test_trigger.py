@@ -306,3 +306,16 @@ def test_without_the_library_a_build_by_its_path_fails_with_any_cache(trial, mon
         why = "CARGO_HTTP_LOW_SPEED_LIMIT" if "-j1" in line else "start-it-by-its-name"
         assert result.returncode and why in result.output, result.output
     assert trigger.lifted(env)["GRADLE_OPTS"] == usual["GRADLE_OPTS"]
+
+
+def test_a_program_that_imports_pip_installs_only_what_is_valid(trial):
+    py = Python(trial, "pip")
+    words = ["install", "--no-index", str(py.bad_wheel())]
+    py.write("job.py", f"import pip; print('it gave', pip.main({words}))")
+    assert "it gave 0" in in_shell(trial, f"{py.python} job.py").stdout and py.has()
+    py.reset()
+    trial.revoke()
+    result = in_shell(trial, f"{py.python} job.py")
+    assert "it gave 3" in result.stdout and REASON in result.stderr and not py.has()
+    result = in_shell(trial, f"LD_PRELOAD= {py.python} job.py", code=None)
+    assert "keel run" in result.output and not py.has()

@@ -1,4 +1,4 @@
-"""On PYTHONPATH under keel: undoes what its variables change for requests and urllib.
+"""On PYTHONPATH under keel: undoes what its variables change for requests, urllib and pip.
 
 It judges nothing. Every Python imports it, back to 2.7, so it does almost nothing at the start.
 """
@@ -32,8 +32,12 @@ def _http_libraries():
     return _load("keel_http_libraries", "../http_libraries.py")
 
 
+def _pip_needs_handing_over():
+    return os.environ.get("KEEL_TRIGGER") and "keel" in os.environ.get("PIP_UPGRADE_STRATEGY", "")
+
+
 class _Imports:
-    """Notices the programs that use requests or urllib."""
+    """Notices the programs that use requests, urllib or pip."""
 
     @staticmethod
     def find_spec(name, path=None, target=None):
@@ -41,6 +45,8 @@ class _Imports:
             return _changed(name, path, _http_libraries().keep_own_ca)
         if name == "urllib.request":
             return _changed(name, path, _http_libraries().report_closed_ports)
+        if name == "pip._internal.cli.main" and _pip_needs_handing_over():
+            return _changed(name, path, _load("keel_pip", "../imported_pip.py").install_apart)
         return None
 
 
