@@ -196,3 +196,11 @@ def test_pnpm_mends_a_lockfile_with_a_conflict(trial):
     conflict = f"<<<<<<< HEAD\n{line}=======\n{line}>>>>>>> main\n"
     js.lockfile.write_text(js.lockfile.read_text().replace(line, conflict))
     trial.run(*js.install)
+
+
+def test_a_refusal_is_told_though_the_script_has_a_log_of_its_own(trial):
+    py = Python(trial, "uv")
+    archive = py.bad_wheel()
+    trial.revoke()
+    result = sh(trial, f"exec >log 2>&1; {BIN}/uv pip install {archive} || printf %0300d 0")
+    assert f"refused {trial.victim}: revoked ({REASON}" in result.stderr and not py.has()
