@@ -12,7 +12,7 @@ from types import ModuleType
 
 
 def install_apart(module: ModuleType) -> None:
-    """`module` has pip's `main`. A pip that is the program itself, or is in a zip, stays refused."""
+    """`module` has pip's `main`. A pip that is the program, or is in a zip, stays refused."""
     program = getattr(sys.modules.get("__main__"), "__package__", None)
     if program == "pip" or not os.path.isfile(module.__file__ or ""):
         return
