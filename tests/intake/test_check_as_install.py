@@ -380,6 +380,11 @@ def test_an_environments_index_holds_for_what_lies_deep_in_its_project(
     [
         {"app/requirements.txt": "--index-url {url}\n{pin}\n"},
         {"app/requirements.txt": "{pin}\n", "etc/pip.conf": PIP_CONF},
+        {"top/app/requirements.txt": "{pin}\n", "top/root/.config/pip/pip.conf": PIP_CONF},
+        {
+            f"opt/env/{SITE}/NAME-1.0.dist-info/METADATA": "",
+            "app/pyproject.toml": '[[tool.uv.index]]\nurl = "{url}"\n',
+        },
         {"app/requirements.txt": "{pin}\n", "root/.config/pip/pip.conf": PIP_CONF},
         {f"opt/env/{SITE}/NAME-1.0.dist-info/METADATA": "", "opt/env/pip.conf": PIP_CONF},
     ],
@@ -406,28 +411,11 @@ def test_a_requirement_that_pip_has_read_in_a_wheel_can_give_exit_3(site, it, ne
     it.keel("install", code=code)
 
 
-@pytest.mark.parametrize(
-    ("files", "is_public"),
-    [
-        ({"requirements-gpu.txt": "{index}\ncupy==1.0\n"}, True),
-        ({"docs/requirements.txt": "{index}\nsphinx\n"}, True),
-        ({"requirements-gpu.txt": "{index}\n"}, False),
-        ({"requirements-gpu.txt": "{index}\ncupy\n{name}dep==2\n"}, False),
-        ({"requirements-gpu.txt": "{index}\ncupy; sys_platform == 'win32'\n"}, False),
-        ({"requirements-gpu.txt": "{index}\ncupy\n-r requirements.txt\n"}, False),
-        ({"constraints.txt": "{index}\ncupy\n"}, False),
-        ({"req.txt": "{index}\ncupy\n", "requirements.txt": "-c req.txt\n{name}\n"}, False),
-        ({"req.txt": "{index}\ncupy\n", "requirements.txt": "{name}dep\n"}, False),
-    ],
-)
-def test_the_index_of_a_list_that_was_not_installed_does_not_count(site, it, files, is_public):
-    for name, needs in ((it.name, [f"{it.name}dep"]), (f"{it.name}dep", [])):
-        unpack(path := wheel(it.dist, name, dependencies=needs), it.site)
-        site.upstream.add_file(name, path.name, path.read_bytes())
-    index = f"--extra-index-url {it.serve(it.dist)}/simple"
-    for path, text in (
-        {"requirements.txt": "{name}==1.0\n", ".venv/pyvenv.cfg": ""} | files
-    ).items():
-        it.write(path, text.format(index=index, name=it.name))
-    it.keel("check", ".venv", code=0 if is_public else 1)
-    assert any(it.name in path for path in site.upstream.hits) == is_public
+@pytest.mark.parametrize("rest", ["", "pytest\n"])
+def test_the_index_of_a_list_counts_even_if_none_of_that_is_installed(site, it, rest):
+    unpack(wheel(it.dist, it.name), it.site)
+    it.write(".venv/pyvenv.cfg", "")
+    it.require(f"{it.name}==1.0")
+    it.write("requirements-dev.txt", f"--extra-index-url {it.serve(it.dist)}/simple\n{rest}")
+    it.keel("check", ".venv", code=1)
+    assert not any(it.name in path for path in site.upstream.hits)

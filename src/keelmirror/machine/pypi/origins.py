@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from glob import glob
 from pathlib import Path
@@ -17,7 +17,6 @@ from keelmirror.ecosystems.pins import (
 )
 from keelmirror.machine.pypi.projects import script_block
 from keelmirror.machine.pypi.requirements import decode
-from keelmirror.machine.pypi.unused_lists import unused_lists
 from keelmirror.machine.settings_files import texts
 
 _FILES = (
@@ -60,8 +59,6 @@ def indexes(site: Path, env: Mapping[str, str], searched: Sequence[Path]) -> lis
         for at in _LISTS
         for it in glob(at, root_dir=folder)
     }
-    if site.name.endswith("-packages"):
-        lists -= unused_lists(site, lists, env)
     files += (_text_of(str(it)) for it in lists)
     return _named_in(files, env)
 
@@ -70,10 +67,7 @@ def with_indexes(root: Path, holdings: list[Holding], env: Mapping[str, str]) ->
     """An index that is named anywhere in an archive, such as an image's layer, holds for all."""
     if not any(_lacks_index(pin) for it in holdings for pin in it.pins):
         return holdings
-    places = [it[1:] for it in _FILES if it[0] == "/"]
-    places += (home + it[1:] for it in _FILES if it[0] == "~" for home in (".", "*", "home/*"))
-    names = [f"{root}/{it}" for place in places for it in glob(place, root_dir=root)]
-    urls = set(_named_in([_text_of(it) for it in names], env))
+    urls = set(_named_in([_text_of(it) for it in _settings_anywhere(root)], env))
     for it in holdings:
         if it.path.suffix in (".txt", ".in", "") or any(map(_lacks_index, it.pins)):
             urls.update(indexes(it.path, env, [root]))
@@ -83,6 +77,16 @@ def with_indexes(root: Path, holdings: list[Holding], env: Mapping[str, str]) ->
         return pin._replace(urls=pin.urls + named) if _lacks_index(pin) else pin
 
     return [it._replace(pins=tuple(map(located, it.pins))) for it in holdings]
+
+
+def _settings_anywhere(root: Path) -> Iterator[str]:
+    """But for those that are an installed package's data."""
+    endings = tuple(f"/{it.lstrip('~/')}" for it in _FILES)
+    for folder, below, names in os.walk(root):
+        below[:] = (
+            it for it in below if it not in ("site-packages", "dist-packages", "node_modules")
+        )
+        yield from (path for it in names if (path := f"{folder}/{it}").endswith(endings))
 
 
 def _lacks_index(pin: Pin) -> bool:
