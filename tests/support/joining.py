@@ -13,13 +13,13 @@ from tests.support.cluster import KEEL, clean_environment, eventually
 
 
 class Joined:
-    def __init__(self, cluster, token, port, data, options):
+    def __init__(self, cluster, token, port, data, options, prefix):
         self.port, self.data, self.log = port, data, cluster.base / f"joined-{port}.log"
         self.url = f"{cluster.url('mirror-0').rpartition(':')[0]}:{port}"
         words = "mirror", "--join", token, "--data", data, "--listen", f"127.0.0.1:{port}"
         with self.log.open("a") as log:
             self.process = subprocess.Popen(
-                [*KEEL, *map(str, words), "--workers=1", *options],
+                [*prefix, *KEEL, *map(str, words), "--workers=1", *options],
                 env=clean_environment(),
                 stderr=log,
             )
@@ -40,10 +40,10 @@ class Region:
         said = self.cluster.keel("admin", "join-token", *where, *options).stdout
         return said.partition("token withdraw ")[2].partition("`")[0]
 
-    def start(self, token, *options, port=None, data=None):
+    def start(self, token, *options, port=None, data=None, prefix=()):
         port = port or free_ports(1)[0]
         data = data or self.cluster.base / f"joined-{len(self.started)}"
-        self.started.append(Joined(self.cluster, token, port, data, options))
+        self.started.append(Joined(self.cluster, token, port, data, options, prefix))
         return self.started[-1]
 
     def listed(self):

@@ -114,13 +114,20 @@ class Registrar:
         return bool(saved and not msgspec.json.decode(saved, type=Grant).scopes)
 
     def _certificates(self, peer: Peer, key: bytes) -> bytes:
-        from keelmirror.trust.certificates import issue_for_joined  # slow to import
+        from keelmirror.trust.certificates import exclusion, issue_for_joined  # slow to import
 
         setting = self._catalog.view().setting(CLUSTER_SETTINGS, ISSUER_SETTING)
         boxes = msgspec.json.decode(setting or b"{}", type=dict[str, bytes])
         for own in self._keys():
             with suppress(KeyError, CryptoError):
-                return issue_for_joined(own.open(boxes[own.public.hex()]), peer.name, peer.url, key)
+                issuer = own.open(boxes[own.public.hex()])
+                if host := exclusion(issuer, peer.url):
+                    raise Rejected(
+                        f"no mirror can join at or below {host}, which a fixed node has or had"
+                        "\nnext: if that node has been removed, run `keel admin join-token` again"
+                        " with --offline"
+                    )
+                return issue_for_joined(issuer, peer.name, peer.url, key)
         raise Rejected("the leader has no intermediate CA: run `keel admin join-token` again")
 
     def _sequencer(self) -> Sequencer:

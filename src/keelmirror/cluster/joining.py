@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 FORMAT = 1
 ASK_SECONDS = 15
 LEAVE_SECONDS = 10
+LOOK_SECONDS = 0.2  # at the join file
 RENEW_MS = 3600_000
 
 
@@ -47,6 +48,8 @@ class JoiningMirror:
         self._certificate = folder / "tls.pem" if url.startswith("https:") else None
         self._saved = _Saved(new_token(), url)
         self._renew_at = 0  # since boot
+        self._stored = b""  # what its disk has of `_saved`
+        self._shown: bytes | None = None  # the join file at the last call
 
     def run(self) -> None:
         logging.basicConfig(level=logging.INFO, format=LOG_FORMAT)
@@ -64,11 +67,19 @@ class JoiningMirror:
         with suppress(FileNotFoundError, Damaged):
             content = unseal(FORMAT, self._path.read_bytes(), self._path)
             if (saved := msgspec.json.decode(content, type=_Saved)).url == self._saved.url:
-                self._saved = saved
+                self._saved, self._stored = saved, msgspec.json.encode(saved)
         self._save()
 
     def _save(self) -> None:
-        replace_file(self._path, seal(FORMAT, msgspec.json.encode(self._saved)))
+        if (content := msgspec.json.encode(self._saved)) != self._stored:
+            replace_file(self._path, seal(FORMAT, content))
+            self._stored = content
+
+    def _read_join_file(self) -> bytes | None:
+        with suppress(OSError):
+            if self._join_file.is_file():  # a pipe can be read only once
+                return self._join_file.read_bytes()
+        return None
 
     async def _get_in(self) -> NodeConfig:
         while True:
@@ -78,6 +89,10 @@ class JoiningMirror:
                 raise
             except KeelError as error:
                 log.warning("cannot join just now: %s", error)
+            except OSError as error:
+                if not self._saved.config:
+                    raise
+                log.warning("cannot save its admission: %s", error)
             if config := self._saved.config:  # that of its last run will do
                 paths = {"dir": str(self._folder), "certificate": str(self._certificate or "")}
                 log.info("running as %s, at %s", config.name, config.url)
@@ -89,6 +104,7 @@ class JoiningMirror:
         is_due = self._certificate and not leaving and SYSTEM.since_boot() >= self._renew_at
         secret, public = new_key() if is_due else (b"", b"")
         asked = Join(self._saved.secret, self._saved.url, public, leaving)
+        self._shown = self._read_join_file()
         try:
             async with Writer(read_toml(self._join_file, ClientConfig), seconds) as writer:
                 admission = await writer.ask_leader(JOIN, Admission, encode(asked))
@@ -100,13 +116,15 @@ class JoiningMirror:
         if self._certificate and secret:
             replace_file(self._certificate, admission.certificates + secret)
             self._renew_at = SYSTEM.since_boot() + RENEW_MS
-        if admission.config != self._saved.config:
-            self._saved.config = admission.config
-            await asyncio.to_thread(self._save)
+        self._saved.config = admission.config
+        await asyncio.to_thread(self._save)
 
     async def _stay_in(self, max_age: float) -> None:
+        """It shows a new join token at once, since the old one may be about to be withdrawn."""
         while True:
-            await asyncio.sleep(min(max_age, 90) * random.uniform(0.2, 0.4))
+            due = time.monotonic() + min(max_age, 90) * random.uniform(0.2, 0.4)
+            while time.monotonic() < due and self._read_join_file() == self._shown:
+                await asyncio.sleep(LOOK_SECONDS)
             try:
                 await self._ask(ASK_SECONDS)
             except (KeelError, OSError) as error:

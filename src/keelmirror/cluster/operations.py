@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -37,6 +38,7 @@ from keelmirror.config import (
     SECOND_PERSON_SETTING,
     SIGNERS_SETTING,
     IntakeConfig,
+    Peer,
 )
 from keelmirror.errors import Forbidden, KeelError, Rejected
 from keelmirror.node.health import ask_all
@@ -131,12 +133,36 @@ class Operator:
         return node
 
     def allow_joining(self) -> None:
-        """Only the first time does this take the CA's key."""
-        sealed_for = msgspec.json.decode(asyncio.run(self._settings()).get(ISSUER_SETTING, b"{}"))
-        if self.record.ca and set(self.record.replica_keys.values()) - sealed_for.keys():
-            if sealed_for and self._has_other_keys():
-                raise Rejected("the replicas have other keys: use the newest copy of the folder")
-            self._commit([self._sealed_issuer()])
+        """Only the first time does this take the CA's key. Later, that frees removed hosts."""
+        settings = asyncio.run(self._settings())
+        # An older copy of the folder would make one that ends with its older root.
+        present = Set(CLUSTER_SETTINGS, ISSUER_SETTING, settings.get(ISSUER_SETTING, b""))
+        may_renew = present in self.record.sent and (self._offline / CA_FILE).exists()
+        if self.record.ca and (may_renew or self._lacks_issuer(settings)):
+            self._require_present_keys(settings)
+            self._commit([self._sealed_issuer(settings)])
+
+    def _lacks_issuer(self, settings: dict[str, bytes]) -> bool:
+        sealed_for = msgspec.json.decode(settings.get(ISSUER_SETTING, b"{}"))
+        return not set(self.record.replica_keys.values()).issubset(sealed_for)
+
+    def _require_present_keys(self, settings: dict[str, bytes]) -> None:
+        if ISSUER_SETTING in settings and self._lacks_issuer(settings) and self._has_other_keys():
+            raise Rejected("the replicas have other keys: use the newest copy of the folder")
+
+    def _renew_issuer(self) -> None:
+        """Add that to a change of the root or the hosts, if a later folder has allowed joining."""
+        before, after = self.deployment.confirmed, self.record
+        is_new_root = before.newest_root != after.newest_root
+        is_due = after.ca and _outdates_issuer(before, after)
+        if not is_due or any(op.name == ISSUER_SETTING for op in after.unsent):
+            return
+        settings = asyncio.run(self._settings())
+        if ISSUER_SETTING in settings:
+            if not is_new_root:  # which the authority takes only from a folder with the newest keys
+                self._require_present_keys(settings)
+            after.unsent += dated([self._sealed_issuer(settings)], after.sent)
+            self.deployment.store()
 
     def _has_other_keys(self) -> bool:
         """An older copy of the folder would seal a secret for a key that has been replaced."""
@@ -333,6 +359,7 @@ class Operator:
                     raise Rejected(f"the authority has a later {', '.join(names)} than this folder")
             if not first_try:
                 self._check_replacements()
+            self._renew_issuer()
             if any(map(is_list, self.record.unsent)):
                 merge_lists(self.deployment, asyncio.run(self._settings()), first_try)
             self._send(self.record.unsent)
@@ -390,9 +417,8 @@ class Operator:
 
     def _commit(self, ops: Sequence[Set]) -> None:
         before, after = Deployment(self.deployment.folder).record, self.record
-        is_outdated = before.newest_root != after.newest_root or _hosts(after) - _hosts(before)
-        if is_outdated and any(op.name == ISSUER_SETTING for op in after.sent):
-            ops = [*ops, self._sealed_issuer()]
+        if _outdates_issuer(before, after) and any(op.name == ISSUER_SETTING for op in after.sent):
+            ops = [*ops, self._sealed_issuer({})]  # now, so that resuming takes no offline key
         self.record.before = before
         self.record.unsent = dated(ops, self.record.sent)
         self.deployment.store()
@@ -440,10 +466,11 @@ class Operator:
         sealed = seal(self.record.webhooks, self.record.replica_keys.values())
         return Set(CLUSTER_SETTINGS, WEBHOOKS_SETTING, sealed)
 
-    def _sealed_issuer(self) -> Set:
+    def _sealed_issuer(self, settings: dict[str, bytes]) -> Set:
         """An intermediate CA for the present replicas, which lasts as long as the root."""
         lifetime = timedelta(days=1, seconds=self.root.expires_ms / 1000 - time.time())
-        issuer = certificates.new_intermediate(self._ca(), sorted(_hosts(self.record)), lifetime)
+        hosts = _hosts(self.record) | _listed_hosts(settings)
+        issuer = certificates.new_intermediate(self._ca(), sorted(hosts), lifetime)
         keys = self.record.replica_keys.values()
         boxes = {it: seal_for(bytes.fromhex(it), issuer) for it in keys}
         return Set(CLUSTER_SETTINGS, ISSUER_SETTING, msgspec.json.encode(boxes))
@@ -518,6 +545,18 @@ class Operator:
 
 def _hosts(record: DeploymentRecord) -> set[str]:
     return {it.host.rstrip(".") for it in record.topology.nodes if not is_loopback(it.host)}
+
+
+def _listed_hosts(settings: dict[str, bytes]) -> set[str]:
+    """A later copy of the folder may have added some."""
+    lists = (settings.get(it, b"[]") for it in (MIRRORS_SETTING, INTAKES_SETTING, SIGNERS_SETTING))
+    peers = (it for listed in lists for it in msgspec.json.decode(listed, type=list[Peer]))
+    hosts = (urlsplit(it.url).hostname for it in peers)
+    return {it.rstrip(".") for it in hosts if it and not is_loopback(it)}
+
+
+def _outdates_issuer(before: DeploymentRecord, after: DeploymentRecord) -> bool:
+    return before.newest_root != after.newest_root or not _hosts(after) <= _hosts(before)
 
 
 def _keys_in(root: Root) -> set[bytes]:

@@ -88,6 +88,18 @@ def issue_for_joined(intermediate: bytes, name: str, url: str, public: bytes) ->
     return certificate.public_bytes(serialization.Encoding.PEM) + public_part(intermediate).encode()
 
 
+def exclusion(intermediate: bytes, url: str) -> str:
+    """The excluded host that covers an address, if any. X.509 excludes a name's subdomains too."""
+    extensions = x509.load_pem_x509_certificate(intermediate).extensions
+    own = _address(urlsplit(url).hostname or "").value
+    limits = extensions.get_extension_for_class(x509.NameConstraints).value
+    for it in limits.excluded_subtrees or ():
+        host = str(it.value).partition("/")[0]
+        if f".{own}".endswith(f".{host}"):
+            return host
+    return ""
+
+
 def _address(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
