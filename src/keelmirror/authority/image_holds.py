@@ -171,13 +171,13 @@ def _releases(
         yield plan.release(file, file.prefix)
 
 
-def release_bytes(plan: Overlay, digest: bytes, seen: int) -> bool:
+def release_bytes(
+    plan: Overlay, digest: bytes, seen: int, is_meant: Callable[[str], object] = digest_in
+) -> bool:
     """End what indexes have passed to a variant. Returns whether any has ended since `seen`."""
     if type(stop := plan.stop_of(digest)) is not HeldBytes:
         return False
-    ending = [
-        it for it in peoples(stop) if digest_in(it.via) and 0 < it.since <= (seen or it.since)
-    ]
+    ending = [it for it in peoples(stop) if is_meant(it.via) and 0 < it.since <= (seen or it.since)]
     holds = (
         replace(it, status=HoldStatus.ENDED, since=plan.version) if it in ending else it
         for it in stop.holds

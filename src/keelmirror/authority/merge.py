@@ -4,6 +4,7 @@ A merge is a run of steps, which a stopped replica and a leader take alike. It c
 is repeated, and the audit log comes last, so one that was broken off can start again.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
@@ -91,6 +92,7 @@ class _Change:
     held_around: bool = False  # by a person in our history, which theirs has not seen
     latest: str | None = None  # as one history implies it, if the other has written it down
     date: int = 0  # saved beside a setting
+    released: tuple[Hold, ...] = ()  # passed on by an index that one history has since released
 
 
 def merge(ours: Editor, theirs: Editor, merged: Merged) -> None:
@@ -177,6 +179,7 @@ class Merge:
     def _leaves(self) -> Iterator[Edit]:
         """The holds on bytes come last, since some follow from those on names."""
         other, of_bytes = self._theirs.plan.view, list[Edit]()
+        released = defaultdict[Hold, list[bytes]](list)
         with self._ours() as view:
             histories = Histories(Unshared.of(view, other), self._theirs_did, [])
             for key, their in other.leaves():
@@ -190,17 +193,24 @@ class Merge:
                     step = Edit(partial(_take, change, self._merged))
                     if type(their) is HeldBytes:
                         of_bytes.append(step)
+                        for hold in change.released:
+                            released[hold].append(their.digest)
                     else:
                         yield step
         yield from of_bytes
+        yield from (Edit(partial(merged_images.drop_passed, *it)) for it in released.items())
 
     def _compare(self, view: View, histories: Histories, key: bytes, their: Leaf) -> _Change:
         other, ours_did, did = self._theirs.plan.view, histories.ours, histories.theirs
         seen = next((it for it in view.at(key) if same_name(it, their)), None)
         if type(their) is Setting:
             return _Change(key, their, seen, histories, date=_date_of(other, their))
+        released = (
+            *merged_images.released_above(view, ours_did, seen, did, their),
+            *merged_images.released_above(other, did, their, ours_did, seen),
+        )
         if not (isinstance(their, _Holder) and did.concerns(other, key, their)):
-            return _Change(key, their, seen, histories)
+            return _Change(key, their, seen, histories, released=released)
         if type(their) is Entry and _has_decided(other, did, key, their):
             self._files.append((key, their))
             if their.standing is State.HELD and type(seen) is Entry and not is_stopped(seen):
@@ -216,7 +226,7 @@ class Merge:
         latest, implied = None, merged_values.implied_latest
         if both and type(their) is Project and type(seen) is Project:
             latest = implied(view, seen, their) or implied(other, their, seen)
-        return _Change(key, their, seen, histories, holds, both, held_around, latest)
+        return _Change(key, their, seen, histories, holds, both, held_around, latest, 0, released)
 
     def _sparing(self, view: View, change: _Change) -> Iterator[Edit]:
         """Ahead of a change that revokes files whose bytes neither history has revoked."""
@@ -240,8 +250,10 @@ class Merge:
             yield Edit(partial(merged_images.keep_if_used, key, part, self._merged.blobs))
 
     def _decided_files(self) -> Iterator[Edit]:
+        other = self._theirs.plan.view
         with self._ours() as view:
-            ours_did = Unshared.of(view, self._theirs.plan.view)
+            ours_did = Unshared.of(view, other)
+            yield from merged_images.released_variants(view, ours_did, other, self._theirs_did)
         for key, their in self._files:
             held = self._theirs_did.held_at(key, their)
             yield Edit(partial(_keep_held, key, their, held, ours_did, self._merged))
@@ -379,7 +391,8 @@ def _holds(change: _Change, old: _Holder | None, their: _Holder) -> tuple[Hold, 
     # A hold is passed on with no line of its own, so those of both stay until `_derive_again`.
     has = {(it.owner, it.via) for it in holds}
     passed = {(it.owner, it.via): it for it in their.holds + own if it.via}
-    return (*holds, *(it for name, it in passed.items() if name not in has))
+    holds = (*holds, *(it for name, it in passed.items() if name not in has))
+    return tuple(it for it in holds if it not in change.released)
 
 
 def _own_holds(leaf: Leaf | None) -> list[Hold]:
