@@ -18,8 +18,8 @@ from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
 from keelmirror.gate.programs import (
     command_line,
     has_native_verb,
-    has_size_of_installer,
     loads_packages,
+    size_if_large,
 )
 
 TYPE_CHECKING = False
@@ -56,7 +56,7 @@ class Loop:
         self.failures: dict[str, None] = {}  # of calls that were denied for want of an answer
         self.forget = built.forget
         self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
-        self._seen_starting = set[int]()  # hashes of the command lines that could be an install's
+        self._seen_starting = set[tuple[bytes, int]]()  # large programs, by first word and size
         self._join, self._threads = join, list[None]()
 
     def start(self, listener: int) -> None:
@@ -141,11 +141,12 @@ class Loop:
 
     def _may_be_unread_installer(self, pid: int, *, is_read: bool) -> bool:
         """Only its file shows that a program is none. One that hides later has shown it by then."""
-        if not (has_native_verb(call := command_line(pid)) and has_size_of_installer(pid)):
+        if not (has_native_verb(call := command_line(pid)) and (size := size_if_large(pid))):
             return False
+        program = call.partition(b"\0")[0], size  # it may blank its other words
         if is_read:
-            self._seen_starting.add(hash(call))
-        if is_unread := hash(call) not in self._seen_starting:
+            self._seen_starting.add(program)
+        if is_unread := program not in self._seen_starting:
             self.failures[_UNREADABLE.format(os.fsdecode(below.name_of(pid)))] = None
         return is_unread
 

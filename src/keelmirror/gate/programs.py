@@ -38,14 +38,14 @@ def has_native_verb(call: bytes) -> bool:
     return not {*words}.isdisjoint(verbs) or any(it in _GO_VERBS for it in words[:1])
 
 
-def has_size_of_installer(pid: int) -> bool:
-    """The kernel shows how much code a process has, even where it hides the rest."""
+def size_if_large(pid: int) -> int:
+    """Of a process's code, which the kernel never hides. 0 if no installer is so small."""
     try:
         with open(f"/proc/{pid}/status", "rb") as file:
             size = file.read().partition(b"\nVmExe:")[2].split()[:1]
     except (FileNotFoundError, ProcessLookupError):
-        return False
-    return any(int(it) << 10 >= _SMALLEST_CODE for it in size)
+        return 0
+    return sum(int(it) for it in size if int(it) << 10 >= _SMALLEST_CODE)
 
 
 def call_of_installer(program: str, call: bytes) -> bytes:
