@@ -209,3 +209,22 @@ def test_a_range_that_is_fixed_where_it_starts_is_empty():
     assert claims(advisory("MAL-1", "PyPI", "lib", events=events)) == [
         (osv.Claim("pypi", "lib", (), ()),)
     ]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("other", "holds"),
+    [
+        ("2026-01-02T01:00:00.1Z", True),
+        ("2026-01-02T02:00:00+02:00", True),
+        ("2026-01-02T01:00:00.500Z", True),
+        ("yesterday", True),
+        ("2026-01-02T01:00:00.9Z", False),
+        ("2026-01-02T00:00:00-02:00", False),
+    ],
+)
+def test_only_a_newer_form_in_the_same_feed_withdraws_a_record(other, holds, step):
+    withdrawn = RECORD | {"modified": other, "withdrawn": "2026-01-01T00:00:00Z"}
+    forms = [RECORD | {"modified": "2026-01-02T01:00:00.5Z"}, withdrawn][::step]
+    (kept,) = osv.read_json(json.dumps(forms).encode()).advisories
+    assert bool(kept.claims and not kept.withdrawn) == holds

@@ -2,12 +2,10 @@
 
 import asyncio
 import os
-import re
 import time
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field, replace
-from datetime import UTC, datetime
 from hashlib import file_digest
 from pathlib import Path
 from typing import TypeVar
@@ -21,7 +19,7 @@ from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.errors import KeelError
 from keelmirror.intake import osv
 from keelmirror.intake.feed_ids import FeedDates
-from keelmirror.intake.osv import Advisory, FeedBatch
+from keelmirror.intake.osv import Advisory, FeedBatch, nanoseconds
 from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
 from keelmirror.intake.work import ProcessPool, Turns
 
@@ -38,7 +36,6 @@ PROMPT = 50  # of a reading's new requests, which wait for none of the other one
 ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes otherwise
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
-_FRACTION = re.compile(r"\.([0-9]+)")
 
 T = TypeVar("T")
 
@@ -135,7 +132,7 @@ class Feed:
         """A cache may serve an earlier record again, which must not undo a later one."""
         advisories, times = [], {}
         for advisory in batch.advisories:
-            at = _nanoseconds(batch.modified.get(advisory.id, ""))
+            at = nanoseconds(batch.modified.get(advisory.id, ""))
             if at is None or at >= self._done.given.get(advisory.id, at):
                 if at is not None and at < self._dates.at_start.get(advisory.id, at):
                     # A restored catalog may lack its holds.
@@ -244,12 +241,12 @@ class Feed:
         denied: set[str] = set()
 
         def is_behind(path: str) -> bool:
-            at = _nanoseconds(dates.get(_id(path), ""))
+            at = nanoseconds(dates.get(_id(path), ""))
             return at is None or at < rows[path]
 
         def note(name: str, record: FeedBatch) -> None:
             date = record.modified.get(name)
-            if date is None or (_nanoseconds(date) or 0) < (_nanoseconds(dates.get(name, "")) or 0):
+            if date is None or (nanoseconds(date) or 0) < (nanoseconds(dates.get(name, "")) or 0):
                 return
             dates[name] = date
             found.update((it.id, it) for it in record.advisories if it.id == name)
@@ -316,17 +313,6 @@ def _id(path: str) -> str:
     return path.rpartition("/")[2]
 
 
-def _nanoseconds(text: str) -> int | None:
-    """An RFC 3339 time. `datetime` alone would drop the last three digits that OSV gives."""
-    fraction = _FRACTION.search(text)
-    try:
-        moment = datetime.fromisoformat(_FRACTION.sub("", text).strip().upper())
-        seconds = int(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
-    except (ValueError, OverflowError):
-        return None
-    return seconds * 10**9 + (int(fraction[1][:9].ljust(9, "0")) if fraction else 0)
-
-
 def _digest(path: Path) -> bytes:
     with path.open("rb") as file:
         return file_digest(file, "sha256").digest()
@@ -341,7 +327,7 @@ def _rows(body: bytes) -> tuple[dict[str, int], int]:
     lines, bad = list(filter(str.strip, body.decode("utf-8-sig", "replace").splitlines())), 0
     for line in lines:
         date, _, path = (cell.strip(' \t"') for cell in line.partition(","))
-        if (at := _nanoseconds(date)) is None or not path:
+        if (at := nanoseconds(date)) is None or not path:
             bad += 1
         elif osv.ecosystem_named(path.rpartition("/")[0]) in ("", *BY_OTHERS_NAME):
             rows[path] = max(at, rows.get(path, at))

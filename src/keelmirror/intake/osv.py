@@ -6,6 +6,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from datetime import UTC, datetime
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -37,6 +38,7 @@ _BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, Runti
 _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
 _NEVER_HELD = "oci", "docker", "generic"  # as types of package URLs
 _PURL = re.compile(r"pkg:/*([^/]+)/[^?#]+", re.IGNORECASE)  # without qualifiers
+_FRACTION = re.compile(r"\.([0-9]+)")
 _ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
 
@@ -208,16 +210,33 @@ def _record(document: bytes | msgspec.Raw) -> _Record | None:
 
 def _batch(documents: Iterable[bytes | msgspec.Raw]) -> FeedBatch:
     modified: dict[str, str] = {}
-    advisories, unreadable, damaged = {}, 0, []
+    advisories, unreadable, damaged = dict[str, Advisory](), 0, []
     for document in documents:
         if not ((record := _record(document)) and record.id):
             unreadable += 1
             with suppress(*_MALFORMED):
                 damaged.append(msgspec.json.decode(document, type=_Named).id)
-        elif record.modified[:19] >= modified.get(record.id, "")[:19]:
-            advisories[record.id] = _advisory(record)
-            modified[record.id] = record.modified
+            continue
+        new, old = _advisory(record), advisories.get(record.id)
+        if not old or _rank(new, record.modified) >= _rank(old, modified[record.id]):
+            advisories[record.id], modified[record.id] = new, record.modified
     return FeedBatch(list(advisories.values()), modified, unreadable, tuple(damaged))
+
+
+def _rank(advisory: Advisory, modified: str) -> tuple[int, bool]:
+    """Of a record's forms the newest counts, and of two with one date the one that holds."""
+    return nanoseconds(modified) or 0, bool(advisory.claims and not advisory.withdrawn)
+
+
+def nanoseconds(text: str) -> int | None:
+    """An RFC 3339 time. `datetime` alone would drop the last three digits that OSV gives."""
+    fraction = _FRACTION.search(text)
+    try:
+        moment = datetime.fromisoformat(_FRACTION.sub("", text).strip().upper())
+        seconds = int(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
+    except (ValueError, OverflowError):
+        return None
+    return seconds * 10**9 + (int(fraction[1][:9].ljust(9, "0")) if fraction else 0)
 
 
 def _advisory(record: _Record) -> Advisory:
