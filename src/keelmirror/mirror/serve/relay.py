@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
+from operator import itemgetter
 
 from aiohttp import web
 
@@ -10,12 +12,15 @@ from keelmirror.node.server import read_message, start_stream
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
+from keelmirror.wire.messages import decode
 from keelmirror.wire.queries import MAX_ENCODED, MAX_QUERY, QUERY, QUERY_SECONDS, UpstreamQuery
-from keelmirror.wire.wants import ANSWER_FRAMES, WANT, Want
+from keelmirror.wire.wants import ANSWER_FRAMES, UNDECIDED, WANT, Brought, Want
+from keelmirror.wire.writes import OUTCOME
 
 MAX_RELAYS = 2000
 MAX_QUERIES = 64
 HEADER_SECONDS = 3
+HEDGE_SECONDS = 5
 SILENT_SECONDS = 120
 
 
@@ -30,7 +35,7 @@ class Relay:
             raise web.HTTPTooManyRequests(text="too many requests wait for intake")
         self._running += 1
         try:
-            return await self._relay(request, want)
+            return await _Passage(self._caller, request, want).relay(self._intakes)
         finally:
             self._running -= 1
 
@@ -50,21 +55,68 @@ class Relay:
                     trouble = f"{peer.name} does not answer: {describe(error)}"
             raise web.HTTPBadGateway(text=trouble)
 
-    async def _relay(self, request: web.Request, want: Want) -> web.StreamResponse:
-        trouble, response = "this cluster has no intake node", None
-        for peer in self._intakes:  # always in one order, so that one node sees every request
-            try:
-                async with self._caller.open(
-                    peer.url, WANT, want, patience=HEADER_SECONDS
-                ) as answer:
-                    if response is None:
-                        response = await start_stream(request)
-                    async for arrived in read_frames(answer.content, SILENT_SECONDS, ANSWER_FRAMES):
-                        await response.write(b"".join(frame(k, bytes(c)) for k, c in arrived))
-                await response.write_eof(frame(END))
-                return response
-            except NODE_FAILURES as error:
-                trouble = f"{peer.name} does not answer: {describe(error)}"
-        if response is not None:
-            return response  # it stops short, which the client notices
-        raise web.HTTPBadGateway(text=trouble)
+
+class _Passage:
+    """One request. The nodes are asked in one order, so that as a rule one does all the work.
+
+    The next is asked too once one fails, for itself or for a target, or makes no progress.
+    """
+
+    def __init__(self, caller: Caller, request: web.Request, want: Want) -> None:
+        self._caller, self._request, self._want = caller, request, want
+        self._response: web.StreamResponse | None = None
+        self._writing, self._has_moved = asyncio.Lock(), False
+        self._trouble = "this cluster has no intake node"
+        self._outcomes: list[tuple[int, bytes]] = []  # each after the number of its failures
+
+    async def relay(self, intakes: Sequence[Peer]) -> web.StreamResponse:
+        waiting, running = list(intakes), set[asyncio.Task[None]]()
+        try:
+            while (waiting or running) and all(failures for failures, _ in self._outcomes):
+                if waiting and not (running and self._has_moved):
+                    running.add(asyncio.create_task(self._ask(waiting.pop(0))))
+                elif self._outcomes and not self._has_moved:
+                    break
+                self._has_moved = False
+                ended, running = await asyncio.wait(
+                    running, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in ended:
+                    task.result()
+                self._has_moved |= bool(ended and not waiting)  # the others get a whole turn
+        finally:
+            for task in running:
+                task.cancel()
+            await asyncio.gather(*running, return_exceptions=True)
+        if self._response is None:
+            raise web.HTTPBadGateway(text=self._trouble)
+        if self._outcomes:  # or else it stops short, which the client notices
+            best = min(self._outcomes, key=itemgetter(0))[1]
+            with suppress(*NODE_FAILURES):  # the client has gone
+                await self._response.write_eof(frame(OUTCOME, best) + frame(END))
+        return self._response
+
+    async def _ask(self, peer: Peer) -> None:
+        try:
+            async with self._caller.open(
+                peer.url, WANT, self._want, patience=HEADER_SECONDS
+            ) as answer:
+                async with self._writing:
+                    if self._response is None:
+                        self._response = await start_stream(self._request)
+                async for arrived in read_frames(answer.content, SILENT_SECONDS, ANSWER_FRAMES):
+                    for kind, content in arrived:
+                        if kind == OUTCOME:
+                            self._outcomes.append((_failures(bytes(content)), bytes(content)))
+                            continue
+                        self._has_moved = True
+                        async with self._writing:
+                            await self._response.write(frame(kind, bytes(content)))
+        except NODE_FAILURES as error:
+            self._trouble = f"{peer.name} does not answer: {describe(error)}"
+
+
+def _failures(outcome: bytes) -> int:
+    """An undecided name is an answer, which no other node is asked to better."""
+    misses = decode(outcome, Brought).misses
+    return sum(it.kind == "failed" and not it.why.startswith(UNDECIDED) for it in misses)
