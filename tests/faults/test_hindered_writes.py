@@ -74,3 +74,16 @@ def test_a_snapshots_stop_reaches_builds_that_a_cut_off_mirror_lacks(make_cluste
     builds = (f"pkg:maven/{GROUP}/lib@1-20240102.030405-{it}" for it in (1, 2))
     states = [it["state"] for it in cluster.keel("review", "--json", *builds).json["targets"]]
     assert states == ["revoked", "revoked"]
+
+
+def test_a_snapshot_is_stopped_without_any_mirror(make_cluster, tmp_path):
+    cluster, names = make_cluster(mirrors=1), ("revoked", "held")
+    for name in names:
+        Repository(tmp_path / "built").add(name, "1-20240102.030405-1")
+    cluster.publish(*tmp_path.glob("built/**/*.pom"), *tmp_path.glob("built/**/*.jar"))
+    cluster.kill("mirror-0")
+    cluster.revoke(f"pkg:maven/{GROUP}/revoked@1-SNAPSHOT")
+    cluster.keel("hold", f"pkg:maven/{GROUP}/held@1-SNAPSHOT", "--reason", "suspect")
+    builds = (f"pkg:maven/{GROUP}/{it}@1-20240102.030405-1" for it in names)
+    states = [it["state"] for it in cluster.keel("review", "--json", *builds).json["targets"]]
+    assert states == [*names]

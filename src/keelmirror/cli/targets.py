@@ -75,6 +75,8 @@ def with_builds(
     series = [it for it in targets if it.is_series]
     if not series:
         return targets
+    import asyncio
+
     from keelmirror.cli.connecting import run_with_client
 
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
@@ -86,8 +88,15 @@ def with_builds(
             if doubts is None:
                 raise Refused(map(_unconfirmed, series))
             doubts.extend(map(_unconfirmed, series))
-        now = (await client.refresh()).dated / 1000
-        found, meant = await client.lookup([it.whole for it in series], from_upstream=False), {}
+        try:
+            async with asyncio.timeout(seconds if newest else None):
+                now = (await client.refresh()).dated / 1000
+                found = await client.lookup([it.whole for it in series], from_upstream=False)
+        except (KeelError, TimeoutError):
+            if not newest:
+                raise
+            return newest  # as when upstream cannot say what its builds are
+        meant = {}
         for target, leaves in zip(series, found, strict=True):
             meant[target] = newest.get(target) or target.with_builds(leaves, stopping=stopping)
             upstream = all(it.upstream for it in leaves if type(it) is Project)
