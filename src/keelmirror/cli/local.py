@@ -63,7 +63,8 @@ from keelmirror.errors import KeelError, UsageError
     multiple=True,
     metavar="ECOSYSTEM[:NAME]=URL",
     help=f"Take what is missing from this registry of {' or '.join(UPSTREAM_ECOSYSTEMS)}."
-    " Named ones are asked first, in order, and a project stays with the first that has it.",
+    " Named ones are asked first, in order, and a project stays with the first that has it."
+    " A registry of images is oci:HOST=URL.",
 )
 # config.IntakeConfig says why the next four are off, and when to use them.
 @click.option(
