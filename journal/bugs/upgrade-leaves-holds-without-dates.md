@@ -5,5 +5,5 @@
 - **Cause:** Intake had compared its records at format 4, and had no cause to do so again.
 - **Fix:** It compares them all once the catalog reaches format 5.
 - **Cost:** Admissions wait while those holds are written again, once. Not measured.
-- **Test:** Only the tester's script so far, which passes.
+- **Test:** `tests/migration/test_format_4.py::test_what_a_new_intake_learns_under_it_counts_and_is_saved_later`
 - **Attempt to break:** None yet.

@@ -7,7 +7,7 @@ import pytest
 from tests.intake.test_other_indexes import install_by_default
 from tests.support.cluster import eventually
 from tests.support.tools import js_path
-from tests.support.upstream import Said
+from tests.support.upstream import Said, running_upstream
 
 
 def with_vendor(site, vendor, *options, login=""):
@@ -300,3 +300,26 @@ def test_a_maven_group_with_slashes_is_no_name(make_site, team):
     up = "up", "--dir", site.cluster.folder, f"--upstream=maven:team={team.url}/maven"
     assert "com.acme" in site.keel(*up, "--upstream-names=maven:team=com/acme", code=2).output
     site.keel(*up, "--upstream-names=maven:team=com.acme:lib,junit/junit")
+
+
+def test_what_was_never_compared_is_not_listed_as_public_while_intake_is_down(
+    make_site, team, tmp_path
+):
+    site = make_site(refresh=3600)
+    for version in ("2.0", "3.0"):
+        site.upstream.add_python("tensors", version)
+    team.add_python("tensors", "2.0+cpu"), team.add_python("own")
+
+    def status(name, index=site.upstream):
+        return site.agent.get(f"{index.url}/simple/{name}/", Accept="text/html").status
+
+    with running_upstream(tmp_path / "corp") as corp:
+        corp.add_python("named")
+        options = f"--upstream=pypi:corp={corp.url}/simple", "--upstream-names=pypi:corp=named"
+        with_vendor(site, team, *options)
+        assert status("tensors", team) == status("named", corp) == 200
+        eventually(lambda: status("own") == 200)
+        site.fetch("pkg:pypi/tensors@2.0%2Bcpu", "pkg:pypi/own@1.0", "pkg:pypi/named@1.0")
+        site.cluster.kill("intake-0")
+    assert status("tensors", team) == status("own") == status("named") == 200
+    assert status("tensors") == 503

@@ -2,6 +2,8 @@
 
 import pytest
 
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
 from tests.migration import history
 from tests.migration.history import PEOPLES
 from tests.migration.upgrading import (
@@ -13,12 +15,13 @@ from tests.migration.upgrading import (
     old_cluster,
     on_replica,
 )
+from tests.support.agent import RunningAgent
 from tests.support.authority import healthy, leader
 from tests.support.cluster import KEEL, eventually, run
 from tests.support.operating import write_and_install
 from tests.support.packages import wheel
 from tests.support.released import FORMAT_4, released_keel
-from tests.support.upstream import advisory
+from tests.support.upstream import Said, advisory, running_upstream
 
 
 @pytest.fixture(scope="module")
@@ -75,6 +78,41 @@ def test_an_election_during_its_upgrade_shuts_no_replica_out(tmp_path_factory, p
         states |= {f"bad@{at}": "held" for at in range(serial + 1)}
         assert_states(new, {f"pkg:pypi/{name}": state for name, state in states.items()})
         write_and_install(new)
+
+
+def test_what_a_new_intake_learns_under_it_counts_and_is_saved_later(
+    tmp_path_factory, tmp_path, program
+):
+    with (
+        running_upstream(tmp_path / "team") as team,
+        old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as site,
+    ):
+        new, public = site.new, site.upstream
+        team.add_python("own"), public.add_python("own")  # so that each listing compares them
+        public.advisories = [advisory("MAL-1", "PyPI", "bad", ["1"])]
+        upstreams = f"pypi={public.url}/simple", f"pypi:team={team.url}/simple"
+        site.old.keel("up", "--dir", new.folder, *(f"--upstream={it}" for it in upstreams))
+        eventually(lambda: answer(site.old, "pkg:pypi/bad@1").state == "held", 120)
+        new.restart("intake-0", "mirror-0")
+        agent = RunningAgent(new)
+
+        def status():
+            return agent.get(f"{public.url}/simple/own/", Accept="text/html").status
+
+        def is_saved():
+            with site.catalog("authority-0") as catalog:
+                view = catalog.view()
+                leaves = (it for _, it in view.leaves(Target("pypi", "bad").prefix))
+                is_dated = any(hold.dates for it in leaves for hold in it.holds)
+                outcome = view.setting(COMPARISON_SETTINGS, "pkg:pypi/own")
+                return is_dated and outcome == COMPARED.encode()
+
+        eventually(lambda: status() == 200, 120)
+        public.twists["/simple/.*"] = lambda _: Said(503)
+        assert status() == 200
+        new.restart(*new.names("signer"), *new.names("authority"))
+        site.wait_migrated()
+        eventually(is_saved, 120)
 
 
 def test_it_can_be_told_from_this_release(program):

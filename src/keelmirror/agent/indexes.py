@@ -110,7 +110,7 @@ class Indexes:
             undecided = await asyncio.shield(batch)
             return None if source else undecided.get(project)
         if source == AT_DEFAULT:
-            return await self._client.upstream.objection_at_default(project)
+            return await self._client.upstream.objection_at_default(leaf)
         return (await self._client.upstream.revalidate([project], source)).get(project)
 
     async def require_login(self, ecosystem_name: str, url: str) -> None:

@@ -38,6 +38,7 @@ from keelmirror.wire.wants import (
     COMPARING,
     MAYBE_ELSEWHERE,
     NEXT_STEP,
+    UNFINISHED,
     WANT,
     Brought,
     Miss,
@@ -157,8 +158,15 @@ class Upstream:
         A listing is of use without that, so this asks two mirrors at most, and rests if they fail.
         Returns the refusals of those that are not to be listed in the default upstream's name.
         """
-        asked = [it for it in projects if it.ecosystem in self.ecosystems]
-        if not asked or time.monotonic() < self._resting_until:
+        if time.monotonic() < self._resting_until:
+            return {}
+        return {it: no for it, no in (await self._look_again(projects, source)).items() if no}
+
+    async def _look_again(
+        self, projects: Sequence[Target], source: str
+    ) -> dict[Target, Refusal | None]:
+        """Those of which intake has signed a complaint, with the refusal if that is one."""
+        if not (asked := [it for it in projects if it.ecosystem in self.ecosystems]):
             return {}
         names, asked_at = list(map(str, asked)), self._link.trusted.head
         want, mirrors = Want(names[:MAX_BATCH], source), in_order(self._link.mirrors)[:2]
@@ -170,15 +178,15 @@ class Upstream:
                 if answer := await anext(answers, None):
                     await self._link.reach(answer.index)
                     self._rest = REST_SECONDS
-                    refused = {
-                        asked[it.position]: no
+                    said = {
+                        asked[it.position]: undecided(asked[it.position], _why(it))
                         for it in answer.misses
                         if it.position < len(asked)
-                        and (no := undecided(asked[it.position], _why(it)))
                     }
                     subject = subject_of(want, answer.misses)
-                    is_signed = refused and await self.is_sealed(answer.seal, subject, asked_at)
-                    return refused if is_signed else {}
+                    matters = any(said.values()) or (said and source == AT_DEFAULT)
+                    is_signed = matters and await self.is_sealed(answer.seal, subject, asked_at)
+                    return said if is_signed else {}
         if (now := time.monotonic()) >= self._resting_until:
             self._resting_until, self._rest = (
                 now + self._rest,
@@ -186,19 +194,30 @@ class Upstream:
             )
         return {}
 
-    async def objection_at_default(self, project: Target) -> Refusal | None:
+    async def objection_at_default(self, leaf: Project) -> Refusal | None:
         """Why a named upstream's project is not to be listed in the default upstream's name.
 
-        It waits for a first comparison. The catalog has the last one, should intake not answer.
+        It waits for a first comparison. Should intake not answer, the catalog has the last one, or
+        else whether that upstream's projects need any.
         """
-        end = time.monotonic() + self._link.timeout
-        while no := (await self.revalidate([project], AT_DEFAULT)).get(project):
-            if no.reason != COMPARING or time.monotonic() >= end:
+        project, end = Target.of(leaf), time.monotonic() + self._link.timeout
+        is_resting = time.monotonic() < self._resting_until
+        while True:
+            said = {} if is_resting else await self._look_again([project], AT_DEFAULT)
+            if not (no := said.get(project)):
+                outcome = await self._comparison(str(project))
+                if not (outcome or said):
+                    outcome = await self._comparison(f"{leaf.ecosystem}:{leaf.source}")
+                no = undecided(project, outcome)
+            if not no or no.reason not in (COMPARING, UNFINISHED) or time.monotonic() >= end:
                 return no
-        _, settings = await self._settings(COMPARISON_SETTINGS, name := str(project))
-        return undecided(
-            project, next((it.value.decode() for it in settings if it.name == name), "")
-        )
+            await self.learn([leaf.ecosystem])
+            await asyncio.sleep(0 if said or is_resting else HEDGE_SECONDS)
+            is_resting = False
+
+    async def _comparison(self, name: str) -> str:
+        _, settings = await self._settings(COMPARISON_SETTINGS, name)
+        return next((it.value.decode() for it in settings if it.name == name), "")
 
     async def bring(self, lookup: Lookup, *, even_held: bool = False) -> None:
         """Have what a lookup has proved lacking listed or admitted, and prove it again."""

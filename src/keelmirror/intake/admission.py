@@ -66,6 +66,9 @@ class Admitter:
         self._cached_files = 0
         self._spools = {it.registry.name: asyncio.Semaphore(SPOOLED_FILES) for it in registries}
 
+    async def run(self) -> None:
+        await self._copies.run()
+
     async def bring(self, target: Target, source: str = "") -> int:
         """Returns the index of a beat that has the result, or 0. Raises Absent or a KeelError."""
         if target.ecosystem not in self._reconciler.config.ecosystems:

@@ -24,7 +24,7 @@ from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
 from keelmirror.verify.verdict import is_revoked
-from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED
+from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED, UNFINISHED
 from keelmirror.wire.writes import Adopt, AnyOp, Compared
 
 CATALOG_FORMAT = 5  # whose leaders know the op Compared
@@ -53,10 +53,36 @@ class Copies:
         self.asked_there: set[Target] = set()  # at the default upstream, by an installer
         self._own_until: dict[Target, float] = {}
         self._undecided: dict[Target, str] = {}  # by the last comparison that got to its end
+        self._unsaved: dict[str, str] = {}  # outcomes that wait for the catalog's format
         self._recorded = 0  # the index of a beat with every outcome that this node has saved
         self._settling: Flights[int] = Flights(0)
         self._reading: Flights[frozenset[str]] = Flights(0)
         self._lists: dict[str, tuple[float, frozenset[str]]] = {}  # by ecosystem, with their expiry
+
+    async def run(self) -> None:
+        """Keep in the catalog which upstreams' projects need comparing. A restore can undo it."""
+        catalog = self._reconciler.signed_catalog
+        while True:
+            with suppress(KeelError):
+                while self._unsaved and catalog.view().format >= CATALOG_FORMAT:
+                    await self._record(*next(iter(self._unsaved.items())))
+                for it in self._registries:
+                    await self._record(it.registry.name, UNFINISHED * self._needs_comparing(it))
+            await asyncio.sleep(catalog.config.max_age / 10)
+
+    def _needs_comparing(self, named: Followed | None) -> bool:
+        """What is behind a login is the company's own."""
+        if not named or named.names is not None or not (registry := named.registry).source:
+            return False
+        is_exempt = registry.logs_in or isinstance(registry.protocol, AddressedUpstream)
+        return not is_exempt and bool(self._registries.default(registry.ecosystem))
+
+    def _is_uncompared(self, project: Target) -> bool:
+        if outcome := self._outcome(project):
+            return outcome.startswith(NOT_COMPARED)
+        leaf = self._reconciler.project(project)
+        named = self._registries.named(leaf.ecosystem, leaf.source) if leaf else None
+        return self._needs_comparing(named)
 
     def check_redirect(self, project: Target) -> None:
         """Raises Undecided if its upstream now sends it on. Earlier releases followed that."""
@@ -73,7 +99,7 @@ class Copies:
         """Returns the index of a beat that has the outcome. Only a listing in the default
         upstream's name depends on that one's answer, and only until it has once been compared.
         """
-        is_due = asked_there and self._outcome(project).startswith(NOT_COMPARED)
+        is_due = asked_there and self._is_uncompared(project)
         if asked_there and project not in self.asked_there:
             self.asked_there.add(project)
         elif time.monotonic() < self._own_until.get(project, -math.inf) and not is_due:
@@ -92,14 +118,21 @@ class Copies:
             raise Undecided(outcome if outcome.startswith(UNDECIDED) else failure)
         return self._recorded
 
-    def _outcome(self, project: Target) -> str:
-        view = self._reconciler.signed_catalog.view()
-        return (view.setting(COMPARISON_SETTINGS, str(project)) or b"").decode()
+    def _outcome(self, subject: Target | str) -> str:
+        return self._unsaved.get(str(subject)) or self._saved(str(subject))
 
-    async def _record(self, project: Target, outcome: str) -> None:
+    def _saved(self, name: str) -> str:
+        view = self._reconciler.signed_catalog.view()
+        return (view.setting(COMPARISON_SETTINGS, name) or b"").decode()
+
+    async def _record(self, subject: Target | str, outcome: str) -> None:
         """In the catalog, where machines find it while intake is down."""
-        catalog, op = self._reconciler.signed_catalog, Compared(str(project), outcome[:1000])
-        if catalog.view().format >= CATALOG_FORMAT and op.outcome != self._outcome(project):
+        catalog, op = self._reconciler.signed_catalog, Compared(str(subject), outcome[:1000])
+        if catalog.view().format < CATALOG_FORMAT:
+            self._unsaved[op.project] = op.outcome
+            return
+        self._unsaved.pop(op.project, None)
+        if op.outcome != self._saved(op.project):
             self._recorded = max(await self._saver.save([op]), self._recorded)
             await catalog.briefly(APPLY_SECONDS, self._recorded)
 
@@ -140,12 +173,12 @@ class Copies:
         return await self._settling.run((project, asked_there), settle)
 
     async def _compare(self, project: Target, named: Followed, default: Followed) -> int:
-        """What is behind a login is the company's own, and so is what only shares its name."""
+        """What only shares its name with a public project is the company's own."""
         registry, name = named.registry, project.project
-        if registry.logs_in or isinstance(registry.protocol, AddressedUpstream):
+        if not self._needs_comparing(named):
             return 0
         if project in self.asked_there and not self._outcome(project):
-            await self._record(project, f"{NOT_COMPARED}intake has not finished comparing them")
+            await self._record(project, UNFINISHED)
         listed = await self._reading.run(project.ecosystem, lambda: self._names_of(default))
         if not (name in listed if listed else project in self.asked_there):
             self._own_until[project] = time.monotonic() + UNLISTED_SECONDS

@@ -206,7 +206,7 @@ class Intake:
             group.create_task(self._poller.run())
             await catching_up
             reconciler, index = self._reconciler, self._index
-            for job in (index.run(), self._memory.run(), self._notary.run()):
+            for job in (index.run(), self._memory.run(), self._notary.run(), self._admitter.run()):
                 group.create_task(job)
             await index.update()
             group.create_task(self._backfill.run())

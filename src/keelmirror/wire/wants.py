@@ -20,6 +20,7 @@ AT_DEFAULT = "-"  # a Want's source, for the default upstream or its public regi
 UNDECIDED = "two upstreams differ: "  # begins the `why` of a miss that the operator has to settle
 NOT_COMPARED = "two upstreams are not compared: "  # begins one for a comparison that has failed
 COMPARING = f"{NOT_COMPARED}the default upstream has not answered yet"  # so ask again
+UNFINISHED = f"{NOT_COMPARED}intake has not finished comparing them"  # as the catalog says
 NEXT_STEP = "; next: "  # within any `why`
 MAYBE_ELSEWHERE = "check the name; if only"  # begins a next step that installers' users are shown
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out

@@ -217,7 +217,7 @@ class FeedRead(Op, frozen=True):
 class Compared(Op, frozen=True):
     """Record how a named upstream's project compares with the default upstream's. From format 5."""
 
-    project: Annotated[str, msgspec.Meta(max_length=1000)]
+    project: Annotated[str, msgspec.Meta(max_length=1000)]  # or an upstream, for all its others
     outcome: Annotated[str, msgspec.Meta(max_length=1000)]
 
 
