@@ -70,6 +70,7 @@ def test_a_snapshots_stop_reaches_builds_that_a_cut_off_mirror_lacks(make_cluste
     cluster.keel("fetch", f"pkg:maven/{GROUP}/lib@1-20240102.030405-1", "--to", "out")
     uplink.holds = "all"
     deploy(2)
+    cluster.keel("release", f"pkg:maven/{GROUP}/lib@1-SNAPSHOT", code=4)
     assert cluster.revoke(f"pkg:maven/{GROUP}/lib@1-SNAPSHOT")["changed"]
     builds = (f"pkg:maven/{GROUP}/lib@1-20240102.030405-{it}" for it in (1, 2))
     states = [it["state"] for it in cluster.keel("review", "--json", *builds).json["targets"]]

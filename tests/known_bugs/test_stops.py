@@ -4,12 +4,17 @@ from hashlib import sha256
 
 import pytest
 
-from tests.intake.conftest import make_site
+from keelmirror.authority.plan import DeltaPlan
+from keelmirror.authority.steps import step_of
+from keelmirror.wire.writes import ENTRY_FILES
+from tests.intake.conftest import make_site, team
+from tests.intake.test_vendors import with_vendor
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball, wheel
+from tests.support.plans import ADMIN, NOW, ROOT, Offline, add, digest_of, hold, release
 from tests.support.upstream import advisory
 
-__all__ = ["make_site"]
+__all__ = ["make_site", "team"]
 
 
 @pytest.mark.known_bug("stop-false-digest-refuses-later-bytes")
@@ -45,3 +50,24 @@ def test_a_feed_without_a_login_gives_no_private_name_away(make_site, tmp_path):
     site.upstream.after("/simple/gone/", 3)
     asked = [it for it in [*site.upstream.hits] if "secret" in it]
     expect_fixed(not asked, f"upstream was asked for {asked}")
+
+
+@pytest.mark.known_bug("intake-comparison-admits-strangers-file")
+def test_a_refused_address_leaves_its_name_free_for_the_teams_index(make_site, team):
+    site = make_site(refresh=3600)
+    filename = site.upstream.add_python("lib")["filename"]
+    team.add_python("lib", files={"ours": ""})
+    site.python("pip", f"lib @ {team.url}/files/{filename}", code=1)
+    with_vendor(site, team, "--upstream-names=pypi:vendor=lib")
+    got = [*site.fetch("pkg:pypi/lib@1.0", code=None).files.values()]
+    expect_fixed(got == [team.files[f"/files/{filename}"]], "the name stays with the stranger")
+
+
+@pytest.mark.known_bug("stop-release-of-identical-files-deposes-leaders")
+def test_releasing_many_identical_files_by_digest_takes_bounded_steps(tmp_path):
+    files = [add("lib", "1", filename=f"{it}.whl", seed="x") for it in range(3 * ENTRY_FILES)]
+    (offline := Offline(tmp_path)).write(*files)
+    offline.write(hold("pkg:pypi/lib@1"))
+    plan = DeltaPlan(offline.catalog.view(), ROOT, NOW)
+    plan.take(step_of(release(digest_of(files[0])), ADMIN, ()))
+    expect_fixed(len(plan.changes) < len(files), f"one step changes {len(plan.changes)} leaves")

@@ -18,6 +18,8 @@ from tests.migration.upgrading import (
 from tests.support.agent import RunningAgent
 from tests.support.authority import healthy, leader
 from tests.support.cluster import KEEL, eventually, run
+from tests.support.faults import valve_to
+from tests.support.maven import GROUP, Repository
 from tests.support.operating import write_and_install
 from tests.support.packages import wheel
 from tests.support.released import FORMAT_4, released_keel
@@ -113,6 +115,24 @@ def test_what_a_new_intake_learns_under_it_counts_and_is_saved_later(
         new.restart(*new.names("signer"), *new.names("authority"))
         site.wait_migrated()
         eventually(is_saved, 120)
+
+
+def test_a_snapshots_stop_says_so_if_its_leader_cannot_name_the_builds(
+    tmp_path_factory, tmp_path, program
+):
+    with (
+        old_cluster(tmp_path_factory, program, mirrors=1, signers=0, max_age=600) as site,
+        valve_to(site.old.url("authority-0")) as uplink,
+    ):
+        new, build = site.new, f"pkg:maven/{GROUP}/lib@1-20240102.030405-1"
+        Repository(tmp_path).add("lib", build.partition("@")[2])
+        site.old.publish(*tmp_path.rglob("*.pom"), *tmp_path.rglob("*.jar"))
+        new.detour("mirror-0", {"authority-0": uplink.url})
+        new.keel("fetch", build, "--to", "out")
+        uplink.holds = "all"
+        said = new.keel("hold", f"pkg:maven/{GROUP}/lib@1-SNAPSHOT", "--reason", "suspect", code=4)
+        assert "newest builds may be left out" in said.output
+        assert new.keel("review", "--json", build).json["targets"][0]["state"] == "held"
 
 
 def test_it_can_be_told_from_this_release(program):
