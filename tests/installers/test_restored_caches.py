@@ -175,3 +175,19 @@ def test_a_file_that_is_edited_in_the_cache_reaches_no_project(trial, installer)
     trial.run(*install, trial.name)
     (installed,) = trial.project.rglob(name)
     assert "edited" not in installed.read_text()
+
+
+SAVES_ITS_DATA = """#!/usr/bin/env node
+const fs = require('fs'), path = __dirname + '/data.json'
+fs.writeFileSync(path + '.new', '[1]'), fs.renameSync(path + '.new', path)
+"""
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "bun"])
+def test_a_tool_may_replace_a_file_of_its_own(trial, installer):
+    js = javascript(trial, installer)
+    files = {"cli.js": SAVES_ITS_DATA, "data.json": "[]"}
+    js.publish(files=files, fields={"bin": {js.name: "cli.js"}})
+    for _ in range(4):
+        trial.run(*js.execute, js.name)
+    assert is_warm(trial, "npm")

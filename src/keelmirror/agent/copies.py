@@ -138,8 +138,12 @@ def is_settled(copy: str) -> bool:
     return not marks.is_in_modules(copy) or bool(_notes(copy))
 
 
-def is_from(copy: str, archive: Contents) -> bool:
-    """Files may be missing, since installers leave some out. They also differ on odd names."""
+def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bool:
+    """Files may be missing, since installers leave some out. They also differ on odd names.
+
+    A tool may change its own files. So those count only before a command, where a difference
+    refuses nothing, and only if they are dated before the tool arrived.
+    """
     if copy.endswith(".dist-info"):
         return _is_from_wheel(Path(copy), archive.files)
     if copy.endswith(".zip"):
@@ -148,11 +152,15 @@ def is_from(copy: str, archive: Contents) -> bool:
         return {*found.values()} <= {*archive.files.values()}
     if marks.is_in_modules(copy):
         is_noted = any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
-        return is_noted and (not _is_edited(copy, archive.files) or _may_be_built(copy))
+        if not is_noted or _folder_to_install(copy):
+            return is_noted and not any(_edited(copy, archive.files))
+        arrived = max(map(os.path.getctime, _notes(copy)))
+        edited = _edited(copy, archive.files) if before_command else ()
+        return all(os.path.getmtime(it) > arrived for it in edited) or _may_be_built(copy)
     return {*files_in(copy).values()} <= {*archive.files.values()}
 
 
-def _is_edited(copy: str, files: dict[str, str]) -> bool:
+def _edited(copy: str, files: dict[str, str]) -> Iterator[str]:
     """A tool may add files to its folder. Installers take the CR out of a command's first line."""
     hashes = {*files.values()}
     for name in (it for it in files if marks.MODULES not in it.split("/")):
@@ -161,13 +169,12 @@ def _is_edited(copy: str, files: dict[str, str]) -> bool:
                 if _hash(file) not in hashes:
                     file.seek(0)
                     if _hash(BytesIO(file.read().replace(b"\n", b"\r\n", 1))) not in hashes:
-                        return True
-    return False
+                        yield path
 
 
 def _may_be_built(copy: str) -> bool:
     """An install script may change any package of a tool's tree."""
-    return not _folder_to_install(copy) and any(
+    return any(
         os.path.exists(f"{it}/binding.gyp") or _SCRIPT.search(read_bytes(f"{it}/package.json"))
         for it in marks.installed(f"{copy.partition(f'/{marks.MODULES}/')[0]}/{marks.MODULES}")
         if os.path.exists(f"{it}/package.json")

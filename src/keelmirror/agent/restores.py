@@ -166,7 +166,8 @@ class Restores:
         async with self._looking:
             new = [it for it in found if found[it] not in compared]
             claims = await asyncio.to_thread(_claims, new)
-            unknown = await self._unmatched({it: pins for it, pins in claims.items() if pins})
+            unmatched = partial(self._unmatched, before_command=only is None)
+            unknown = await unmatched({it: pins for it, pins in claims.items() if pins})
             if ecosystem == "npm":
                 await self._note_listed(pin for pins in unknown.values() for pin in pins)
             # A package may state another name or version than it is listed by.
@@ -178,7 +179,7 @@ class Restores:
                 )
                 for copy, pins in unknown.items()
             }
-            unknown = {it: unknown[it] for it in await self._unmatched(wider)} if wider else {}
+            unknown = {it: unknown[it] for it in await unmatched(wider)} if wider else {}
             # One that has changed meanwhile is for the next look.
             unknown = {
                 it: unknown[it]
@@ -242,12 +243,14 @@ class Restores:
         files = (file for it in releases for file in self._caches[it.ecosystem].files_of(it))
         return [it for it in files if (it.filename or "").endswith((".tgz", ".whl"))]
 
-    async def _unmatched(self, claims: dict[str, tuple[Pin, ...]]) -> dict[str, tuple[Pin, ...]]:
-        left = dict(claims)
+    async def _unmatched(
+        self, claims: dict[str, tuple[Pin, ...]], *, before_command: bool
+    ) -> dict[str, tuple[Pin, ...]]:
+        left, is_from = dict(claims), partial(copies.is_from, before_command=before_command)
 
         def compare(copy: str, archives: Iterable[Contents]) -> None:
             with suppress(*copies.ERRORS):
-                if copy in left and any(copies.is_from(copy, it) for it in archives):
+                if copy in left and any(is_from(copy, it) for it in archives):
                     del left[copy]
 
         def compare_with_local() -> None:
