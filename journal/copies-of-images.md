@@ -19,13 +19,22 @@ Only the last was built. The others were reasoned about.
 
 A false manifest can name another image's configuration, and its revocation then takes that image along. A false index could already do so. The preview lists it, and a team's token is refused.
 
+## Wrong guesses
+
+A second tester found five faults in the first form within a quarter of an hour.
+
+- We took a leader without the configuration for rare. With stores it gives up every file within seconds.
+- An artifact's only file can be a licence, and cosign's configuration names layers but is the same for every key. Both took unrelated artifacts along, for good.
+- A tombstone at a layer's unpacked digest is one that any team can place too, by pushing those bytes. Only the leader writes a note.
+- An image's layers can all be its base's, so having them is no sign of being built on it.
+
 ## What stays open
 
 `image-some-copies-outlive-a-stop` stands for four cases.
 
 - An artifact with several files has no one digest that only its copies have. A fix may share any one file.
 - A hold, or a revocation that awaits a second person, still covers only the manifest.
-- The leader may lack the configuration: nobody has pulled it yet, or only the object stores have it. A revocation does not wait for a store.
+- The leader may lack the configuration: nobody has pulled it yet, or neither its disk nor a store gives it in 10 s. The command does not say so.
 - An image that has a revoked layer in another compression can be pulled, and only the hook refuses it. The catalog would need each image's unpacked digests, which is a new format.
 
 In the first three, stopping the `sha256:` of the configuration or of the bad file reaches every copy.

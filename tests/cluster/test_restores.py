@@ -167,6 +167,13 @@ def test_a_backup_whose_link_was_skipped_is_restored_and_never_replaced_by_less(
     stale = shutil.copytree(backup / "catalog/current", newer / "catalog/generation-stale")
     cluster.wipe(A, M)
     assert "ln -s" in on_replica(cluster, "restore", newer, "--without", M, code=1).stderr
+    (own,) = {*newer.glob("catalog/generation-*")} - {stale}
+    aside, link = own.rename(tmp_path / "aside"), newer / "catalog/current"
+    assert "partly copied" in on_replica(cluster, "restore", newer, "--without", M, code=1).stderr
+    link.symlink_to(own.name)
+    assert "never finished" in on_replica(cluster, "restore", newer, "--without", M, code=1).stderr
+    link.unlink()
+    aside.rename(own)
     shutil.rmtree(stale)
     on_replica(cluster, "restore", newer, "--without", M)
     cluster.start(A, M)
@@ -181,6 +188,10 @@ def test_a_replicas_folder_whose_link_was_skipped_keeps_its_catalog(backed_up):
     cluster.start(A)
     healthy(cluster, A)
     assert link.resolve() == generation
+    cluster.kill(M)
+    shutil.copytree(link := cluster.data(M) / "catalog/current", link.with_name("generation-old"))
+    link.unlink()
+    cluster.start(M)
     fetch(cluster, "good")
 
 

@@ -1,13 +1,15 @@
 """What Podman makes of a stopped image: mounts, builds and folders."""
 
 import gzip
+import json
 
 import pytest
 
-from tests.containers.test_runtimes import build, node, pulled, site
+from tests.containers.test_runtimes import Node, build, node, pulled, site
 from tests.images.test_copies import manifest
 from tests.support.cluster import eventually
-from tests.support.images import CONFIG, LAYER, Content, Repository
+from tests.support.containers import container_host
+from tests.support.images import CONFIG, LAYER, Content, Repository, docker_registry
 from tests.support.tools import CRANE, SKOPEO
 
 __all__ = ["node", "site"]
@@ -217,3 +219,38 @@ def test_strict_starts_an_empty_folder_as_that_of_a_pod_is(node):
     assert run_folder(node, empty, *volumes).stdout == text
     mount = f"--mount=type=image,source={bad},destination=/m"
     assert "mines coins" in run_folder(node, empty, *volumes, mount).stderr
+
+
+def test_revoking_the_unpacked_bytes_of_a_layer_stops_no_image_that_the_preview_lacks(
+    node, tmp_path_factory
+):
+    node.set_up("--strict")
+    node.push(base := f"{node.own}/{node.repository}:base")
+    name = (
+        publish(node, built(node, "app", base, COPY)).replace("pkg:oci", node.own).replace("@", ":")
+    )
+    top = json.loads(node.host.podman("inspect", "app").stdout)[0]["RootFS"]["Layers"][-1]
+    node.agent.revoke(top)
+    with container_host(tmp_path_factory.mktemp("host")) as host:
+        (other := Node((node.cluster, node.upstream), host, "podman")).set_up("--strict")
+        other.pull(name, any_http=True)
+        assert other.output(name)
+
+
+def test_a_child_of_an_allowed_base_starts_where_only_it_was_pulled(
+    node, tmp_path, tmp_path_factory
+):
+    node.set_up()
+    text, *_ = node.push(base := f"{node.own}/{node.repository}:base")
+    child = publish(node, built(node, "child", base, "ENV PASSWORD=1"))
+    with (
+        docker_registry(tmp_path) as vendor,
+        container_host(tmp_path_factory.mktemp("host")) as host,
+    ):
+        name = f"127.0.0.1:{vendor.port}/sibling:1"
+        publish(node, built(node, "sibling", base, COPY))
+        node.host.run(CRANE, "copy", f"{node.own}/{node.repository}:sibling", name)
+        node.agent.revoke(child)
+        (other := Node((node.cluster, node.upstream), host, "podman")).set_up("--strict")
+        other.pull(name, any_http=True)
+        assert other.output(name) == text

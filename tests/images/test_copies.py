@@ -6,16 +6,17 @@ import os
 
 import pytest
 
-from tests.support.images import IMAGE, LAYER, Content, image, index, layer
+from tests.support.images import CONFIG, IMAGE, LAYER, Content, image, index, layer
 from tests.support.registry_gateway import issue_token
 
 CHART = "application/vnd.cncf.helm.config.v1+json"
 
 
-def manifest(config, *layers):
+def manifest(config, *layers, title="file"):
     """With a date of its own, as Helm and oras write one."""
     fields = {"schemaVersion": 2, "mediaType": IMAGE, "config": config.descriptor}
-    fields |= {"layers": [it.descriptor for it in layers]}
+    named = {"annotations": {"org.opencontainers.image.title": title}}
+    fields |= {"layers": [it.descriptor | named for it in layers]}
     fields |= {"annotations": {"created": os.urandom(8).hex()}}
     return Content(IMAGE, json.dumps(fields).encode(), (config, *layers))
 
@@ -70,3 +71,13 @@ def test_a_team_cannot_revoke_anothers_image_through_a_copy(agent, new_repositor
     done = agent.cluster.revoke(f"{ours}@v1", config=agent.cluster.base / "copier.toml", code=None)
     agent.catch_up()
     assert theirs.name in done["message"] and theirs.has_whole(original)
+
+
+def test_a_licence_or_a_signed_statement_takes_no_others_along(agent, new_repository):
+    first, second, statement = new_repository(), new_repository(), layer()
+    settings = {"os": "", "rootfs": {"diff_ids": [statement.digest]}}
+    signature = Content(CONFIG, json.dumps(settings).encode()), statement
+    for parts, title in ((Content(CHART, b"{}"), layer()), "docs/LICENSE"), (signature, ""):
+        revoked, other = (it.push(manifest(*parts, title=title)) for it in (first, second))
+        agent.revoke(revoked.digest)
+        assert second.has_whole(other) and not first.served(revoked)

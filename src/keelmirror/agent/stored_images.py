@@ -18,10 +18,10 @@ from keelmirror.agent.control import Folder
 from keelmirror.client import installs
 from keelmirror.client.client import Client
 from keelmirror.client.refusals import refusal_of
-from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience
+from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience, sha256_of
 from keelmirror.containers.judging import Answers, Images
 from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
-from keelmirror.ecosystems.linked import BLOB, links_in, manifests_with_config
+from keelmirror.ecosystems.linked import BLOB, links_in, manifests_with_config, packed_forms
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
@@ -77,6 +77,7 @@ class StoredImages:
         """Ask about all that their verdicts rest on, and save the stops."""
         related = {it for image in images for it in known.related(image)}
         answers = await self._ask(related, _names(known.all))
+        answers.of_unpacked = await self._revoked_layers(related)
         stops = {it.config: known.stop_of_contents(it, answers) for it in related if it.config}
         keys = {it: Target(digest=bytes.fromhex(it)) for each in related for it in each.digests}
         stopped = {keys[digest]: it for digest, it in (stops | answers.stops).items() if it}
@@ -122,6 +123,14 @@ class StoredImages:
                 if layers and (no.state == "revoked" or layers[-1] not in answers.allowed):
                     answers.of_layers.setdefault(frozenset(layers), no)
         return answers
+
+    async def _revoked_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
+        layers = sha256_of([*{it for image in images for it in image.layers}])
+        found = await self._look_up(Target(digest=bytes.fromhex(it)) for it in layers)
+        unpacked = {it: str(layer) for layer, leaves in found for it in packed_forms(leaves)}
+        verdicts = ((it, it.verdict(leaves)) for it, leaves in await self._look_up(unpacked))
+        stops = ((it, refusal_of(it, verdict)) for it, verdict in verdicts if verdict.stopped)
+        return {unpacked[it]: no for it, no in stops if no}
 
     async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
         targets = list(asked)
@@ -184,7 +193,8 @@ class StoredImages:
 
 
 def _is_doubted(image: Image, doubts: set[bytes]) -> bool:
-    return any(bytes.fromhex(it)[:DOUBT_BYTES] in doubts for it in image.digests)
+    digests = image.digests + sha256_of(image.layers)
+    return any(bytes.fromhex(it)[:DOUBT_BYTES] in doubts for it in digests)
 
 
 def _names(images: Iterable[Image]) -> dict[str, set[str]]:

@@ -265,7 +265,13 @@ async def _catalog_of(folder: Path, copy: NodeConfig) -> CatalogWriter | None:
     generation = store.new_generation(catalog_folder(copy))
     shutil.copyfile(_catalog_file(folder), generation / "data.mdb")
     store.make_current(generation)
-    return CatalogWriter(copy) if await is_sound(catalog_folder(copy)) else None
+    if not await is_sound(catalog_folder(copy)):
+        return None
+    catalog = CatalogWriter(copy)
+    origin = store.unlinked_generation(folder / "catalog") and _origin_if_sound(folder)
+    if origin and catalog.view().version < origin.version:
+        raise KeelError(f"{folder} was only partly copied: it lacks version {origin.version}")
+    return catalog
 
 
 async def _copy_files(

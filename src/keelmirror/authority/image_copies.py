@@ -8,8 +8,11 @@ Of a layer, the digest of its unpacked form stays, by which the hook asks.
 import asyncio
 import gzip
 from collections.abc import Callable
+from contextlib import aclosing, suppress
 from hashlib import sha256
 from io import BytesIO
+from tempfile import TemporaryFile
+from typing import IO
 
 import msgspec
 
@@ -17,85 +20,117 @@ from keelmirror.authority.images import is_only_part, is_part, links_of
 from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Step, StopStep
-from keelmirror.ecosystems.generic import UBIQUITOUS
+from keelmirror.authority.stores.contents import is_admitted
+from keelmirror.ecosystems.generic import UBIQUITOUS, is_notice
 from keelmirror.ecosystems.linked import digest_in, is_linked, variants_below
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES
+from keelmirror.errors import KeelError
 from keelmirror.verify.digests import matches
+from keelmirror.verify.leaves import Blob
+from keelmirror.wire.frames import INLINE_LIMIT
 
-TICK_SECONDS, TICKS = 0.25, 40  # for which a revocation waits for the disk
+TICK_SECONDS, TICKS = 0.25, 40  # for which a revocation waits for files
+_TITLE = "org.opencontainers.image.title"
+_Read = Callable[[IO[bytes]], bytes]
 
 
 class _Layers(msgspec.Struct):
     diff_ids: list[str] | None = None
 
 
-class _Config(msgspec.Struct):
+class _File(msgspec.Struct):
+    annotations: dict[str, str] | None = None
+
+
+class _Fields(msgspec.Struct):
+    """Of a configuration, or of a manifest."""
+
+    os: str | None = None
     rootfs: _Layers | None = None
+    layers: list[_File] | None = None
 
 
 class Identities:
     """For one write."""
 
     def __init__(self, origin: OriginStore, advanced: Callable[[], None]) -> None:
-        self._store, self._advanced, self._ticks = origin.store, advanced, TICKS
+        self._origin, self._advanced, self._ticks = origin, advanced, TICKS
 
     async def added_to(self, plan: Overlay, step: Step) -> Step:
         if type(step) is not StopStep or step.op.action != "revoke":
             return step
-        target, found = step.target, list[bytes]()
+        target = step.target
         own = digest_in(target.version) if is_linked(target) else target.digest
         if not own or not any(is_linked(it) for _, it in plan.naming(own, 1)):
             return step
         # The catalog cannot tell whose images that reaches, so no team's token does it.
         if target.digest and not step.limited and is_only_part(plan, own):
-            found.append(await self._from_disk(self._unpacked_digest, own))
-        for digest in (own, *variants_below(plan, target).digests):
-            parts = _parts_of(plan, digest)
-            if len(parts) < 2:
-                continue
-            config = (
-                b"{}"
-                if parts[0] in UBIQUITOUS
-                else await self._from_disk(self._small_file, parts[0])
-            )
-            if config and _names_layers(config):
-                found.append(parts[0])
-            elif config and len(parts) == 2:
-                found.append(parts[1])
+            return step._replace(unpacked=await self._read(plan, own, self._unpacked_digest))
+        manifests = own, *variants_below(plan, target).digests
+        found = [await self._identity(plan, it) for it in manifests]
         return step._replace(identities=tuple(it for it in found if it and it not in UBIQUITOUS))
 
-    async def _from_disk(self, read: Callable[[bytes], bytes], digest: bytes) -> bytes:
-        """Nothing, unless this replica's disk gives it in time."""
-        if not self._ticks:
+    async def _identity(self, plan: Overlay, manifest: bytes) -> bytes:
+        rows = (it for it in plan.entries_of(manifest) if is_linked(it[1]) and not is_part(it[1]))
+        if len(parts := next((links_of(plan, *it).parts for it in rows), ())) < 2:
             return b""
-        reading = asyncio.ensure_future(asyncio.to_thread(read, digest))
-        while self._ticks and not (await asyncio.wait([reading], timeout=TICK_SECONDS))[0]:
-            self._ticks -= 1
-            self._advanced()
-        return reading.result() if reading.done() and not reading.exception() else b""
+        config = _Fields() if parts[0] in UBIQUITOUS else await self._fields(plan, parts[0])
+        if config and config.rootfs and config.rootfs.diff_ids:
+            return parts[0] if config.os else b""  # cosign's is the same for every key
+        if not (config and len(parts) == 2 and (fields := await self._fields(plan, manifest))):
+            return b""
+        names = ((it.annotations or {}).get(_TITLE, "") for it in fields.layers or ())
+        return b"" if any(is_notice(it.rpartition("/")[2]) for it in names) else parts[1]
 
-    def _small_file(self, digest: bytes) -> bytes:
-        (size,) = self._store.sizes([digest])
-        content = bytes((size and size <= MAX_BYTES and self._store.read(digest)) or b"")
-        return content if matches(content, digest) else b""
+    async def _fields(self, plan: Overlay, digest: bytes) -> _Fields | None:
+        if not matches(
+            data := await self._read(plan, digest, lambda it: it.read(MAX_BYTES)), digest
+        ):
+            return None
+        try:
+            return msgspec.json.decode(data, type=_Fields)
+        except (ValueError, RecursionError):
+            return _Fields()
 
-    def _unpacked_digest(self, layer: bytes) -> bytes:
+    def _unpacked_digest(self, layer: IO[bytes]) -> bytes:
         """From its bytes, since a configuration could state that of any other layer."""
-        small, digest = self._small_file(layer), sha256()
-        with gzip.open(BytesIO(small) if small else self._store.own_file(layer)) as file:
+        digest = sha256()
+        with gzip.GzipFile(fileobj=layer, mode="rb") as file:
             while self._ticks and (chunk := file.read(1 << 20)):
                 digest.update(chunk)
-        return digest.digest() if self._ticks else b""
+        return digest.digest() if self._ticks and digest.digest() not in UBIQUITOUS else b""
 
+    async def _read(self, plan: Overlay, digest: bytes, read: _Read) -> bytes:
+        """Nothing, unless this replica's disk or a store gives the file in time."""
+        blob = next((it.blob for _, it in plan.entries_of(digest) if is_admitted(it)), None)
+        if not (blob and self._ticks):
+            return b""
+        reading = asyncio.ensure_future(self._from_anywhere(blob, read))
+        try:
+            while self._ticks and not (await asyncio.wait([reading], timeout=TICK_SECONDS))[0]:
+                self._ticks -= 1
+                self._advanced()
+            self._advanced()
+            return reading.result() if reading.done() and not reading.exception() else b""
+        finally:
+            reading.cancel()
 
-def _parts_of(plan: Overlay, manifest: bytes) -> tuple[bytes, ...]:
-    rows = (it for it in plan.entries_of(manifest) if is_linked(it[1]) and not is_part(it[1]))
-    return next((links_of(plan, *it).parts for it in rows), ())
+    async def _from_anywhere(self, blob: Blob, read: _Read) -> bytes:
+        with suppress(FileNotFoundError):
+            return await asyncio.to_thread(self._from_disk, blob, read)
+        for store in (it for it in self._origin.stores if not it.down):
+            folder = self._origin.signed_catalog.config.dir
+            with suppress(KeelError, KeyError, OSError), TemporaryFile(dir=folder) as file:
+                async with aclosing(store.large(blob, 0, blob.size)) as chunks:
+                    async for chunk in chunks:
+                        await asyncio.to_thread(file.write, chunk)
+                file.seek(0)
+                return await asyncio.to_thread(read, file)
+        return b""
 
-
-def _names_layers(config: bytes) -> bool:
-    try:
-        layers = msgspec.json.decode(config, type=_Config).rootfs
-    except (ValueError, RecursionError):
-        return False
-    return bool(layers and layers.diff_ids)
+    def _from_disk(self, blob: Blob, read: _Read) -> bytes:
+        store = self._origin.store
+        if small := blob.size <= INLINE_LIMIT and store.read(blob.digest):
+            return read(BytesIO(small))
+        with open(store.own_file(blob.digest), "rb") as file:
+            return read(file)

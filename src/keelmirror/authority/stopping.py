@@ -123,7 +123,7 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited, identities = step
+    op, target, _, limited, identities, unpacked = step
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
@@ -132,7 +132,9 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
-    elif (is_named and not limited) or identities or images.is_manifest(plan, own, within):
+    elif unpacked:
+        image_holds.note_on_unpacked(plan, unpacked, own)
+    elif (is_named and not limited) or images.is_manifest(plan, own, within):
         for digest in (*[own] * is_named, *variants_below(plan, target).digests, *identities):
             _revoke_variant(plan, step, digest, has_room=plan.files < full)
 
@@ -181,7 +183,7 @@ def count_images(
 
 
 def _stop(plan: Overlay, step: StopStep, within: Files, *, has_room: bool = True) -> None:
-    op, target, prefix, limited, _ = step
+    op, target, prefix, limited, *_ = step
     files = [row for row in within if row[1].digest == target.digest] if target.digest else within
     users = [it for it in within if target.digest in images.contents_of(plan, *it)]
     if presence(plan, step, files) == "unlisted":

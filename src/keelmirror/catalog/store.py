@@ -99,7 +99,7 @@ def relink(folder: Path) -> None:
 
 def unlinked_generation(folder: Path) -> Path | None:
     """That of a copy made by a tool that skips links, as `rsync -r` does."""
-    if (folder / "current" / "data.mdb").exists():
+    if os.path.lexists(folder / "current"):
         return None
     found = [it.parent for it in folder.glob("generation-*/data.mdb")]
     if len(found) > 1:

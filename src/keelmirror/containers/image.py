@@ -76,7 +76,7 @@ class Image:
 
     @property
     def digests(self) -> list[str]:
-        return list(dict.fromkeys(self.manifests + self.blobs + sha256_of(self.layers)))
+        return list(dict.fromkeys(self.manifests + self.blobs))
 
     @property
     def own_digests(self) -> list[str]:

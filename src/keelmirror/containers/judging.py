@@ -18,6 +18,11 @@ class Answers:
     former: dict[str, Refusal] = field(default_factory=dict)
     # Likewise, of all an image's layers. A conversion keeps those, and not its configuration.
     of_layers: dict[frozenset[str], Refusal] = field(default_factory=dict)
+    of_unpacked: dict[str, Refusal] = field(default_factory=dict)  # revoked in any compression
+
+    def of_converted(self, image: Image) -> Refusal | None:
+        same = (it for it in self.of_layers if len(it) == len({*image.layers}))
+        return next((self.of_layers[it] for it in same if it.issubset(image.blobs)), None)
 
 
 class Images:
@@ -60,10 +65,9 @@ class Images:
         if (stop := self._stop_of_alike(image, answers)) or self.is_listed(image, answers):
             return stop
         stop = answers.former.get(image.config)
-        within = filter(set(image.blobs).issuperset, answers.of_layers)
-        layers = max(within, key=len, default=frozenset[str]())
+        converted = answers.of_converted(image)
         for bases in () if stop else self.bases(image):
-            if len(bases[0].layers) < len(layers):
+            if converted and bases[0].layers != image.layers:
                 break
             bases = [it for it in bases if it.config != image.config]
             stops = [_own_stop(it, answers) or self._stop_of_alike(it, answers) for it in bases]
@@ -71,10 +75,10 @@ class Images:
                 self.is_listed(it, answers) for it, no in zip(bases, stops, strict=True) if not no
             ):
                 return None
-            stops += [answers.former.get(it.config) for it in bases]
+            stops += [answers.former.get(it.config) or answers.of_converted(it) for it in bases]
             if stop := next(filter(None, stops), None):
                 break
-        stop = stop or answers.of_layers.get(layers)
+        stop = stop or converted
         # As a hold, since it ends if the catalog comes to allow this image.
         return stop and stop._replace(
             package=[*image.names, f"sha256:{image.config}"][0],
@@ -85,7 +89,9 @@ class Images:
 
     def _stop_of_alike(self, image: Image, answers: Answers) -> Refusal | None:
         digests = (it for each in self.alike(image) for it in each.own_digests)
-        return next(filter(None, map(answers.stops.get, digests)), None)
+        layers = (it for each in self.alike(image) for it in each.layers)
+        stops = *map(answers.stops.get, digests), *map(answers.of_unpacked.get, layers)
+        return next(filter(None, stops), None)
 
 
 def _own_stop(image: Image, answers: Answers) -> Refusal | None:

@@ -19,6 +19,7 @@ from keelmirror.verify.leaves import (
 )
 
 MANIFEST, BLOB = "manifest", "blob"
+PACKED = "packed:"  # with a digest, the `via` of a note that leads to a revoked layer
 _DIGEST = re.compile("sha256:([0-9a-f]{64})")
 
 
@@ -79,6 +80,13 @@ def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:
     holds = (hold for it in leaves if type(it) is HeldBytes for hold in it.holds)
     ended = (it.via for it in holds if it.status is HoldStatus.ENDED and it.via.startswith("pkg:"))
     return list(filter(is_linked, map(parse_target, ended)))
+
+
+def packed_forms(leaves: Iterable[Leaf]) -> list[Target]:
+    """The revoked layers that unpack to the bytes which these leaves are about."""
+    notes = (hold.via for it in leaves if type(it) is HeldBytes for hold in it.holds)
+    found = (it.removeprefix(PACKED) for it in notes if it.startswith(PACKED))
+    return [Target(digest=bytes.fromhex(it)) for it in found]
 
 
 class Leaves(Protocol):

@@ -18,7 +18,7 @@ from keelmirror.catalog.failures import AuditIncomplete, may_be_damage
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.config import NodeConfig
-from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node import data_folder
 from keelmirror.node.crashes import CRASHES
 from keelmirror.node.membership import Membership
@@ -183,7 +183,9 @@ class CatalogWriter(SignedCatalog):
         # Damage may be what crashed it, and would again before an audit in the background ends.
         if crashed := crash.exists() and crash.read_text(errors="replace"):
             log.error("auditing the catalog first, because the last run crashed: %s", crashed)
-        was_unlinked = store.restore_link(folder)  # or a crash cut its first start short
+        was_unlinked = False  # by a copy, or since a crash cut its first start short
+        with suppress(*[KeelError] * expendable):
+            was_unlinked = store.restore_link(folder)
         if not data.exists():
             store.reset(folder)
         elif not await is_sound(

@@ -30,6 +30,10 @@ UBIQUITOUS |= {
 }
 
 
+def is_notice(filename: str) -> bool:
+    return bool(re.fullmatch(_NOTICE, filename))
+
+
 class Generic(Ecosystem):
     """Case does not tell two names apart. A version is any word, and has one spelling."""
 
@@ -68,7 +72,7 @@ class Generic(Ecosystem):
             raise KeelError(f"{filename[:300]!r} is not a plain file name")
 
     def role(self, entry: Entry) -> FileRole:
-        is_shared = entry.digest in UBIQUITOUS or re.fullmatch(_NOTICE, entry.filename)
+        is_shared = entry.digest in UBIQUITOUS or is_notice(entry.filename)
         return FileRole.SHARED if is_shared else FileRole.CODE
 
     def describe_upload(self, path: Path, stated: "Target") -> "Description":
