@@ -13,6 +13,9 @@ from tests.support.js_projects import lock
         ("nodeLinker: hoisted\n", "."),
         ("nodeLinker: hoisted\nstoreDir: ../own-store\n", "."),
         ("", "packages/lib"),
+        ("sharedWorkspaceLockfile: false\n", "."),
+        ("modulesDir: mods\n", "."),
+        ("nodeLinker: hoisted\nstoreDir: ${HOME}/store\n", "."),
     ],
 )
 def test_pnpm_finds_its_own_store_named(site, tmp_path, installer, settings, start):

@@ -400,11 +400,15 @@ def test_the_settings_in_an_archive_hold_for_its_packages(site, it, files, is_pu
     assert any(it.name in path for path in site.upstream.hits) == is_public
 
 
-@pytest.mark.parametrize(("needed", "code"), [(">=1.0", 3), (">=7", 1)])
+@pytest.mark.parametrize(
+    ("needed", "code"), [(">=1.0", 3), (">=7", 1), (">=1.0; python_version < '3'", 1)]
+)
 def test_a_requirement_that_pip_has_read_in_a_wheel_can_give_exit_3(site, it, needed, code):
     site.upstream.add_python(it.name, "0.9")
     site.upstream.add_python(it.name, "1.0.0")
-    site.upstream.add_python(f"{it.name}top", dependencies=[it.name + needed])
+    site.upstream.add_python(
+        f"{it.name}top", dependencies=[it.name + needed, *["absent"] * (code == 1)]
+    )
     it.keel("fetch", it.victim, "--to", it.dist)
     it.revoke()
     it.require(it.name, f"{it.name}top")

@@ -46,11 +46,18 @@ def test_a_mark_is_not_believed_if_nothing_bundles_the_package(site, tmp_path, n
     checked(site, tmp_path, tmp_path / RECORDS[0], 3)
 
 
-def test_an_unlisted_copy_in_a_bundle_is_named_and_does_not_go_upstream(site, tmp_path, name):
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_an_unlisted_copy_in_a_bundle_is_named_and_does_not_go_upstream(
+    site, tmp_path, name, is_declared
+):
     inner, deeper, outer = (f"{name}{it}" for it in ("inner", "deeper", "outer"))
     manifests = {inner: {"dependencies": {deeper: "1.0.0"}}, deeper: {}}
+    if not is_declared:
+        manifests = {inner: {}, f"{inner}/node_modules/{deeper}": {}}
     files = {
-        f"node_modules/{key}/package.json": json.dumps(it | {"name": key, "version": "1.0.0"})
+        f"node_modules/{key}/package.json": json.dumps(
+            it | {"name": key.rpartition("/")[2], "version": "1.0.0"}
+        )
         for key, it in manifests.items()
     }
     fields = {"dependencies": {inner: "1.0.0"}, "bundleDependencies": [inner]}

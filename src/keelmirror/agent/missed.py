@@ -20,7 +20,9 @@ async def read_sent_wheels(service: Service, mark: int, failed: Command) -> None
             with suppress(KeelError, OSError):  # pip's own exit code then stands
                 found = await service.client.blobs(withheld.unread_metadata(pid), METADATA_SECONDS)
                 for metadata in found.values():
-                    withheld.read(metadata, frozenset([pid]))
+                    # Whether a marker holds depends on pip's Python and extras, which are unknown.
+                    lines = (it for it in metadata.splitlines() if b";" not in it)
+                    withheld.read(b"\n".join(lines), frozenset([pid]))
 
 
 def _is_pips_install(command: Command) -> bool:

@@ -61,7 +61,10 @@ class PackageLock(NamedTuple):
 
 def carried_places(packages: dict[str, PlacedPackage]) -> set[str]:
     """Those that come in another package's tarball. npm downloads any other, even if `inBundle`."""
-    carried = set[str]()
+    carried, children = set[str](), dict[str, list[str]]()
+    for place in (key for key, it in packages.items() if it.in_bundle):
+        folder, _, name = place.rpartition("/node_modules/")
+        children.setdefault(folder, []).append(name)
     for carrier, package in packages.items():
         names = package.bundle_dependencies or package.bundled_dependencies
         if not names or "/node_modules/" not in f"/{carrier}":
@@ -73,7 +76,9 @@ def carried_places(packages: dict[str, PlacedPackage]) -> set[str]:
             if (found := packages.get(place)) and found.in_bundle and place not in carried:
                 carried.add(place)
                 tables = found.dependencies, found.optional_dependencies, found.peer_dependencies
-                pending += ((place, it) for table in tables for it in _names(table))
+                pending += (
+                    (place, it) for table in (*tables, children.get(place)) for it in _names(table)
+                )
     return carried
 
 

@@ -27,6 +27,7 @@ from keelmirror.machine.npm.layout.project import (
     table,
 )
 from keelmirror.machine.npm.pnpm_lock import NEEDS, PnpmLock, parse_pnpm_lock
+from keelmirror.machine.npm.project import NpmProject
 
 _DEFAULTS: dict[str, Any] = {
     "node-linker": "isolated",
@@ -92,13 +93,19 @@ class PnpmSettings:
         self.settings = older if self.major <= 10 else newer
         self._field, self._users, self._variables = field, users, variables
 
+    def modules_folders(self) -> list[Path]:
+        """Each member has its own state, unless they share a lockfile."""
+        name = str(self.settings.get("modules-dir") or "node_modules")
+        return [it / name for it in {self._project.root, *NpmProject(self._project.root).members}]
+
     def store(self) -> str:
         """Where pnpm keeps packages. It purges a tree whose state names another place."""
         project, env = self._project, self._project.request.env
         data = Path(env.get("XDG_DATA_HOME") or project.user / ".local/share")
         store = Path(env.get("PNPM_HOME") or data / "pnpm", "store")
         if stated := self.settings.get("store-dir"):
-            store = project.root / str(stated).replace("~/", f"{project.user}/", 1)
+            stated = re.sub(r"\$\{(\w+)\}", lambda it: env.get(it[1], it[0]), str(stated))
+            store = project.root / stated.replace("~/", f"{project.user}/", 1)
         elif _device(store) != (device := _device(project.root)):
             around = reversed((project.root, *project.root.parents))
             mounted = (it for it in around if _device(it) == device and os.access(it, os.W_OK))

@@ -129,8 +129,9 @@ class PnpmLayout(Layout):
         request = project.request
         (command,) = whole_install(request, _frozen_install(request), reason, **env).commands
         with suppress(NotUnderstood, *READ_ERRORS):  # pnpm says best what is wrong with them
-            store = os.path.dirname(PnpmSettings(project).store())
-            at_end = partial(_name_store, project.root / MODULES_STATE, store)
+            store = os.path.dirname((pnpm := PnpmSettings(project)).store())
+            states = (it / os.path.basename(MODULES_STATE) for it in pnpm.modules_folders())
+            at_end = partial(_in_turn, *(partial(_name_store, it, store) for it in states))
             command = command._replace(at_end=at_end)
         return Unsupported(command)
 

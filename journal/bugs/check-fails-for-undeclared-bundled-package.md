@@ -1,0 +1,9 @@
+# check-fails-for-undeclared-bundled-package
+
+- **Found by:** an independent tester.
+- **How it showed:** The check exited 1 for a clean npm project in which a bundled package carried another that it did not name as a dependency.
+- **Cause:** The fix of `check-passes-unlisted-bundled-package` followed only named dependencies.
+- **Fix:** All that is marked `inBundle` below a bundled package is bundled too.
+- **Cost:** One more pass over the lockfile's entries.
+- **Test:** tests/intake/test_check_bundled.py::test_an_unlisted_copy_in_a_bundle_is_named_and_does_not_go_upstream
+- **Attempt to break:** None yet.
