@@ -1,13 +1,21 @@
 """A restore whose nodes have other addresses than those of the backup's cluster."""
 
-from contextlib import closing
+import asyncio
+import subprocess
+from contextlib import closing, contextmanager
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from keelmirror.catalog.store import Catalog
+from keelmirror.client.writer import Writer
+from keelmirror.cluster.deployment import Deployment
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
+from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, new_secret, seal
+from keelmirror.wire.writes import Set, Stop
+from tests.incident.test_webhook import connect, digest, receiving
+from tests.support.cluster import KEEL, clean_environment, eventually
 from tests.support.operating import admin
 
 NAME = "authority-0"
@@ -39,3 +47,71 @@ def test_it_lists_the_backups_mirrors_only_if_it_shares_one(
         listed = msgspec.json.decode(catalog.view().setting(CLUSTER_SETTINGS, MIRRORS_SETTING))
     expected = [own] if has_own_mirrors else config.mirrors
     assert [it["url"] for it in listed] == [it.url for it in expected]
+
+
+@contextmanager
+def trial_of(cluster, tmp_path, *, beside=True):
+    """A copy that has no fixed mirror. Yields its replica's URL and log."""
+    config, file = cluster.node_config(NAME), cluster.deployment.node_file(NAME)
+    cluster.keel("backup", tmp_path / "backup", "--config", file)
+    original, url = file.read_text(), cluster.spare_url()
+    peers = (replace(config.authorities[0], url=url),)
+    own = {"dir": str(tmp_path / "trial"), "marker_dir": str(tmp_path)}
+    cluster.configure(NAME, url=url, authorities=peers, mirrors=(), signers=(), **own)
+    copy = file.rename(file.with_name("trial.toml"))
+    file.write_text(original)
+    if not beside:
+        cluster.stop(NAME)
+    without = (f"--without={it}" for it in ("mirror-0", "extra"))
+    cluster.keel("restore", tmp_path / "backup", "--config", copy, *without)
+    command = *KEEL, "authority", "--config", copy
+    with (
+        (log := tmp_path / "trial.log").open("w") as out,
+        subprocess.Popen(command, env=clean_environment(), stderr=out) as process,
+    ):
+        try:
+            yield url, log
+        finally:
+            process.kill()
+
+
+def test_one_without_fixed_mirrors_lists_none_of_the_originals(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    admin(cluster, "add-mirror", "extra")
+    with trial_of(cluster, tmp_path):
+        pass
+    with closing(Catalog(tmp_path / "trial" / "catalog")) as catalog:
+        assert catalog.view().setting(CLUSTER_SETTINGS, MIRRORS_SETTING) == b"[]"
+
+
+async def revoke_at(cluster, url, own):
+    """In the copy, after giving it a receiver of its own."""
+    record = Deployment(cluster.folder).record
+    config = cluster.deployment.client_config(admin=True)
+    peers = (replace(config.authorities[0], url=url),)
+    async with Writer(replace(config, authorities=peers, mirrors=()), 180) as writer:
+        hook = Webhook(own.url, new_secret(), (await writer.write([])).version)
+        sealed = seal(record.webhooks | {"own": hook}, record.replica_keys.values())
+        await writer.write([Set(CLUSTER_SETTINGS, WEBHOOKS_SETTING, sealed)])
+        await writer.write([Stop("revoke", digest(1), "a drill", even_unknown=True)])
+
+
+def posts_to_the_originals_webhook(cluster, tmp_path, *, beside):
+    admin(cluster, "add-mirror", "extra")
+    with receiving() as receiver, receiving() as own:
+        connect(cluster, receiver)
+        with trial_of(cluster, tmp_path, beside=beside) as (url, log):
+            asyncio.run(revoke_at(cluster, url, own))
+            own.hears("revoke")
+
+            def has_posted():
+                return url in str(receiver.messages())
+
+            eventually(lambda: has_posted() or "leaves the webhook team" in log.read_text(), 300)
+            return has_posted()
+
+
+def test_one_beside_the_running_original_leaves_its_webhooks_alone(make_cluster, tmp_path):
+    assert not posts_to_the_originals_webhook(
+        make_cluster(mirrors=1, max_age=300), tmp_path, beside=True
+    )

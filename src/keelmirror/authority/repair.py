@@ -35,6 +35,7 @@ from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify.forks import REPAIR_MARGIN, VERSIONS_PER_MS
 from keelmirror.verify.leaves import AuditEvent, Blob, setting_key
 from keelmirror.verify.records import Record
+from keelmirror.webhooks.settings import TRIAL
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import encode
 
@@ -147,6 +148,10 @@ async def rebuild(
                 "it shares no node with the backup's cluster, so its members are those of node.toml"
             )
             separate.list_own_members(config, base.plan)
+            if await separate.original_serves(caller, backed_up):
+                say("that cluster still serves, so this copy posts to none of its webhooks")
+                say("use a new KEEL_HOME for the copy: one that has seen it refuses the original")
+                base.plan.put_setting(*TRIAL, b"%d" % start)
         result.keeps_stores = bool(config.stores) and not take_over_stores
         base.plan.put_setting(*UNOWNED_STORES, b"1" * result.keeps_stores)
         base.save()

@@ -19,7 +19,13 @@ from keelmirror.trust.signing import SigningKey
 from keelmirror.verify.beats import period
 from keelmirror.webhooks.alarms import Alarms, RaisedAlarms
 from keelmirror.webhooks.messages import Notification, signed_headers
-from keelmirror.webhooks.settings import DELIVERED_SETTINGS, WEBHOOKS_SETTING, Webhook, unseal
+from keelmirror.webhooks.settings import (
+    DELIVERED_SETTINGS,
+    TRIAL,
+    WEBHOOKS_SETTING,
+    Webhook,
+    unseal,
+)
 from keelmirror.wire.calls import is_loopback
 
 log = logging.getLogger(__name__)
@@ -103,6 +109,10 @@ class Notifier:
         self, hooks: dict[str, Webhook | None], tasks: dict[tuple[str, Webhook], asyncio.Task[None]]
     ) -> None:
         self._sealed = [name for name, hook in hooks.items() if not hook]
+        copied_at = int(self.signed_catalog.view().setting(*TRIAL) or 0)
+        for name in [name for name, hook in hooks.items() if hook and hook.since < copied_at]:
+            log.warning("as a trial, it leaves the webhook %s to the original", name)
+            del hooks[name]
         self._receivers = [it for it in self._receivers if hooks.get(it.name) == it.hook]
         for gone in tasks.keys() - hooks.items():
             tasks.pop(gone).cancel()
