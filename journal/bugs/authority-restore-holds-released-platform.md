@@ -6,4 +6,4 @@
 - **Fix:** A merge drops such a hold if both histories knew it, one has released the index and no longer has it, and the other has not held the index since.
 - **Cost:** None known; not measured.
 - **Test:** `tests/images/test_merged_indexes.py::test_the_release_of_an_index_outlasts_the_revocation_of_one_platform`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester took 135 random histories of holds, releases and revocations through a late merge and found no difference, but did not aim at this exact order.

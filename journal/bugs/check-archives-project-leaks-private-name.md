@@ -6,4 +6,4 @@
 - **Fix:** Every file of settings in the archive counts, outside of installed packages.
 - **Cost:** One more walk of an unpacked archive that has Python packages. Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_the_settings_in_an_archive_hold_for_its_packages
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried the eight archives again. No private name went upstream, and the one without another index exited 0.

@@ -6,4 +6,4 @@
 - **Fix:** Only a lockfile's downloads from a registry count as such.
 - **Cost:** Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_an_installed_local_tarball_passes_and_does_not_go_upstream
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester checked npm projects with a local tarball. An allowed one exited 0, and a revoked one 3.

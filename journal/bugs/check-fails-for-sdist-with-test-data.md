@@ -6,4 +6,4 @@
 - **Fix:** What lies in a package counts only if it is stopped.
 - **Cost:** An unlisted one that is revoked only by its digest is not found there.
 - **Test:** tests/intake/test_check_as_install.py::test_made_up_packages_in_an_sdist_are_no_fault
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester checked an sdist whose tests hold a made-up package and a list with another index. It exited 0.

@@ -6,4 +6,4 @@
 - **Fix:** A git source is no index. Environments count up to the repository's root, or else one folder up.
 - **Cost:** Not measured.
 - **Test:** tests/intake/test_check_as_install.py::test_a_git_source_or_another_projects_environment_makes_no_pin_private
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester checked a public pin beside a git source of uv's. It exited 0.

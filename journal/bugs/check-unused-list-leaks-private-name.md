@@ -6,4 +6,4 @@
 - **Fix:** The attempt was undone.
 - **Cost:** [That bug](../open/check-other-list-fails-clean-environment.md) is open in full.
 - **Test:** tests/intake/test_check_as_install.py::test_the_index_of_a_list_counts_even_if_none_of_that_is_installed
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried nine projects again, and no private name went upstream.

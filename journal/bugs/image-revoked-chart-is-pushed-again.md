@@ -6,4 +6,4 @@
 - **Fix:** The only file of an artifact is revoked with it. See [copies of images](../copies-of-images.md).
 - **Cost:** That file can never be published again, as for any package.
 - **Test:** tests/images/test_copies.py::test_an_artifacts_file_is_revoked_and_a_fix_may_have_its_settings
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester revoked a repository with an attached LICENSE, which revoked another team's releases with that licence (image-revoked-licence-takes-other-releases).

@@ -6,4 +6,4 @@
 - **Fix:** A blob that another repository has is admitted without a download.
 - **Cost:** None. It saves that download.
 - **Test:** tests/images/test_pull_through.py::test_a_layer_that_another_repository_has_needs_no_upstream
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester shared a layer between two upstream repositories and revoked the first image. A fresh machine still pulled the second whole.

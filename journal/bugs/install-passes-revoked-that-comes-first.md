@@ -6,4 +6,4 @@
 - **Fix:** Nothing is hidden in a folder whose .pth file touches `sys.path`, and a wheel is judged as a local archive.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_what_stays.py::test_a_revoked_package_anywhere_on_the_import_path_does_not_pass
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried four kinds of .pth line. The install and the check exited 3 for each.

@@ -6,4 +6,4 @@
 - **Fix:** Joined letters count. If the word after an unknown option is no file, the next one is tried.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_lost_variables.py::test_uv_without_a_sync_runs_only_what_is_there and ::test_bun_evaluates_code_only_where_it_would_install_nothing
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried nine calls of uv and six of Bun below `env -i`. All were refused.

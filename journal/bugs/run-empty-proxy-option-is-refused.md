@@ -6,4 +6,4 @@
 - **Fix:** Such an option is taken out alone.
 - **Cost:** npm itself would take the next option for the missing value, and ignore both. Under keel that next option counts.
 - **Test:** tests/installers/test_js_tools.py::test_an_option_for_proxies_may_lack_its_value
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried empty options in a row, at the end and as a script's arguments under npm, pnpm, Yarn 1 and Bun. keel refused none, and scripts got their words unchanged.

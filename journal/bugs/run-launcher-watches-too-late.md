@@ -6,4 +6,4 @@
 - **Fix:** It is forked first. The command's process is held, with its signals blocked, until that one knows it and every earlier signal has been passed on. A held process whose launcher has gone runs nothing.
 - **Cost:** One more exchange with the gate's process, and a fork in place of `posix_spawn` for a nested command. Not measured.
 - **Test:** tests/gate/test_slow_launcher.py
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester sent about 300 signals to starting launchers, outermost, nested and without the gate, and tried closed streams and commands that cannot run. Nothing hung or was left running.

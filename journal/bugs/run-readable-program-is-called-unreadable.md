@@ -6,4 +6,4 @@
 - **Fix:** It knows it by its first word and the size of its code.
 - **Cost:** None known. One that rewrites only its first word is still denied.
 - **Test:** tests/installers/test_unreadable_programs.py::test_a_readable_program_may_hide_itself_and_blank_an_argument
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester saw that program run, and an unreadable uv still denied. A uv that had run readable in the same command went unjudged once unreadable, but its revoked wheel was taken out at the end.

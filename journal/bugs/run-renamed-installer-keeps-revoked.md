@@ -6,4 +6,4 @@
 - **Fix:** The gate has the library's rule too.
 - **Cost:** A large program with such a verb is searched at its start. Not measured.
 - **Test:** tests/installers/test_trigger.py::test_a_native_installer_is_handed_over_under_any_name
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester gave a renamed uv, Bun and pnpm local archives, below the gate and in a setup shell. Valid ones installed, and revoked ones exited 3.

@@ -6,4 +6,4 @@
 - **Fix:** Where that setting is in force, keel's hook has pip's `main` run an install as `python -m pip`, which is handed over. The setting stays. [Some cases are still open](../open/run-setup-shell-refuses-pip-as-library.md).
 - **Cost:** Such an install writes to the process's own streams, and not to a replaced `sys.stdout`.
 - **Test:** tests/installers/test_trigger.py::test_a_program_that_imports_pip_installs_only_what_is_valid
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester used three ways of importing pip. A valid wheel and sdist installed, and a revoked wheel gave 3 by name and as a file.

@@ -6,4 +6,4 @@
 - **Fix:** A file that has Bun's end mark for an application is no installer.
 - **Cost:** Not measured.
 - **Test:** tests/installers/test_trigger.py::test_an_application_that_bun_has_compiled_is_no_installer
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester ran a compiled application with `install x` in a setup shell and below the gate. It got its arguments unchanged.

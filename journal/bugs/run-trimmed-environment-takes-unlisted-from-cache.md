@@ -6,4 +6,4 @@
 - **Fix:** Both ask the same function. A call with `--no-index`, which may start too, is vetted as well. That alone did not stop it, since such a uv makes hard links and needs to open no code. So the gate also denies the `WHEEL` file, which uv reads first.
 - **Cost:** Such an installer's cached packages are compared with the catalog's. Not measured.
 - **Test:** tests/installers/test_lost_variables.py::test_a_uv_with_only_the_proxy_takes_only_allowed_packages_from_the_users_cache
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester tried uv online, offline and with symbolic links. The unlisted wheel was refused each time.

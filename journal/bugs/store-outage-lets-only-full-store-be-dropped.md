@@ -6,4 +6,4 @@
 - **Fix:** The leader also says how many blobs those are. While there are any, a store that does not work is dropped only with `--give-up-files`, and the folder notes no store as filled.
 - **Cost:** One more option. It is also needed to drop a dead store while files are lost for another reason. A leader of an earlier release gives no count.
 - **Test:** `tests/origin/test_dropping_stores.py`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester dropped the only full store just after its outage, while a third store was down. The store that stayed had every file.
