@@ -1,12 +1,10 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
 import asyncio
-import json
 import os
 import shutil
 import sys
 from contextlib import closing
-from itertools import count
 
 import pytest
 
@@ -27,7 +25,7 @@ from tests.support.agent import RunningAgent
 from tests.support.authority import has_bytes, healthy, publish, status, stored, upload, warnings
 from tests.support.cluster import KEEL, eventually, run
 from tests.support.packages import npm_tarball, wheel
-from tests.support.tools import CARGO, PROGRAMS, js_path
+from tests.support.tools import CARGO, js_path
 
 __all__ = ["make_site"]
 
@@ -48,48 +46,21 @@ def test_a_backed_up_version_is_listed_although_a_later_one_is_lost(make_cluster
     cluster.publish(later := npm_tarball(tmp_path, "lib", "1.1.0"))
     restore(cluster, tmp_path / "backup")
     agent = RunningAgent(cluster)
-    versions = agent.get("/npm/lib").json["versions"]
-    assert "dependencies" not in versions["1.0.0"]
-    assert [*versions["1.1.0"]["dependencies"].values()] == ["npm:lib@0.0.0-lost-in-a-restore"]
+    assert [*agent.get("/npm/lib").json["versions"]] == ["1.0.0"]
     cluster.publish(later)
-    eventually(lambda: "dependencies" not in agent.get("/npm/lib").json["versions"]["1.1.0"])
+    eventually(lambda: "1.1.0" in agent.get("/npm/lib").json["versions"])
 
 
-def test_an_installer_that_chooses_a_lost_npm_version_is_told_so(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, max_age=90)
+def test_an_install_that_passes_over_a_lost_version_says_so(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
     cluster.publish(npm_tarball(tmp_path, "lib", "1.0.0"))
     on_replica(cluster, "backup", tmp_path / "backup")
-    cluster.publish(npm_tarball(tmp_path, "lib", "1.1.0"))
+    cluster.publish(npm_tarball(tmp_path, "lib", "2.0.0"))
     restore(cluster, tmp_path / "backup")
-    registry = f"{RunningAgent(cluster).url}/npm/"
-
-    def install(installer, wanted, *options):
-        (project := tmp_path / f"{installer}-{next(numbers)}").mkdir()
-        (project / "package.json").write_text(json.dumps({"dependencies": {"lib": wanted}}))
-        env = {"PATH": js_path(tmp_path / installer, installer), "HOME": str(project / "home")}
-        names = "npm_config_registry", "pnpm_config_registry", "YARN_NPM_REGISTRY_SERVER"
-        env |= dict.fromkeys(names, registry) | {"YARN_UNSAFE_HTTP_WHITELIST": "127.0.0.1"}
-        env |= {"YARN_REGISTRY": registry} if installer == "yarn1" else {}
-        env["pnpm_config_minimum_release_age"] = "0"  # or it takes the lowest of young versions
-        env["YARN_NPM_MINIMAL_AGE_GATE"] = "0"
-        env["npm_config_fetch_retries"] = env["pnpm_config_fetch_retries"] = "0"
-        command = installer.rstrip("0123456789"), "install", *options
-        return run(command, env=env, cwd=project, code=None)
-
-    numbers = count()
-    for words in (
-        ("npm", "latest"),
-        ("npm11", "1.1.0", "--package-lock-only"),
-        ("pnpm", "^1.0.0", "--lockfile-only"),
-        ("pnpm10", "^1.0.0", "--lockfile-only"),
-        ("yarn1", "^1.0.0"),
-        ("yarn4", "^1.0.0"),
-        ("bun", "^1.0.0", "--lockfile-only"),
-    ):
-        result = install(*words)
-        assert result.returncode and "lost-in-a-restore" in result.output, (words, result.output)
-    for installer in PROGRAMS:
-        assert (result := install(installer, "1.0.0")).returncode == 0, result.output
+    (tmp_path / "package.json").write_text("{}")
+    env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
+    said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path, env=env).stderr
+    assert "pkg:npm/lib@2.0.0" in said and "were lost" in said
 
 
 def test_cargo_does_not_go_back_from_a_lost_version(make_cluster, tmp_path):

@@ -6,25 +6,23 @@ import threading
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from keelmirror.client.shared_cache import SharedCache
 from keelmirror.client.shared_folder import SharedFolder
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
 from tests.cluster import test_lost_bytes as lost
-from tests.support.agent import RunningAgent
-from tests.support.packages import npm_tarball
 from tests.consensus.director import Director
 from tests.consensus.promises import Violation
 from tests.faults import test_restored_machines as restored
 from tests.support import authority
+from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.faults import WrongClock
 from tests.support.fetching import publish
 from tests.support.known_bugs import expect_fixed
 from tests.support.liar import Replays, lying_mirror
-from tests.support.slow_link import slow_link
+from tests.support.packages import npm_tarball
 
 
 @pytest.mark.known_bug("time-restored-vm-believes-lying-mirror")

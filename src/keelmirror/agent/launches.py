@@ -29,6 +29,7 @@ from keelmirror.agent.service import Service
 from keelmirror.agent.services import OtherCluster, Services
 from keelmirror.client import installs
 from keelmirror.client.endpoints import MACHINE, machine_name
+from keelmirror.client.lost import is_lost
 from keelmirror.config import config_path, load_client_config, passed_over
 from keelmirror.ecosystems.pins import open_regular
 from keelmirror.ecosystems.targets import parse_target
@@ -401,6 +402,7 @@ def _closing_words(
     if not code:  # a script has gone on after its installer was refused
         below = (it for each in command.below for it in _needed(service, mark, each))
         withheld = [*{str(it): it for it in below if it.cause is Cause.REVOKED}.values()]
+        withheld += filter(is_lost, service.withheld.since(mark, command.process.pid)[1])
     withheld = [it for it in withheld if it.package not in command.told]
     lines = error_lines(Refused(withheld)) if withheld else []
     return {"lines": lines + _doubt(service, command)}

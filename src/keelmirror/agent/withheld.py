@@ -80,7 +80,7 @@ class Withheld:
             self._note((notes[0].package, MIN_AGE), notes)
 
     def lost(self, entries: Iterable[Entry]) -> None:
-        """Those that a listing could not describe, since a restore has lost their manifests."""
+        """Those that a listing has left out, since a restore has lost what describes them."""
         if notes := sorted(refusal_of_lost(Target.of(it)) for it in entries):
             self._note((notes[0].package, notes[0].reason), notes)
 

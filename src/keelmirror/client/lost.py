@@ -23,6 +23,10 @@ def refusal_of_lost(file: Target) -> Refusal:
     return Refusal(str(file.release), Cause.UNAVAILABLE, "unavailable", reason, STEP)
 
 
+def is_lost(refusal: Refusal) -> bool:
+    return refusal.next_step == STEP
+
+
 class LostBlobs:
     def __init__(self, fetcher: Fetcher) -> None:
         self._fetcher = fetcher

@@ -8,7 +8,6 @@ from urllib.parse import quote, unquote, urlsplit
 
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.listing import (
-    LOST_DEPENDENCY,
     FileRecord,
     Listing,
     Offer,
@@ -75,7 +74,8 @@ def addresses(base_url: str, locked: Sequence[str]) -> Callable[[Offer], str]:
 
 def packument(listing: Listing, base_url: str, *, full: bool = True) -> dict[str, Any]:
     upstream = listing.upstream.fields if listing.upstream else {}
-    ordered = listing.offers
+    # Installers would keep a made-up description of a lost one, in their lockfiles and caches.
+    ordered = [it for it in listing.offers if not it.is_lost]
     if not upstream:
         ordered = sorted(
             ordered, key=lambda it: (semver.order(it.entry.version), it.entry.published)
@@ -152,8 +152,6 @@ def _from_catalog(offer: Offer) -> dict[str, Any]:
         dist["shasum"] = manifest.shasum
     # The catalog's word comes last, so that nothing a package says of itself can replace it.
     version = manifest.document | {"name": entry.project, "version": entry.version, "dist": dist}
-    if offer.is_lost:  # its own name, which no stranger can take
-        version["dependencies"] = {LOST_DEPENDENCY: f"npm:{entry.project}@0.0.0-{LOST_DEPENDENCY}"}
     if offer.notice is not None:
         version["deprecated"] = offer.notice or "deprecated"
     return version | {"_id": f"{entry.project}@{entry.version}"}

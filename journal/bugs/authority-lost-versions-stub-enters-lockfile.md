@@ -1,0 +1,9 @@
+# authority-lost-versions-stub-enters-lockfile
+
+- **Found by:** an independent tester
+- **How it showed:** npm wrote the made-up dependency of a lost optional version into its lockfile, which then installed without it for good.
+- **Cause:** An attempt at [authority-lost-npm-version-is-called-absent](../open/authority-lost-npm-version-is-called-absent.md) listed a made-up description.
+- **Fix:** That attempt was undone.
+- **Cost:** That bug is open again.
+- **Test:** `tests/cluster/test_lost_bytes.py::test_a_backed_up_version_is_listed_although_a_later_one_is_lost`
+- **Attempt to break:** None yet.
