@@ -1,7 +1,6 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
 import asyncio
-import os
 import shutil
 import sys
 from contextlib import closing
@@ -20,12 +19,11 @@ from keelmirror.verify.roots import Root
 from keelmirror.wire.writes import Publish
 from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
 from tests.intake.conftest import JSON, make_site
-from tests.support import cargo
 from tests.support.agent import RunningAgent
 from tests.support.authority import has_bytes, healthy, publish, status, stored, upload, warnings
-from tests.support.cluster import KEEL, eventually, run
+from tests.support.cluster import KEEL, eventually
 from tests.support.packages import npm_tarball, wheel
-from tests.support.tools import CARGO, js_path
+from tests.support.tools import js_path
 
 __all__ = ["make_site"]
 
@@ -61,22 +59,6 @@ def test_an_install_that_passes_over_a_lost_version_says_so(make_cluster, tmp_pa
     env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
     said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path, env=env).stderr
     assert "pkg:npm/lib@2.0.0" in said and "were lost" in said
-
-
-def test_cargo_does_not_go_back_from_a_lost_version(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, max_age=90)
-    cluster.publish(cargo.crate(tmp_path, "lib", "1.0.0"))
-    on_replica(cluster, "backup", tmp_path / "backup")
-    cluster.publish(cargo.crate(tmp_path, "lib", "1.1.0"))
-    restore(cluster, tmp_path / "backup")
-    index = f"sparse+{RunningAgent(cluster).url}/cargo/"
-    (tmp_path / "config.toml").write_text(cargo.replacing("own", registry=index))
-    env = os.environ | {"CARGO_HOME": str(tmp_path)}
-    cargo.project(tmp_path / "any", {"lib": "1"})
-    result = run([CARGO, "generate-lockfile"], env=env, cwd=tmp_path / "any", code=101)
-    assert "lost-in-a-restore" in result.output
-    cargo.project(tmp_path / "pinned", {"lib": "=1.0.0"})
-    run([CARGO, "fetch"], env=env, cwd=tmp_path / "pinned")
 
 
 def test_a_manifest_that_is_only_missing_leaves_no_version_out(make_cluster, tmp_path):

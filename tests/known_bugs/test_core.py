@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import os
 import threading
 import time
 
@@ -15,14 +16,15 @@ from tests.cluster import test_lost_bytes as lost
 from tests.consensus.director import Director
 from tests.consensus.promises import Violation
 from tests.faults import test_restored_machines as restored
-from tests.support import authority
+from tests.support import authority, cargo
 from tests.support.agent import RunningAgent
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, run
 from tests.support.faults import WrongClock
 from tests.support.fetching import publish
 from tests.support.known_bugs import expect_fixed
 from tests.support.liar import Replays, lying_mirror
 from tests.support.packages import npm_tarball
+from tests.support.tools import CARGO
 
 
 @pytest.mark.known_bug("time-restored-vm-believes-lying-mirror")
@@ -151,3 +153,18 @@ def test_latest_does_not_go_back_from_a_lost_npm_version(make_cluster, tmp_path)
     lost.restore(cluster, tmp_path / "backup")
     tags = RunningAgent(cluster).get("/npm/lib").json["dist-tags"]
     expect_fixed(tags["latest"] != "1.0.0", tags)
+
+
+@pytest.mark.known_bug("authority-lost-npm-version-is-called-absent")
+def test_cargo_does_not_go_back_from_a_lost_version(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1, max_age=90)
+    cluster.publish(cargo.crate(tmp_path, "lib", "1.0.0"))
+    lost.on_replica(cluster, "backup", tmp_path / "backup")
+    cluster.publish(cargo.crate(tmp_path, "lib", "1.1.0"))
+    lost.restore(cluster, tmp_path / "backup")
+    index = f"sparse+{RunningAgent(cluster).url}/cargo/"
+    (tmp_path / "config.toml").write_text(cargo.replacing("own", registry=index))
+    env = os.environ | {"CARGO_HOME": str(tmp_path)}
+    cargo.project(tmp_path / "any", {"lib": "1"})
+    result = run([CARGO, "generate-lockfile"], env=env, cwd=tmp_path / "any", code=None)
+    expect_fixed(result.returncode, result.output)

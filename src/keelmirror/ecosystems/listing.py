@@ -16,8 +16,6 @@ from keelmirror.verify.lost import LOST_MANIFEST
 from keelmirror.verify.verdict import is_stopped
 
 _NO_MANIFEST = Manifest()
-# Names a dependency that no installer can get, so that none locks a version without its true ones.
-LOST_DEPENDENCY = "lost-in-a-restore"
 
 
 class FileRecord(NamedTuple):
@@ -51,7 +49,7 @@ class Offer(NamedTuple):
 
     @property
     def is_lost(self) -> bool:
-        """Whether nothing describes it. It is listed, or installers would take an older version."""
+        """Whether a restore has lost all that describes it."""
         return not self.record and self.entry.manifest == LOST_MANIFEST
 
 

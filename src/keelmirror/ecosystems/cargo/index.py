@@ -11,7 +11,6 @@ from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.cargo.names import filename_of, release_of, whole_filename
 from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.listing import (
-    LOST_DEPENDENCY,
     FileRecord,
     Listing,
     Offer,
@@ -65,24 +64,16 @@ def read_listing(project: str, url: str, document: Table) -> UpstreamListing:
 
 
 def index_file(listing: Listing) -> Page:
-    offers = [it for it in listing.offers if it.record or it.manifest.document or it.is_lost]
+    offers = [it for it in listing.offers if it.record or it.manifest.document]
     if not listing.upstream:
         offers.sort(key=lambda it: semver.order(it.entry.version))
     return Page("text/plain", b"".join(_line(it) + b"\n" for it in offers))
 
 
-def _of_lost(offer: Offer) -> dict[str, Any]:
-    """Cargo goes back from a version whose dependency has no match, but not from a bad registry."""
-    entry = offer.entry
-    need = {"name": LOST_DEPENDENCY, "req": "*", "registry": f"file:///dev/null/{LOST_DEPENDENCY}"}
-    needs = [need | {"features": [], "optional": False, "default_features": False}]
-    return {"name": entry.project, "vers": entry.version, "deps": needs, "features": {}}
-
-
 def _line(offer: Offer) -> bytes:
     if offer.record:
         return str(offer.record.fields["text"]).encode()
-    line = (_of_lost(offer) if offer.is_lost else offer.manifest.document) | {
+    line = offer.manifest.document | {
         "cksum": offer.entry.digest.hex(),
         "yanked": offer.notice is not None,
     }
