@@ -1,16 +1,19 @@
 """A mirror's first intake node answers, but has lost its way to upstream."""
 
 import threading
+import time
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.mirror.serve.relay import HEADER_SECONDS
 from keelmirror.wire.frames import END, frame
 from keelmirror.wire.messages import encode
 from keelmirror.wire.wants import Brought, Miss
 from keelmirror.wire.writes import OUTCOME
+from tests.support.cluster import eventually
 
 
 @contextmanager
@@ -41,11 +44,20 @@ def cut_off_node(is_silent):
 def test_the_second_node_admits_what_the_first_cannot(make_site, is_silent):
     site = make_site(refresh=3600)
     site.upstream.add_python("lib")
+
+    def gives(target, code):
+        """False only if the mirrors may have given up on the second node too, as a silent one."""
+        start = time.monotonic()
+        done = site.keel("fetch", target, "--to", site.folder(), "--timeout", "100", code=None)
+        may_have_stalled = done.returncode == 6 and time.monotonic() - start > HEADER_SECONDS
+        assert done.returncode == code or may_have_stalled, done.output
+        return done.returncode == code
+
     with cut_off_node(is_silent) as url:
         for mirror in site.cluster.names("mirror"):
             (real,) = site.cluster.node_config(mirror).intakes
             site.cluster.stop(mirror)
             site.cluster.configure(mirror, intakes=(replace(real, name="cut-off", url=url), real))
             site.cluster.start(mirror)
-        site.keel("fetch", "pkg:pypi/lib@1.0", "--to", site.folder(), "--timeout", "100")
-        site.keel("fetch", "pkg:pypi/none@1.0", "--to", site.folder(), "--timeout", "100", code=5)
+        eventually(lambda: gives("pkg:pypi/lib@1.0", 0), 200)
+        eventually(lambda: gives("pkg:pypi/none@1.0", 5), 200)

@@ -110,6 +110,9 @@ def test_what_a_new_intake_learns_under_it_counts_and_is_saved_later(
                 return is_dated and outcome == COMPARED.encode()
 
         eventually(lambda: status() == 200, 120)
+        # The agent does without a slow intake. One comparison has ended once the next begins.
+        goal = public.hits["/simple/own/"] + 3
+        eventually(lambda: status() == 200 and public.hits["/simple/own/"] >= goal, 180)
         public.twists["/simple/.*"] = lambda _: Said(503)
         assert status() == 200
         new.restart(*new.names("signer"), *new.names("authority"))
