@@ -9,10 +9,10 @@ Independent testers had seen each of these once, or only in the code.
 | One replica's list decides where a write token goes | Fixed earlier (`client-one-replicas-list-gets-write-token`; its journal entry exists, not rerun) |
 | A corrected clock and a replayed beat look like a fork | Fixed (`time-corrected-clock-locks-client-out`) |
 | An interrupted revocation leaves its version open | Fixed earlier (`authority-interrupted-revocation-leaves-version-open`; its journal entry exists, not rerun) |
-| An overload outlasted its load with 60 mirrors | No time at that size. With 12 saturated mirrors, a fetch took at most 0.5 s right after the load, in three runs |
+| An overload outlasted its load with 60 mirrors | Not reproduced (one run with 60 starved mirrors and 40 clients: a fetch took 0.3 s right after the load) |
 | A restarted replica lacked 81 files | Refuted as a loss (by reading: one replica, still fetching; the inventory now retries during its count) |
-| An upload of hours loses bytes to the collection | No time. By reading, nothing confirmed is lost: the leader says that bytes lack, and the writer sends them again. An upload of over about 3 hours may still fail |
-| A very large revocation once gave up | No time |
+| An upload of hours loses bytes to the collection | Open (`authority-collection-outruns-long-upload`; shown with a faster collector, no fix attempted) |
+| A very large revocation once gave up | Not reproduced (one run: 150,000 unlisted digests on three replicas took 8 s) |
 | A damaged catalog over 256 MB crashes each start | Fixed (`authority-large-damaged-catalog-never-starts`) |
 | A full btrfs or ZFS leaves no room for revocations | No time. docs/reliability.md admits it |
 | A shared cache on a hung file system | Fixed earlier (`shared-hung-folder-hangs-installs`) |
@@ -78,6 +78,22 @@ Independent testers had seen each of these once, or only in the code.
 | A large first layer sends no header for 75 s | Open (`image-slow-first-layer-sends-no-header`). An early 200 could not carry a refusal, and redirects would multiply the wait in an outage; neither was built |
 | An upstream below a path prefix gets the wrong `/v2` | Fixed: a path that has `/v2` is taken as it is, and a test shows it |
 | `skopeo login` at the agent takes any password | Fixed (`image-login-takes-any-password`) |
+
+## Recovery
+
+| Lead | Outcome |
+|---|---|
+| A revocation at a log's end holds no copies | Fixed earlier (authority-log-end-revocation-spares-copy); its test passes |
+| Merged sign-in rules end no tokens | Fixed earlier (authority-merged-sign-in-rules-end-no-token); its test passes |
+| A late merge escapes `--all-versions` | Fixed earlier (authority-merge-escapes-all-versions and two successors); their tests pass |
+| A broken-off merge marks no lost files | Fixed earlier (authority-resumed-merge-marks-nothing-lost); its test passes |
+| A restore misses held blobs that a mirror has | Fixed earlier (authority-restore-calls-held-file-lost); its test passes |
+| `/v1/status` raises KeyError during a merge | Fixed earlier (authority-merging-survivor-gives-no-status); its test passes |
+| A left-out mirror does not know a replaced leader's token | Fixed earlier (authority-replaced-leader-cannot-merge-mirror); its test passes |
+| A joined mirror on a subdomain of a fixed host | Fixed as far as X.509 allows (operator-removed-mirrors-host-cannot-join): it still cannot join, but is refused with the reason, and the manual says so. Unit test only |
+| t-backup: a release after a restore does not end the lost history's hold | No time |
+| t-backup: a rotten object makes a store count as down | No time |
+| t-backup's other leads | No time |
 
 ## Installing, checking and access
 

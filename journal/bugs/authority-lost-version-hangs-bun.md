@@ -1,0 +1,9 @@
+# authority-lost-version-hangs-bun
+
+- **Found by:** an independent tester
+- **How it showed:** `keel run -- bun install` of a version that a restore had lost did not end.
+- **Cause:** An attempt at `authority-lost-npm-version-is-called-absent` listed that version with a made-up dependency.
+- **Fix:** The attempt is undone.
+- **Cost:** That bug is [open](../open/authority-lost-npm-version-is-called-absent.md) again.
+- **Test:** None of its own. The tester's script passes.
+- **Attempt to break:** None yet.
