@@ -2,6 +2,7 @@
 
 from tests.cluster.test_lost_bytes import restore
 from tests.cluster.test_restores import on_replica
+from tests.origin.test_dropping_stores import set_stores
 from tests.support.authority import publish, upload
 from tests.support.operating import admin
 from tests.support.origin import arrives, buckets_on, stores_file
@@ -14,7 +15,7 @@ def test_a_lost_file_keeps_no_store_from_being_dropped(server, make_cluster, tmp
     publish(cluster, [upload("lost")])
     restore(cluster, tmp_path / "backup")
     admin(cluster, "resend")
-    admin(cluster, "set-stores", stores_file(tmp_path, buckets))
+    set_stores(cluster, stores_file(tmp_path, buckets))
     for bucket in buckets:
         arrives(bucket, kept)
-    admin(cluster, "set-stores", stores_file(tmp_path, buckets[1:]))
+    set_stores(cluster, stores_file(tmp_path, buckets[1:]))
