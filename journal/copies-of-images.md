@@ -25,7 +25,7 @@ A second tester found five faults in the first form within a quarter of an hour.
 
 - We took a leader without the configuration for rare. With stores it gives up every file within seconds.
 - An artifact's only file can be a licence, and cosign's configuration names layers but is the same for every key. Both took unrelated artifacts along, for good.
-- A tombstone at a layer's unpacked digest is one that any team can place too, by pushing those bytes. Only the leader writes a note.
+- A tombstone at a layer's unpacked digest is one that any team can place too, by pushing those bytes. We then put a note there, as an ended hold. A third tester showed that a merge could not read it and ended the leader, and that a later tombstone erased it. A tombstone at the reversed digest needs no new kind of leaf.
 - An image's layers can all be its base's, so having them is no sign of being built on it.
 
 ## What stays open

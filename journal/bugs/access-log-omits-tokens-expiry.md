@@ -6,4 +6,4 @@
 - **Fix:** Every grant is described with its end, if it has one.
 - **Cost:** None. Lines that are already stored stay as they are.
 - **Test:** tests/cluster/test_token_words.py::test_the_log_says_when_an_issued_token_expires
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and saw its test fail without it, and tried no other input.

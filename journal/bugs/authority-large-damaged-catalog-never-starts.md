@@ -6,4 +6,4 @@
 - **Fix:** Whatever ends a replica and may be damage leads to an audit. A catalog that fails it is set aside and copied again. A single replica keeps it, and names `keel repair`.
 - **Cost:** A replica that ends on other damage audits its catalog first.
 - **Test:** `tests/cluster/test_large_damaged_catalog.py`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read the change, and saw no flaw.

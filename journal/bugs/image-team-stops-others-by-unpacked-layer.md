@@ -3,7 +3,7 @@
 - **Found by:** an independent tester
 - **How it showed:** A team that pushed a base layer uncompressed and revoked it kept every image on that base from starting.
 - **Cause:** The fix of `image-revoked-layer-runs-in-podmans-build` had the hook obey any tombstone at an unpacked digest. See [copies of images](../copies-of-images.md#wrong-guesses).
-- **Fix:** The hook obeys only the leader's note there, which leads to the revoked layer.
+- **Fix:** The leader revokes that digest in reverse, and the hook asks by it. No file has such a digest, so no team can revoke it.
 - **Cost:** A second lookup at a start; not measured.
 - **Test:** tests/containers/test_derived.py::test_revoking_the_unpacked_bytes_of_a_layer_stops_no_image_that_the_preview_lacks
 - **Attempt to break:** None yet.

@@ -7,4 +7,4 @@
   goes on asking intake until its timeout. A record for each project would have missed those from before the upgrade. Until the catalog is at format 5 there are no records.
 - **Cost:** One more proof for such a listing, which was not timed. While intake is down, a project of a named upstream with no login and no `upstream-names` is unavailable at the public index, unless it was once asked for there.
 - **Test:** `tests/intake/test_vendors.py::test_what_was_never_compared_is_not_listed_as_public_while_intake_is_down`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester got no vendor's build with intake down, or with the vendor down and intake restarted. But with intake down pip times out before keel gives its reason (`intake-down-calls-uncompared-project-absent`).

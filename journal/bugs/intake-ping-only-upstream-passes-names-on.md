@@ -7,4 +7,4 @@
   refused too. The earlier fix took this back because such a registry then stopped all new packages for good. The refusal now names `--upstream-names`, which ends it.
 - **Cost:** After such an upstream is added, new packages are unavailable until one of its own is fetched, or it has `upstream-names`.
 - **Test:** `tests/intake/test_vendors.py::test_a_new_registry_that_answers_only_its_ping_passes_no_name_on`, and the one after it
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and saw its test fail without it, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** It also asks the next one after a failed target, or 5 s without progress, and passes on the outcome with the fewest failures. An undecided name is no failure.
 - **Cost:** While upstream itself fails or is slow, each intake node asks it. A mirror decodes each outcome, which was not timed.
 - **Test:** `tests/intake/test_two_nodes.py`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester gave two real nodes a refusing proxy, a stalling one, a slow file and an emptied team index; new packages came, and no stranger's did. A known project's new release waits for the second node's poll (`intake-second-node-leaves-listings-old`).

@@ -6,4 +6,4 @@
 - **Fix:** If those do not come in 10 s, it stops what the authority has named.
 - **Cost:** Without a mirror upstream cannot be asked, so an upstream's snapshot is stopped by its own name, with its later builds, as in an outage of upstream.
 - **Test:** `tests/faults/test_hindered_writes.py::test_a_snapshot_is_stopped_without_any_mirror`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read the change, and saw no flaw.

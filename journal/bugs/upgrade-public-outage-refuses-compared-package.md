@@ -6,4 +6,4 @@
 - **Fix:** Intake keeps those outcomes in memory, and saves them once the format has risen.
 - **Cost:** None. An intake node that is restarted in that interval has to compare again.
 - **Test:** `tests/migration/test_format_4.py::test_what_a_new_intake_learns_under_it_counts_and_is_saved_later`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester only read the change, and saw no flaw.

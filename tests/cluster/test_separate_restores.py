@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 from contextlib import closing, contextmanager
+from urllib.request import Request, urlopen
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, new_secret, seal
+from keelmirror.wire.messages import STATUS
 from keelmirror.wire.writes import Set, Stop
 from tests.incident.test_webhook import connect, digest, receiving
 from tests.support.cluster import KEEL, clean_environment, eventually
@@ -108,6 +110,9 @@ def posts_to_the_originals_webhook(cluster, tmp_path, *, beside):
                 return url in str(receiver.messages())
 
             eventually(lambda: has_posted() or "leaves the webhook team" in log.read_text(), 300)
+            login = {"Authorization": f"Bearer {cluster.admin_config.token}"}
+            said = urlopen(Request(url + STATUS, headers=login), timeout=120).read().decode()
+            assert has_posted() or "as a trial it leaves the webhook team" in said
             return has_posted()
 
 

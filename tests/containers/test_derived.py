@@ -188,7 +188,7 @@ def test_a_revoked_layer_does_not_start_in_another_compression(node):
         repository.push(
             manifest(Content(CONFIG, config + b" " * (1 + level)), *packed), f"v{level}"
         )
-    node.agent.revoke(packed[-1].digest, reason="mines coins")
+    node.agent.revoke(packed[-1].digest, Content(LAYER, layers[-1]).digest, reason="mines coins")
     node.pull(name := f"{node.own}/{node.repository}:v0")
     assert "mines coins" in node.refusal(name)
 

@@ -1,12 +1,25 @@
 """A revocation reaches the copies of an image that have another manifest."""
 
+import asyncio
 import gzip
 import json
 import os
+import time
+from types import SimpleNamespace
 
 import pytest
 
-from tests.support.images import CONFIG, IMAGE, LAYER, Content, image, index, layer
+from keelmirror.authority import image_copies
+from keelmirror.authority.plan import DeltaPlan
+from keelmirror.authority.steps import step_of
+from keelmirror.wire.writes import Stop
+from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
+from tests.images.test_rules import push
+from tests.support.agent import RunningAgent
+from tests.support.authority import healthy, status
+from tests.support.cluster import eventually
+from tests.support.images import CONFIG, IMAGE, LAYER, Content, Repository, image, index, layer
+from tests.support.plans import ADMIN, NOW, ROOT, Offline
 from tests.support.registry_gateway import issue_token
 
 CHART = "application/vnd.cncf.helm.config.v1+json"
@@ -81,3 +94,30 @@ def test_a_licence_or_a_signed_statement_takes_no_others_along(agent, new_reposi
         revoked, other = (it.push(manifest(*parts, title=title)) for it in (first, second))
         agent.revoke(revoked.digest)
         assert second.has_whole(other) and not first.served(revoked)
+
+
+def test_a_late_merge_brings_back_a_layers_revocation(make_cluster, tmp_path):
+    agent = RunningAgent(cluster := make_cluster(mirrors=1))
+    app = Repository(agent, "app", cluster.admin_config.token)
+    bad, good = app.push(image(part := layer())), app.push(image())
+    on_replica(cluster, "backup", tmp_path / "backup")
+    agent.revoke(part.digest, reason="mines coins")
+    restore_without_mirrors(cluster, tmp_path / "backup")
+    healthy(cluster, A)
+    restored = status(cluster, A)["version"]
+    cluster.start(M, wait=False)
+    eventually(lambda: status(cluster, M).get("version", 0) > restored, 180)
+    app = Repository(RunningAgent(cluster, "fresh"), "app")
+    assert "mines coins" in app.refusal(bad.path) and app.has_whole(good)
+
+
+def test_many_quick_reads_use_up_a_revocations_time_too(tmp_path, monkeypatch):
+    catalog, asked = Offline(tmp_path), []
+    for it in (images := [image() for _ in range(300)]):
+        push(catalog, "a", it)
+    monkeypatch.setattr(image_copies, "WAIT_SECONDS", 0.2)
+    store = SimpleNamespace(read=lambda digest: asked.append(digest) or time.sleep(0.1) or b"{}")
+    identities = image_copies.Identities(SimpleNamespace(store=store), lambda: None)
+    steps = [step_of(Stop("revoke", it.digest, "why"), ADMIN, ()) for it in images]
+    asyncio.run(identities.added_to(DeltaPlan(catalog.catalog.view(), ROOT, NOW), steps))
+    assert len(asked) < len(images)

@@ -2,7 +2,7 @@
 
 import time
 
-from keelmirror.authority.image_copies import TICK_SECONDS, TICKS
+from keelmirror.authority.image_copies import WAIT_SECONDS
 from tests.images.test_copies import recompressed
 from tests.support.agent import RunningAgent
 from tests.support.authority import stored
@@ -25,7 +25,7 @@ def test_a_copy_is_revoked_once_the_configuration_has_left_the_replica(server, c
         eventually(lambda: is_offloaded(original), 180)
         start = time.monotonic()
         agent.revoke(original.digest, reason="mines coins")
-        if time.monotonic() - start > TICKS * TICK_SECONDS and other.served(copy):
+        if time.monotonic() - start > WAIT_SECONDS and other.served(copy):
             return False
         assert "mines coins" in other.refusal(copy.path)
         return True

@@ -21,7 +21,7 @@ from keelmirror.client.refusals import refusal_of
 from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience, sha256_of
 from keelmirror.containers.judging import Answers, Images
 from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
-from keelmirror.ecosystems.linked import BLOB, links_in, manifests_with_config, packed_forms
+from keelmirror.ecosystems.linked import BLOB, in_any_compression, links_in, manifests_with_config
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
@@ -126,11 +126,12 @@ class StoredImages:
 
     async def _revoked_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
         layers = sha256_of([*{it for image in images for it in image.layers}])
-        found = await self._look_up(Target(digest=bytes.fromhex(it)) for it in layers)
-        unpacked = {it: str(layer) for layer, leaves in found for it in packed_forms(leaves)}
-        verdicts = ((it, it.verdict(leaves)) for it, leaves in await self._look_up(unpacked))
-        stops = ((it, refusal_of(it, verdict)) for it, verdict in verdicts if verdict.stopped)
-        return {unpacked[it]: no for it, no in stops if no}
+        asked = {Target(digest=in_any_compression(bytes.fromhex(it))): it for it in layers}
+        stops = {}
+        for target, leaves in await self._look_up(asked):
+            if (verdict := target.verdict(leaves)).stopped and (no := refusal_of(target, verdict)):
+                stops[f"sha256:{asked[target]}"] = no._replace(package=f"sha256:{asked[target]}")
+        return stops
 
     async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
         targets = list(asked)

@@ -7,6 +7,7 @@ Of a layer, the digest of its unpacked form stays, by which the hook asks.
 
 import asyncio
 import gzip
+import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from hashlib import sha256
@@ -22,14 +23,16 @@ from keelmirror.authority.overlay import Overlay
 from keelmirror.authority.steps import Step, StopStep
 from keelmirror.authority.stores.contents import is_admitted
 from keelmirror.ecosystems.generic import UBIQUITOUS, is_notice
-from keelmirror.ecosystems.linked import digest_in, is_linked, variants_below
+from keelmirror.ecosystems.linked import digest_in, in_any_compression, is_linked, variants_below
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES
 from keelmirror.errors import KeelError
+from keelmirror.node.lanes import each
 from keelmirror.verify.digests import matches
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire.frames import INLINE_LIMIT
 
-TICK_SECONDS, TICKS = 0.25, 40  # for which a revocation waits for files
+WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
+AT_ONCE = 32
 _TITLE = "org.opencontainers.image.title"
 _Read = Callable[[IO[bytes]], bytes]
 
@@ -54,9 +57,21 @@ class Identities:
     """For one write."""
 
     def __init__(self, origin: OriginStore, advanced: Callable[[], None]) -> None:
-        self._origin, self._advanced, self._ticks = origin, advanced, TICKS
+        self._origin, self._advanced = origin, advanced
+        self._left, self._counted_at = float(WAIT_SECONDS), 0.0
 
-    async def added_to(self, plan: Overlay, step: Step) -> Step:
+    async def added_to(self, plan: Overlay, steps: list[Step]) -> list[Step]:
+        if len(steps) == 1:  # with no task, which would take a burst's write out of its turn
+            return [await self._added_to(plan, steps[0])]
+        steps = [*steps]
+
+        async def add(at: int) -> None:
+            steps[at] = await self._added_to(plan, steps[at])
+
+        await each(range(len(steps)), add, AT_ONCE)
+        return steps
+
+    async def _added_to(self, plan: Overlay, step: Step) -> Step:
         if type(step) is not StopStep or step.op.action != "revoke":
             return step
         target = step.target
@@ -65,7 +80,8 @@ class Identities:
             return step
         # The catalog cannot tell whose images that reaches, so no team's token does it.
         if target.digest and not step.limited and is_only_part(plan, own):
-            return step._replace(unpacked=await self._read(plan, own, self._unpacked_digest))
+            unpacked = await self._read(plan, own, self._unpacked_digest)
+            return step._replace(identities=(in_any_compression(unpacked),) if unpacked else ())
         manifests = own, *variants_below(plan, target).digests
         found = [await self._identity(plan, it) for it in manifests]
         return step._replace(identities=tuple(it for it in found if it and it not in UBIQUITOUS))
@@ -96,21 +112,24 @@ class Identities:
         """From its bytes, since a configuration could state that of any other layer."""
         digest = sha256()
         with gzip.GzipFile(fileobj=layer, mode="rb") as file:
-            while self._ticks and (chunk := file.read(1 << 20)):
+            while self._left and (chunk := file.read(1 << 20)):
                 digest.update(chunk)
-        return digest.digest() if self._ticks and digest.digest() not in UBIQUITOUS else b""
+        return digest.digest() if self._left and digest.digest() not in UBIQUITOUS else b""
 
     async def _read(self, plan: Overlay, digest: bytes, read: _Read) -> bytes:
         """Nothing, unless this replica's disk or a store gives the file in time."""
         blob = next((it.blob for _, it in plan.entries_of(digest) if is_admitted(it)), None)
-        if not (blob and self._ticks):
+        if not (blob and self._left):
             return b""
         reading = asyncio.ensure_future(self._from_anywhere(blob, read))
         try:
-            while self._ticks and not (await asyncio.wait([reading], timeout=TICK_SECONDS))[0]:
-                self._ticks -= 1
+            while self._left and not reading.done():
+                began = time.monotonic()
+                await asyncio.wait([reading], timeout=TICK_SECONDS)
+                began, self._counted_at = max(began, self._counted_at), time.monotonic()
+                # A pause of the whole process counts as one tick.
+                self._left = max(0, self._left - min(self._counted_at - began, TICK_SECONDS))
                 self._advanced()
-            self._advanced()
             return reading.result() if reading.done() and not reading.exception() else b""
         finally:
             reading.cancel()

@@ -13,7 +13,6 @@ from keelmirror.authority.overlay import Overlay
 from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import (
     MANIFEST,
-    PACKED,
     digest_in,
     file_by_digest,
     is_linked,
@@ -142,15 +141,6 @@ def note_on_config(plan: Overlay, manifest: Entry, links: Links) -> None:
             if note not in stop.holds:
                 holds = *others, *notes[1 - MAX_NOTES :], note
                 plan.put(tombstone_key(config), replace(stop, holds=holds))
-
-
-def note_on_unpacked(plan: Overlay, unpacked: bytes, layer: bytes) -> None:
-    """Of a revoked layer. A tombstone would not do: a team can revoke any bytes that it has."""
-    note = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, via=PACKED + layer.hex())
-    stop = plan.stop_of(unpacked) or HeldBytes(unpacked)
-    if type(stop) is HeldBytes and note not in stop.holds:
-        plan.put(tombstone_key(unpacked), replace(stop, holds=(*stop.holds, note)))
-        plan.doubt(unpacked)
 
 
 def pass_exemption(plan: Overlay, file: File, links: Links) -> None:

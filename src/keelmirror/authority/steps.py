@@ -88,7 +88,6 @@ class StopStep(NamedTuple):
     prefix: bytes
     limited: Grant | None = None  # its token's, if that may stop only some names
     identities: tuple[bytes, ...] = ()  # what is revoked with an image: see `image_copies`
-    unpacked: bytes = b""  # the digest of a revoked layer's unpacked form
 
 
 class TagStep(NamedTuple):

@@ -123,7 +123,7 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited, identities, unpacked = step
+    op, target, _, limited, identities = step
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
@@ -132,9 +132,7 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
-    elif unpacked:
-        image_holds.note_on_unpacked(plan, unpacked, own)
-    elif (is_named and not limited) or images.is_manifest(plan, own, within):
+    elif (is_named and not limited) or identities or images.is_manifest(plan, own, within):
         for digest in (*[own] * is_named, *variants_below(plan, target).digests, *identities):
             _revoke_variant(plan, step, digest, has_room=plan.files < full)
 

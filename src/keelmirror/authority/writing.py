@@ -327,7 +327,7 @@ class Writing:
                     self._survey(plan, position, step, write) if type(step) is StopStep else [step]
                 )
                 if _is_revocation(op):
-                    new = [await identities.added_to(plan, it) for it in new]
+                    new = await identities.added_to(plan, new)
                 steps += new
                 if trial and position >= done:
                     await self._try(

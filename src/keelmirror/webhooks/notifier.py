@@ -63,10 +63,16 @@ class Notifier:
         self._receivers: list[_Receiver] = []
         self._setting: bytes | None = None
         self._sealed: list[str] = []  # the webhooks that it cannot open
+        self._originals: list[str] = []  # those that a trial leaves alone
 
     def warnings(self) -> list[str]:
         failing = [
             f"the webhook {it.name} fails: {it.trouble}" for it in self._receivers if it.trouble
+        ]
+        failing += [
+            f"as a trial it leaves the webhook {name} to the original."
+            " If that is gone, remove the webhook and add it again"
+            for name in self._originals
         ]
         return failing + [f"none of its keys opens the webhook {name}" for name in self._sealed]
 
@@ -110,7 +116,8 @@ class Notifier:
     ) -> None:
         self._sealed = [name for name, hook in hooks.items() if not hook]
         copied_at = int(self.signed_catalog.view().setting(*TRIAL) or 0)
-        for name in [name for name, hook in hooks.items() if hook and hook.since < copied_at]:
+        self._originals = [name for name, hook in hooks.items() if hook and hook.since < copied_at]
+        for name in self._originals:
             log.warning("as a trial, it leaves the webhook %s to the original", name)
             del hooks[name]
         self._receivers = [it for it in self._receivers if hooks.get(it.name) == it.hook]
