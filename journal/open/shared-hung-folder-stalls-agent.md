@@ -1,6 +1,7 @@
 # shared-hung-folder-stalls-agent
 
 - **Found by:** an independent tester, by reading
-- **How it shows:** When the file system of `KEEL_SHARED_CACHE` hangs, an agent answers nobody for up to 8 s. One that is merely slow stops it for each call.
-- **Why it is open:** No fix has been built. Calls to the folder run in a thread, but the event loop waits for each, also from the synchronous `Downloads.add`. They have to be awaited, with a bound on the bytes that wait to be written. A shorter wait would give the folder up on any busy machine.
-- **Test:** `tests/known_bugs/test_core.py`
+- **How it shows:** When the file system of `KEEL_SHARED_CACHE` hangs, an agent answers nobody for up to 8 s if it erases a revoked file there, makes room on a full disk, or has over 32 MiB of one request's small files waiting to be written.
+- **What is fixed:** The event loop used to wait for every call. A download now awaits opening, reading, locking and writing, and the synchronous `Downloads.add` only queues its write. `tests/client/test_slow_shared_folder.py` shows that. The cost in time was not measured.
+- **Why it is open:** `Cache.erase` runs between a decision and its use, where a new turn of the loop needs a review of every caller. `Cache.spool` makes room and reserves it in one turn, so that no other download takes it. Dropping the writes beyond 32 MiB would have each job download those files again; `Batch` would have to await room instead.
+- **Test:** `tests/known_bugs/test_core.py`, for erasing

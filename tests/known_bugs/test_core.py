@@ -69,26 +69,18 @@ def test_a_replica_that_is_restored_with_its_memory_loses_no_write():
 
 
 @pytest.mark.known_bug("shared-hung-folder-stalls-agent")
-async def test_a_hung_shared_cache_holds_up_no_other_request(tmp_path, monkeypatch):
-    loop, turned, enter, saw = (
-        asyncio.get_running_loop(),
-        threading.Event(),
-        SharedFolder.__enter__,
-        [],
-    )
+async def test_erasing_from_a_hung_shared_cache_holds_up_no_other_request(tmp_path, monkeypatch):
+    loop, turned, enter = asyncio.get_running_loop(), threading.Event(), SharedFolder.__enter__
 
     def hang(folder):
         loop.call_soon_threadsafe(turned.set)
         turned.wait()
         return enter(folder)
 
-    async def fetch(*_):
-        saw.append("the folder was given up before the event loop had another turn")
-
     monkeypatch.setattr(SharedFolder, "__enter__", hang)
-    await SharedCache(tmp_path, 1 << 20, 6).obtain([], None, fetch)
+    is_erased = SharedCache(tmp_path, 1 << 20, 6).erase([bytes(32)])  # as a refusal does
     await asyncio.to_thread(turned.wait, 120)
-    expect_fixed(not saw, saw)
+    expect_fixed(is_erased, "the folder was given up before the event loop had another turn")
 
 
 @pytest.mark.known_bug("mirror-cut-off-lacks-bytes")

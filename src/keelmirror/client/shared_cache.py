@@ -8,9 +8,10 @@ import logging
 import mmap
 import os
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import asynccontextmanager, closing, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -34,6 +35,7 @@ ALONE_SECONDS = 60.0  # after a stall, in which it waits for nobody
 HUNG_SECONDS = 8.0  # at most, for one call. An install does without an agent that is silent for 10
 READS_AT_ONCE = 64
 COPY_BYTES = 8 * CHUNK
+UNWRITTEN_BYTES = 32 << 20  # of one call's small files, beyond which it blocks
 
 
 class SharedCache:
@@ -46,21 +48,39 @@ class SharedCache:
             0.0,
         )  # bytes of all large files, and when the last came
 
-    @contextmanager
-    def _opened(self) -> Iterator[SharedWorker | None]:
+    def _worker(self, stack: ExitStack) -> SharedWorker:
         """Anew each time, since it may have been erased, and each download has its own locks."""
+        worker = SharedWorker(self._path, min(self._stall, HUNG_SECONDS), self._overdue)
+        return stack.enter_context(closing(worker))
+
+    @contextmanager
+    def _or_warning(self) -> Iterator[None]:
         try:
-            folder = SharedWorker(self._path, min(self._stall, HUNG_SECONDS), self._overdue)
+            yield
         except OSError as error:
             if not self._has_warned:
                 where = inert(str(self._path))
                 logging.warning("keel: cannot use the shared cache %s: %s", where, error.strerror)
             self._has_warned = True
-        else:
-            with closing(folder):
-                yield folder
-            return
-        yield None
+
+    @contextmanager
+    def _opened(self) -> Iterator[SharedWorker | None]:
+        with ExitStack() as stack:
+            folder = None
+            with self._or_warning():
+                (worker := self._worker(stack)).result(worker.opening)
+                folder = worker
+            yield folder
+
+    @asynccontextmanager
+    async def _awaited(self) -> AsyncIterator[SharedWorker | None]:
+        """As `_opened`, while the event loop goes on."""
+        with ExitStack() as stack:
+            folder = None
+            with self._or_warning():
+                await (worker := self._worker(stack)).awaited(worker.opening)
+                folder = worker
+            yield folder
 
     def erase(self, revoked: Sequence[bytes]) -> bool:
         """False if the folder could not be used."""
@@ -110,7 +130,7 @@ class SharedCache:
                     own.prune(budget, size * coming)
             return budget.shortfall(size) <= 0
 
-        return folder.is_writable and await asyncio.to_thread(folder.do, count, False)
+        return folder.is_writable and await folder.ask(count, False)
 
     # Small files
 
@@ -122,13 +142,15 @@ class SharedCache:
     ) -> None:
         """Take what is here, `fetch` what nobody else is fetching, and wait for the rest."""
         left = list(wanted)
-        with self._opened() as folder:
+        async with self._awaited() as folder:
             if not folder:
                 return await fetch(left, downloads)
             deadline, is_patient = time.monotonic() + self._stall, True
             while before := len(left):
                 left = await _take_present(folder, left, downloads)
-                mine = {it.digest: it for it in left if folder.lock(it.digest) or not is_patient}
+                locks = await folder.ask_each(SharedFolder.lock, [it.digest for it in left], True)
+                tried = zip(left, locks, strict=True)
+                mine = {it.digest: it for it, is_locked in tried if is_locked or not is_patient}
                 left = [it for it in left if it.digest not in mine]
                 # Some may have come just before their locks were free.
                 if lacking := await _take_present(folder, [*mine.values()], downloads):
@@ -136,6 +158,7 @@ class SharedCache:
                     try:
                         await fetch(lacking, sharing)
                     finally:
+                        await sharing.written()
                         await self._count(folder, sharing.size)
                 if not left:
                     break
@@ -166,13 +189,13 @@ class SharedCache:
     @asynccontextmanager
     async def sharing(self, job: "Download") -> AsyncIterator[None]:
         """Give a download what others have or are getting. They get what the block adds to it."""
-        with self._opened() as folder:
+        async with self._awaited() as folder:
             if folder:
                 try:
                     await job.take_from(self._follow(folder, job.entry))
                 except BadAnswer:
-                    folder.erase(job.entry.digest)
-                    folder.lock(job.entry.digest)
+                    await folder.ask(lambda it: it.erase(job.entry.digest), None)
+                    await folder.ask(lambda it: it.lock(job.entry.digest), True)
             size = on_disk(job.entry.size)
             if job.done() or not (folder and await self._count(folder, size, coming=True)):
                 if folder:
@@ -194,16 +217,20 @@ class SharedCache:
 
         All files share the host's link, so it is the pace of all that counts.
         """
+
+        def read(folder: SharedFolder) -> bytes | None:
+            return folder.read(wanted.digest, at, min(CHUNK, wanted.size - at), growing=True)
+
         at, is_mine, before = 0, False, self._followed
         began = grew = time.monotonic()
         while at < wanted.size:
-            if chunk := folder.read(wanted.digest, at, min(CHUNK, wanted.size - at), growing=True):
+            if chunk := await folder.ask(read, None):
                 yield chunk
                 at, grew = at + len(chunk), time.monotonic()
                 self._followed, self._followed_at = self._followed + len(chunk), grew
             elif is_mine:
                 return
-            elif folder.lock(wanted.digest):
+            elif await folder.ask(lambda it: it.lock(wanted.digest), True):
                 is_mine = True  # and it looks once more
             else:
                 any_grew = min(max(grew, self._followed_at), grew + self._stall)
@@ -212,7 +239,7 @@ class SharedCache:
                     return
 
 
-def _verified(folder: SharedWorker, wanted: Wanted) -> bytes | None:
+def _verified(folder: SharedFolder, wanted: Wanted) -> bytes | None:
     """A damaged file is left for whoever downloads it next to replace."""
     content = folder.read(wanted.digest, 0, wanted.size)
     return content if content is not None and digests.matches(content, wanted.digest) else None
@@ -224,8 +251,9 @@ async def _take_present(
     """Returns the others."""
     absent = []
     for start in range(0, len(wanted), READS_AT_ONCE):
-        for each in wanted[start : start + READS_AT_ONCE]:
-            if (content := _verified(folder, each)) is None:
+        part = wanted[start : start + READS_AT_ONCE]
+        for each, content in zip(part, await folder.ask_each(_verified, part, None), strict=True):
+            if content is None:
                 absent.append(each)
             else:
                 downloads.add(each, content)
@@ -238,17 +266,18 @@ async def _take_present(
 async def _copy(job: "Download", folder: SharedWorker) -> None:
     """A download into the folder, as it grows."""
 
-    def append(source: Path, at: int, length: int) -> None:
-        write(os.pread(int(source.name), length, at), at)
+    def read(source: Path, at: int, length: int) -> bytes:
+        return os.pread(int(source.name), length, at)
 
     at, digest, size = 0, job.entry.digest, job.entry.size
-    with suppress(OSError), folder.adding(digest) as write:
-        while at < size or not job.file:
-            if (length := min((size if job.file else job.readable()) - at, COPY_BYTES)) <= 0:
-                await job.grew.wait()
-            elif source := job.file or (job.spool and HeldFile.of(os.dup(job.spool.fd))):
-                await asyncio.to_thread(append, source, at, length)
-                at += length
+    with suppress(OSError):
+        async with folder.adding(digest) as write:
+            while at < size or not job.file:
+                if (length := min((size if job.file else job.readable()) - at, COPY_BYTES)) <= 0:
+                    await job.grew.wait()
+                elif source := job.file or (job.spool and HeldFile.of(os.dup(job.spool.fd))):
+                    await write(await asyncio.to_thread(read, source, at, length), at)
+                    at += length
     folder.unlock(digest)
 
 
@@ -260,6 +289,7 @@ class _Sharing(Downloads):
         self.connections, self.caches = downloads.connections, downloads.caches
         self._downloads, self._folder, self.doomed = downloads, folder, downloads.doomed
         self.size = 0  # that it has added to the folder
+        self._writes, self._unwritten = deque[tuple[Future[None], int]](), 0
 
     def lacks(self, wanted: Wanted) -> bool:
         return self._downloads.lacks(wanted)
@@ -270,11 +300,21 @@ class _Sharing(Downloads):
     def add(self, wanted: Wanted, content: Bytes | Path) -> None:
         assert not isinstance(content, Path)
         if self._folder.is_writable:  # or nothing would count it
-            with suppress(OSError), self._folder.adding(wanted.digest) as write:
-                self.size += on_disk(wanted.size)
-                write(bytes(content), 0)
+            self._writes.append((self._folder.add(wanted.digest, bytes(content)), wanted.size))
+            self.size += on_disk(wanted.size)
+            self._unwritten += wanted.size
         self._folder.unlock(wanted.digest)
         self._downloads.add(wanted, content)
+        while self._unwritten > UNWRITTEN_BYTES:
+            write, size = self._writes.popleft()
+            self._unwritten -= size
+            with suppress(OSError):
+                self._folder.result(write)
+
+    async def written(self) -> None:
+        for write, _ in self._writes:
+            with suppress(OSError):
+                await self._folder.awaited(write)
 
     def flush(self) -> None:
         self._downloads.flush()
