@@ -74,9 +74,11 @@ class Indexes:
         self, process: Process, plan: Plan, end: Callable[[Refused], None], skips_indexes: bool
     ) -> None:
         """Note an installer's lockfiles, and how to end it."""
+        self._installers.add(process, plan, end, skips_indexes)
+
+    def before_installer(self) -> None:
         if not self._installers.any_alive():  # a build's daemon must not keep its refusals
             self._comparisons.forget_refusals()
-        self._installers.add(process, plan, end, skips_indexes)
 
     def _pass_over_if_optional(self, url: str, error: Exception) -> None:
         if any(is_below(address_of(f"{url}/"), it) for it in self._installers.plan().optional):

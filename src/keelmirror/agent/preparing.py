@@ -144,6 +144,8 @@ class Preparer:
         for holding in plan.locked:
             service.addresses.learn(holding.pins)
         end = partial(self._guard.commands.end, command)
+        if not command.resumed:
+            service.indexes.before_installer()
         service.indexes.learn(command.process, plan, end, installer.skips_indexes)
         with suppress(KeelError):  # what follows will say why
             await move_locked_names(service.client, plan.locked, call)

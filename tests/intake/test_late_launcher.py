@@ -1,0 +1,42 @@
+"""A `keel run` that reaches the next agent after its pip must not lift pip's inherited refusals."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from keelmirror.agent import control
+from tests.intake.test_confusion import versions
+from tests.intake.test_pages_of_links import link
+from tests.support.upstream import Said, running_upstream
+
+
+def launcher(name):
+    ids = " ".join(it.read_text() for it in Path("/proc/self/task").glob("*/children")).split()
+    return next(int(it) for it in ids if name in Path(f"/proc/{it}/cmdline").read_text())
+
+
+def test_a_late_launcher_lifts_no_refusal(site, upstream, team, tmp_path):
+    upstream.add_python(name := "liftedlate", "99")
+    link(team, "/wheels/", [team.add_python(name, "1")])
+    team.twists[".*"] = lambda _: Said(504)
+    killed = []
+
+    def restart(said):
+        if not killed:
+            killed.append(control.find(site.cluster.home).pid)
+            os.kill(launcher(name), signal.SIGSTOP)
+            os.kill(killed[0], signal.SIGKILL)
+            site.cluster.keel("run", "--", "true")
+        return said
+
+    def resume(said):
+        os.kill(launcher(name), signal.SIGCONT)
+        time.sleep(2)  # a slow index; too short a wait can only hide the bug
+        return said
+
+    with running_upstream(tmp_path / "a") as one, running_upstream(tmp_path / "b") as two:
+        one.twists["/simple/.*"], two.twists["/simple/.*"] = restart, resume
+        more = (f"--extra-index-url={it.url}/simple" for it in (two, upstream))
+        words = "-f", f"{team.url}/wheels/", "-i", f"{one.url}/simple", *more
+        assert versions(site, "pip", "--retries=12", *words, name) == []
