@@ -66,6 +66,8 @@ Independent testers had seen each of these once, or only in the code.
 | `keel release sha256:` of 20,000 identical files | Open (`stop-release-of-identical-files-deposes-leaders`; seen once on three replicas, no fix tried). Fine if the hold is on the digest |
 | upgrade-leaves-holds-without-dates has no pytest | Fixed (tests/migration/test_format_4.py) |
 | The help of `--upstream` lacks `oci` | Fixed |
+| A feed's `?token=` is lost for its records | Open (`intake-feed-token-is-lost-for-records`; reproduced with `Feed` against a loopback server. A patch is in open/) |
+| A feed's `next_page_token` is ignored | Open (`intake-feed-pages-are-not-followed`; ran the parser, the rest by reading. No fix tried) |
 
 ## Images and the hook
 
@@ -91,9 +93,9 @@ Independent testers had seen each of these once, or only in the code.
 | `/v1/status` raises KeyError during a merge | Fixed earlier (authority-merging-survivor-gives-no-status); its test passes |
 | A left-out mirror does not know a replaced leader's token | Fixed earlier (authority-replaced-leader-cannot-merge-mirror); its test passes |
 | A joined mirror on a subdomain of a fixed host | Fixed as far as X.509 allows (operator-removed-mirrors-host-cannot-join): it still cannot join, but is refused with the reason, and the manual says so. Unit test only |
-| t-backup: a release after a restore does not end the lost history's hold | No time |
-| t-backup: a rotten object makes a store count as down | No time |
-| t-backup's other leads | No time |
+| A release after a restore does not end the lost history's hold | No time |
+| A rotten object makes a store count as down | No time |
+| A read error on one large file may end a restore; keys without GetBucketVersioning may stop audits | No time |
 
 ## Installing, checking and access
 
@@ -125,4 +127,6 @@ Independent testers had seen each of these once, or only in the code.
 | A later drop-in or a longer prefix may override keel's settings for Podman | By reading |
 | One 404 from upstream removes a tag, which then stays lost through an outage | By reading |
 | Intake's queries have 16 turns for all upstreams | By reading |
-| A feed's `?token=` is lost for its records, and `next_page_token` is ignored | By reading |
+| An install that starts while another's launcher is paused across an agent's restart may end that one's refusals | By reading |
+| A layer that is revoked as plain tar or zstd, or by a team's token, starts in another compression | By reading; part of `image-some-copies-outlive-a-stop` |
+| A mirror asks each intake node once, so one that is silent for 3 s is not asked again | Seen with a paused node |

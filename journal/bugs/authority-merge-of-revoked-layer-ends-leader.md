@@ -6,4 +6,4 @@
 - **Fix:** There is no such note now, but an ordinary tombstone.
 - **Cost:** None.
 - **Test:** tests/images/test_copies.py::test_a_late_merge_brings_back_a_layers_revocation
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester revoked a layer twice, restored an earlier backup and started the mirror late. The merge ended and the leader stayed up.

@@ -6,4 +6,4 @@
 - **Fix:** Only an image with exactly those layers counts as its converted copy.
 - **Cost:** An unlisted image that adds no layer to that base is still refused there, as in `image-revoked-child-stops-its-base`.
 - **Test:** tests/containers/test_derived.py::test_a_child_of_an_allowed_base_starts_where_only_it_was_pulled
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester built a child on a stored, converted archive of a revoked image, and it was still refused.

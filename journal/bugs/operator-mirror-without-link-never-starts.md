@@ -6,4 +6,4 @@
 - **Fix:** Such a node copies the catalog again.
 - **Cost:** None.
 - **Test:** tests/cluster/test_restores.py::test_a_replicas_folder_whose_link_was_skipped_keeps_its_catalog
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester saw its test pass, and tried no other input.

@@ -6,4 +6,4 @@
 - **Fix:** `join-token` renews it whenever it has the CA's key. The leader refuses an excluded host, and says what to do. That covers a subdomain of a fixed host too, which X.509 cannot allow while it excludes the host.
 - **Cost:** Such a host needs one `join-token --offline`.
 - **Test:** `tests/cluster/test_joining_changes.py::test_a_mirror_joins_on_the_host_of_a_removed_one`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and saw its test pass, and tried no other input.

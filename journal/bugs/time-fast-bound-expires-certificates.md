@@ -6,4 +6,4 @@
 - **Fix:** A mirror whose certificate seems to have expired is asked for the replicas' time, with only the token's id, and the request is tried once more. While the replicas' newest answer is before the head's date, it judges certificates, and nothing else.
 - **Cost:** A mirror whose certificate has really expired gets up to one question for the time with each try.
 - **Test:** `tests/client/test_odd_machines.py::test_what_a_fast_clock_left_in_a_home_expires_no_certificate`
-- **Attempt to break:** An independent tester only read the change, and saw no flaw.
+- **Attempt to break:** An independent tester only read the change, and saw no flaw. An independent tester read the change and saw its tests pass, one with a replica's clock three years fast, and tried no other input.

@@ -7,3 +7,5 @@ If the hold is on the digest itself, the release takes 6 s with no election.
 
 One attempt had a step release at most `ENTRY_FILES` files, and pass the others to a dated step of the next version, so that a hold between two parts stands. The case above then took 6.6 s, in one run at another load.
 `tests/stops` and `tests/authority` passed. It is not merged, since images are released by the same code, and `tests/images` has not run to its end with it.
+
+[The patch](stop-release-of-identical-files-deposes-leaders.patch) of that attempt is kept.
