@@ -1,4 +1,4 @@
-"""The changelog's upgrade from 0.4.0, while installs and writes go on."""
+"""The changelog's upgrades from 0.4.0 and from 666948e4, while installs and writes go on."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,13 +9,15 @@ import pytest
 
 from keelmirror import __version__
 from keelmirror.agent import control
-from tests.migration.upgrading import answer, assert_states
+from tests.migration.upgrading import answer, assert_states, old_cluster, on_replica
 from tests.support.authority import healthy, leader
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
+from tests.support.released import FORMAT_4, RELEASE_0_4_0, released_keel
 from tests.support.tools import VENV
 
 UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
+COMMITS = {"0.4.0": RELEASE_0_4_0, "0.5.0.dev0": FORMAT_4}  # by what `keel status` calls them
 
 
 class Load:
@@ -74,14 +76,22 @@ def software(cluster, role):
     return {node["software"] for node in cluster.status()["nodes"] if node["role"] == role}
 
 
+@pytest.fixture
+def site(tmp_path_factory, releases, earlier, replicas):
+    program = released_keel(releases, COMMITS[earlier])
+    with old_cluster(tmp_path_factory, program, intake=True, authorities=replicas) as site:
+        yield site
+
+
 @pytest.mark.parametrize("replicas", [3, 5])
-def test_no_install_fails_and_no_write_is_lost(make_previous, replicas):
-    site = make_previous(intake=True, authorities=replicas)
-    old, new = site.old, site.new
+@pytest.mark.parametrize("earlier", COMMITS)
+def test_no_install_fails_and_no_write_is_lost(site, earlier, tmp_path):
+    old, new, backup = site.old, site.new, tmp_path / "backup"
     site.upstream.add_python("public", "1.0")
     old.publish(wheel(site.dist, "steady"))
     load, agent = Load(old), control.Folder(new.base / "laptop")
     with load.running():
+        on_replica(old, "backup", backup)
         new.restart("intake-0")
         load.carry_on()
         old_agent, load.keel = agent.holder(), new
@@ -92,17 +102,17 @@ def test_no_install_fails_and_no_write_is_lost(make_previous, replicas):
             new.restart(name)
         load.carry_on()
         assert software(new, "mirror") == {__version__}
-        assert software(new, "authority") == {"0.4.0"}
+        assert software(new, "authority") == {earlier}
         # A machine that was forgotten shows before the step that would shut it out.
         forgotten = {"KEEL_MACHINE": "forgotten"}
-        upgraded = new.status()["machines"].get("0.4.0", 0)
+        upgraded = new.status()["machines"].get(earlier, 0)
         assert answer(old, "pkg:pypi/steady@1.0", env=forgotten).state == "allowed"
         machines = new.status()["machines"]
-        assert machines["0.4.0"] == upgraded + 1 and machines[__version__] >= 1
+        assert machines[earlier] == upgraded + 1 and machines[__version__] >= 1
         assert answer(new, "pkg:pypi/steady@1.0", env=forgotten).state == "allowed"
         after = new.status()  # another user of that host may still have the old one
-        assert after["machines"]["0.4.0"] == upgraded + 1
-        assert after["last_fetched"]["0.4.0"] <= after["last_fetched"][__version__]
+        assert after["machines"][earlier] == upgraded + 1
+        assert after["last_fetched"][earlier] <= after["last_fetched"][__version__]
 
         last = leader(new)
         for name in sorted(new.names("authority"), key=lambda name: name == last):
@@ -110,6 +120,7 @@ def test_no_install_fails_and_no_write_is_lost(make_previous, replicas):
             healthy(new, name)
             load.carry_on()
         site.wait_migrated()
+        on_replica(new, "backup", backup)
     assert {node["software"] for node in new.status()["nodes"]} == {__version__}
     assert_states(new, load.states | {"pkg:pypi/public@1.0": "allowed"})
     assert "too old" in answer(old, "pkg:pypi/steady@1.0", "--timeout", "2").reason
