@@ -195,6 +195,34 @@ def test_a_replicas_folder_whose_link_was_skipped_keeps_its_catalog(backed_up):
     fetch(cluster, "good")
 
 
+def test_a_lone_replica_keeps_a_damaged_catalog_whose_link_was_skipped(backed_up):
+    cluster = backed_up()
+    revoke_bad(cluster, M)
+    cluster.kill(A)
+    data = (link := cluster.data(A) / "catalog/current").resolve() / "data.mdb"
+    link.unlink()
+    os.truncate(data, 8192)
+    assert "is damaged: run `keel repair`" in on_replica(cluster, "authority", code=None).stderr
+    assert link.resolve() == data.parent
+    on_replica(cluster, "repair")
+    cluster.start(A)
+    fetch(cluster, "bad", code=3)
+    fetch(cluster, "good")
+
+
+def test_a_half_copied_backup_is_not_replaced_by_less(backed_up, backup, tmp_path):
+    cluster = backed_up()
+    revoke_bad(cluster)
+    on_replica(cluster, "backup", newer := tmp_path / "newer")
+    generation = (link := newer / "catalog/current").resolve()
+    link.unlink()
+    link.symlink_to("generation-next")  # as far as a second rsync came
+    restore_without_mirrors(cluster, backup)
+    healthy(cluster, A)
+    assert "partly copied" in on_replica(cluster, "backup", newer, code=1).stderr
+    assert (generation / "data.mdb").exists()
+
+
 def restore_without_mirrors(cluster, backup):
     names = cluster.names("authority")
     cluster.kill(*cluster.names("mirror"))

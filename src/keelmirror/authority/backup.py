@@ -97,6 +97,10 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     config, origin, kept = writer.config, OriginStore(writer, folder), folder / "catalog"
     make_folders(kept)
     store.restore_link(kept)
+    if not (kept / "current").exists() and any(kept.glob("generation-*/data.mdb")):
+        raise KeelError(
+            f"{folder} was only partly copied: copy it again, or back up into another folder"
+        )
     if (kept / "current" / "data.mdb").exists() and await is_sound(kept):
         with closing(store.Catalog(kept)) as earlier:
             lacking = await _copy(origin, writer, caller, earlier.view())

@@ -183,15 +183,15 @@ class CatalogWriter(SignedCatalog):
         # Damage may be what crashed it, and would again before an audit in the background ends.
         if crashed := crash.exists() and crash.read_text(errors="replace"):
             log.error("auditing the catalog first, because the last run crashed: %s", crashed)
-        was_unlinked = False  # by a copy, or since a crash cut its first start short
+        never_made = False  # a crash cut its first start short
         with suppress(*[KeelError] * expendable):
-            was_unlinked = store.restore_link(folder)
+            never_made = store.restore_link(folder) and not data_folder.is_labelled(config)
         if not data.exists():
             store.reset(folder)
         elif not await is_sound(
             folder, whole=bool(crashed) or data.stat().st_size <= AUDIT_FIRST_BYTES
         ):
-            give_up_damaged(folder, expendable=expendable or was_unlinked)
+            give_up_damaged(folder, expendable=expendable or never_made)
         elif crashed:
             await _rewrite(folder)
         if crashed:
