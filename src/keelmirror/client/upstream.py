@@ -58,6 +58,7 @@ LONGEST_SECONDS = 3600
 OPTIONAL_SECONDS = 5.0
 REST_SECONDS = 10.0
 MAX_REST_SECONDS = 120.0
+RESUME_SECONDS = 20.0  # a try within this of the last one goes on with the same wait
 REMEMBERED = 100_000  # projects of lockfiles
 REVALIDATE_SECONDS = 4.0
 REVALIDATED_AT_ONCE = 150  # intake looks at only so many for clients that wait
@@ -77,6 +78,7 @@ class Upstream:
         self._announced: tuple[bytes, list[Announcement]] = b"", []  # as proved at a record
         self._addresses: list[UpstreamAddress] = []
         self._at_default: set[Target] = set()  # projects
+        self._silences: dict[Target, tuple[float, float]] = {}  # first and last try in vain
         self._addresses_due, self._addressing = 0.0, asyncio.Lock()
 
     async def addresses(self) -> list[UpstreamAddress]:
@@ -209,11 +211,27 @@ class Upstream:
                 if not (outcome or said):
                     outcome = await self._comparison(f"{leaf.ecosystem}:{leaf.source}")
                 no = undecided(project, outcome)
-            if not no or no.reason not in (COMPARING, UNFINISHED) or time.monotonic() >= end:
+            is_awaited = no is not None and no.reason in (COMPARING, UNFINISHED)
+            if said or not is_awaited:
+                self._silences.pop(project, None)
+            elif self._note_silence(project) >= self._link.timeout and not is_resting:
+                return no
+            if not is_awaited or time.monotonic() >= end:
                 return no
             await self.learn([leaf.ecosystem])
             await asyncio.sleep(0 if said or is_resting else HEDGE_SECONDS)
             is_resting = False
+
+    def _note_silence(self, project: Target) -> float:
+        """How long intake has been asked in vain. An installer may hang up and ask again."""
+        now = time.monotonic()
+        first, last = self._silences.get(project, (now, now))
+        if now - last > RESUME_SECONDS:
+            first = now
+        if len(self._silences) > REMEMBERED:
+            self._silences.clear()
+        self._silences[project] = first, now
+        return now - first
 
     async def _comparison(self, name: str) -> str:
         _, settings = await self._settings(COMPARISON_SETTINGS, name)
