@@ -3,9 +3,10 @@
 import asyncio
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from hashlib import file_digest
 from pathlib import Path
 from typing import TypeVar
@@ -20,7 +21,7 @@ from keelmirror.errors import KeelError
 from keelmirror.intake import osv
 from keelmirror.intake.feed_ids import FeedDates
 from keelmirror.intake.osv import Advisory, FeedBatch, nanoseconds
-from keelmirror.intake.web import Absent, Blocked, Trouble, Web, shown
+from keelmirror.intake.web import Absent, Blocked, Declined, Trouble, Unauthorized, Web, shown
 from keelmirror.intake.work import ProcessPool, Turns
 
 INDEX = "modified_id.csv"
@@ -36,6 +37,7 @@ PROMPT = 50  # of a reading's new requests, which wait for none of the other one
 ARCHIVE_SECONDS = 2  # that a reading waits for all.zip, which a later one takes otherwise
 ARCHIVE_AGAIN_SECONDS = 600  # for records that their address and all.zip both lacked
 AHEAD_SECONDS = 300  # a record may be newer than the beat that tells the time
+_REFUSALS = Absent, Blocked, Declined, Unauthorized
 
 T = TypeVar("T")
 
@@ -191,22 +193,35 @@ class Feed:
         self._next.etag = reply.etag
         return {path: at for path, at in rows.items() if done.caught_up.get(path) != at}
 
+    async def _beside(self, name: str, get: Callable[[str], Awaitable[T]]) -> T:
+        """The index's query may be a token for the whole feed, or sign the index alone."""
+        url = urljoin(self.url, name)
+        if not (query := urlsplit(self.url).query):
+            return await get(url)
+        try:
+            return await get(f"{url}?{query}")
+        except _REFUSALS as first:
+            try:
+                return await get(url)
+            except _REFUSALS:
+                raise first from None
+
     async def _archive(self, few: bool) -> FeedBatch | None:
         """What all.zip has that is new, or None if it may answer the next time."""
         nothing = FeedBatch([], {}, 0)
         try:
-            return (await self._download(urljoin(self.url, "all.zip")))[1] or nothing
+            return (await self._beside("all.zip", self._download))[1] or nothing
         except (Absent, *MALFORMED):
             return nothing
         except (KeelError, OSError) as error:
             return nothing if isinstance(error, Blocked) and few else None
 
     async def _request(self, path: str, is_prompt: bool) -> FeedBatch | Absent | None:
-        url = urljoin(self.url, f"./{quote(path)}.json")
+        name, page = f"./{quote(path)}.json", partial(self._web.page, source=self.url)
         answer: FeedBatch | Absent
         try:
             async with nullcontext() if is_prompt else self._backlog, self._turns.take(path):
-                answer = osv.read_json((await self._web.page(url, source=self.url)).body)
+                answer = osv.read_json((await self._beside(name, page)).body)
         except Absent as error:
             answer = error
         except (Trouble, *MALFORMED):
