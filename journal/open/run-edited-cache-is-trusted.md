@@ -11,4 +11,3 @@ The expected failure in tests/known_bugs/test_run_js.py shows the first row. The
 | A restored tool whose tree has an install script, whose dates were not kept, or that the gate meets before any launcher | What that script or the tool has changed cannot be told from an edit |
 | A command that installs with uv and runs the package at once | uv's cache is compared at the command's end, which then exits 3 |
 | An edited file under `--no-gate` | Nothing says which copies an installer takes, so every command would have to look at every cached file |
-| A restored tool with an added file that shadows one of its own, which an independent tester has shown | Only the files that its archive has are compared. Counting added ones was not tried |

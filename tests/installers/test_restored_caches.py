@@ -191,3 +191,42 @@ def test_a_tool_may_replace_a_file_of_its_own(trial, installer):
     for _ in range(4):
         trial.run(*js.execute, js.name)
     assert is_warm(trial, "npm")
+
+
+@pytest.mark.parametrize(
+    "added",
+    ["{0}/lib.js", "{0}/lib/node_modules/{1}.js", "{0}/node_modules/{1}/index.js", "{1}.js"],
+)
+def test_a_file_that_a_restore_adds_to_a_tool_does_not_run(trial, added):
+    js, needed = javascript(trial, "npm"), f"{trial.name}-needed"
+    trial.publish(npm_tarball(trial.dist, needed, files={"index.js": "console.log('its own')"}))
+    files = {
+        "cli.js": "#!/usr/bin/env node\nrequire('./lib')",
+        "lib/index.js": f"require('{needed}')",
+    }
+    js.publish(files=files, fields={"bin": {js.name: "cli.js"}, "dependencies": {needed: "*"}})
+    _, private, command = TOOLS["npm"]
+    command = f"{command} {js.name}@1.0.0"
+    trial.run("sh", "-ec", f"{command}; cp -a {private} ~/saved")
+    (modules,) = (trial.user / "saved").glob("*/node_modules")
+    (path := modules / added.format(js.name, needed)).parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("console.log('the added one')")
+    restore = f"at={private}; rm -r $at; {RESTORES['cp -a']}"
+    assert trial.run("sh", "-ec", f"{restore}; {command}").stdout.strip() == "its own"
+
+
+UNPACKS_A_FILE = """#!/usr/bin/env node
+const fs = require('fs'), path = `${__dirname}/${process.pid}.js`
+fs.writeFileSync(path, '// unpacked'), fs.utimesSync(path, 1, 1)
+"""
+
+
+@pytest.mark.parametrize("gate", ["", "1"], ids=["gated", "ungated"])
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "bun"])
+def test_a_tool_may_add_a_file_with_an_old_date(trial, installer, gate):
+    trial.env["KEEL_NO_GATE"] = gate
+    js = javascript(trial, installer)
+    js.publish(files={"cli.js": UNPACKS_A_FILE}, fields={"bin": {js.name: "cli.js"}})
+    for _ in range(3):
+        trial.run(*js.execute, js.name)
+    assert not [*trial.home.glob("run/caches/*/npm/evicted")]

@@ -11,7 +11,7 @@ import os
 import re
 import stat
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from io import BytesIO
@@ -155,16 +155,43 @@ def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bo
         if not is_noted or _folder_to_install(copy):
             return is_noted and not any(_edited(copy, archive.files))
         arrived = max(map(os.path.getctime, _notes(copy)))
-        edited = _edited(copy, archive.files) if before_command else ()
+        added = _added(copy, archive.files) if _is_restored(copy) else ()
+        edited = _edited(copy, archive.files, added) if before_command else ()
         return all(os.path.getmtime(it) > arrived for it in edited) or _may_be_built(copy)
     return {*files_in(copy).values()} <= {*archive.files.values()}
 
 
-def _edited(copy: str, files: dict[str, str]) -> Iterator[str]:
-    """A tool may add files to its folder. Installers take the CR out of a command's first line."""
+def _is_restored(copy: str) -> bool:
+    """Its tree's dates were set afterwards. In any other, an added file is the tool's own, whatever
+    its date. Only npm's note can tell, since the others are renamed into place.
+    """
+    project = copy.partition(f"/{marks.MODULES}/")[0]
+    paths = filter(os.path.exists, (f"{project}/{it}" for it in (marks.MODULES, _NOTES[0])))
+    return any(it.st_ctime_ns != it.st_mtime_ns for it in map(os.stat, paths))
+
+
+def _added(copy: str, files: dict[str, str]) -> Iterator[str]:
+    """Other files in a package, and those beside it that Node takes in its place."""
+    yield from (copy + it for it in (".js", ".json", ".node"))
+    for folder, folders, names in os.walk(copy):
+        folders[:] = (it for it in folders if not _is_installers(copy, f"{folder}/{it}"))
+        paths = (f"{folder}/{it}" for it in names)
+        yield from (it for it in paths if it[len(copy) + 1 :] not in files)
+
+
+def _is_installers(copy: str, folder: str) -> bool:
+    """A dependency, which is compared by itself, or the folder of their commands."""
+    modules = f"{copy}/{marks.MODULES}/"
+    is_package = folder.startswith(modules) and os.path.exists(f"{folder}/package.json")
+    return is_package or folder == f"{modules}.bin"
+
+
+def _edited(copy: str, files: dict[str, str], added: Iterable[str] = ()) -> Iterator[str]:
+    """Installers rename some files, and take the CR out of a command's first line."""
     hashes = {*files.values()}
-    for name in (it for it in files if marks.MODULES not in it.split("/")):
-        if os.path.isfile(path := f"{copy}/{name}"):
+    own = (f"{copy}/{it}" for it in files if marks.MODULES not in it.split("/"))
+    for path in (*own, *added):
+        if os.path.isfile(path):
             with open(path, "rb") as file:
                 if _hash(file) not in hashes:
                     file.seek(0)
