@@ -40,3 +40,34 @@ def test_a_late_launcher_lifts_no_refusal(site, upstream, team, tmp_path):
         more = (f"--extra-index-url={it.url}/simple" for it in (two, upstream))
         words = "-f", f"{team.url}/wheels/", "-i", f"{one.url}/simple", *more
         assert versions(site, "pip", "--retries=12", *words, name) == []
+
+
+def test_nor_does_another_install_while_it_is_paused(site, upstream, team, tmp_path):
+    upstream.add_python(name := "liftedbyother", "99")
+    upstream.add_python(other := "bystander", "1")
+    link(team, "/wheels/", [team.add_python(name, "1")])
+    team.twists[".*"] = lambda _: Said(504)
+    paused, installed = [], []
+
+    def restart(said):
+        if not paused:
+            paused.append(launcher(name))
+            agent = control.find(site.cluster.home).pid
+            os.kill(paused[0], signal.SIGSTOP)
+            os.kill(agent, signal.SIGKILL)
+            site.cluster.keel("run", "--", "true")
+        return said
+
+    def install_other(said):
+        try:
+            installed.append(versions(site, "pip", other))
+        finally:
+            os.kill(paused[0], signal.SIGCONT)
+        return said
+
+    with running_upstream(tmp_path / "a") as one, running_upstream(tmp_path / "b") as two:
+        one.twists["/simple/.*"], two.twists["/simple/.*"] = restart, install_other
+        more = (f"--extra-index-url={it.url}/simple" for it in (two, upstream))
+        words = "-f", f"{team.url}/wheels/", "-i", f"{one.url}/simple", *more
+        assert versions(site, "pip", "--retries=12", *words, name) == []
+    assert installed[0] == ["1"]

@@ -30,6 +30,7 @@ def _key(project: Target) -> _Key:
 
 class _Asker(NamedTuple):
     process: Process
+    command: str
     listed: dict[Target, dict[str, RequireCopy | None]]  # by project and by address
     refused: set[tuple[Target, str]]  # the projects and addresses for which its notes say so
 
@@ -45,6 +46,7 @@ class Comparisons:
         self._refused: OrderedDict[_Key, dict[str, Sequence[Refusal]]] = OrderedDict()  # by address
         self._under_way: dict[_Key, list[asyncio.Event]] = {}
         self._askers: dict[str, _Asker] = {}
+        self._taken_over: dict[str, Process] = {}  # commands that an earlier agent let start
 
     def _asker(self) -> _Asker | None:
         """The calling process, with what an earlier agent has noted of it."""
@@ -53,7 +55,10 @@ class Comparisons:
         if process.identity not in self._askers:
             self._askers = {key: it for key, it in self._askers.items() if it.process.alive}
             self._notes.inherited.intersection_update(self._notes.prune())
-            asker = _Asker(process, {}, set())
+            asker = _Asker(process, caller.command, {}, set())
+            for above in process.lineage if process.identity in self._notes.inherited else ():
+                if caller.command.startswith(f"{above.pid}-"):
+                    self._taken_over[caller.command] = above
             for it in self._notes.take_over(process):
                 project = Target(it.ecosystem, it.project)
                 if it.refusals is None:
@@ -74,8 +79,11 @@ class Comparisons:
             self._notes.add(asker.process, note)
 
     def forget_refusals(self) -> None:
-        self._refused.clear()
-        for asker in self._askers.values():
+        """Not those of a running command that was taken over, whose installers may be unknown."""
+        self._taken_over = {key: it for key, it in self._taken_over.items() if it.alive}
+        for key in [it for it in self._refused if it[0] not in self._taken_over]:
+            del self._refused[key]
+        for asker in (it for it in self._askers.values() if it.command not in self._taken_over):
             for project, address in [*asker.refused]:
                 self._note(asker, project, address, ())
 
