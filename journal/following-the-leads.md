@@ -66,7 +66,7 @@ Independent testers had seen each of these once, or only in the code.
 | `keel release sha256:` of 20,000 identical files | Open (`stop-release-of-identical-files-deposes-leaders`; seen once on three replicas, no fix tried). Fine if the hold is on the digest |
 | upgrade-leaves-holds-without-dates has no pytest | Fixed (tests/migration/test_format_4.py) |
 | The help of `--upstream` lacks `oci` | Fixed |
-| A feed's `?token=` is lost for its records | Open (`intake-feed-token-is-lost-for-records`; reproduced with `Feed` against a loopback server. A patch is in open/) |
+| A feed's `?token=` is lost for its records | Fixed (`intake-feed-token-is-lost-for-records`) |
 | A feed's `next_page_token` is ignored | Open (`intake-feed-pages-are-not-followed`; ran the parser, the rest by reading. No fix tried) |
 
 ## Images and the hook

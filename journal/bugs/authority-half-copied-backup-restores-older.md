@@ -6,4 +6,4 @@
 - **Fix:** It does so only where there is no link, and the generation has the version that the backup's note gives.
 - **Cost:** None.
 - **Test:** tests/cluster/test_restores.py::test_a_backup_whose_link_was_skipped_is_restored_and_never_replaced_by_less
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester restored half-copied backups of 0.4.0 and 666948e4, with a dangling link and with none, and each was refused. Whole copies without the link restored with their revocation.

@@ -6,4 +6,4 @@
 - **Fix:** The attempt is undone.
 - **Cost:** That bug is [open](../open/authority-lost-npm-version-is-called-absent.md) again.
 - **Test:** None of its own. The tester's script passes.
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester asked Bun for a lost version after a real restore. It ended, with exit 1, or 0 for an optional one, and keel named the loss.

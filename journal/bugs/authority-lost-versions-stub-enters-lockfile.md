@@ -6,4 +6,4 @@
 - **Fix:** That attempt was undone.
 - **Cost:** That bug is open again.
 - **Test:** `tests/cluster/test_lost_bytes.py::test_a_backed_up_version_is_listed_although_a_later_one_is_lost`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester ran npm with a lost optional version, and again after it was published anew. The second run installed it.

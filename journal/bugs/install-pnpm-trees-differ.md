@@ -6,4 +6,4 @@
 - **Fix:** After such an install the file names the user's store, as it does when pnpm only completes a tree. The 13 then matched. The sweep does not count an empty `.pnpm/node_modules`, nor what a second run of pnpm 10 changes. The testers' generator was not kept, so their projects were not run again.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_random_projects.py::test_a_project_that_goes_to_pnpm_whole_names_the_users_store
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester ran the project's own generator with seeds 1001 to 1006 under pnpm 10 and 12. All twelve trees matched.

@@ -6,4 +6,4 @@
 - **Fix:** The project's other lists of requirements and constraints count too for the check. The install no longer asks.
 - **Cost:** Not measured.
 - **Test:** tests/install/test_what_stays.py::test_the_name_of_a_private_package_that_stays_does_not_go_upstream
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester named the index in five differently placed lists. Four kept the name private, and one two folders deep did not (`check-nested-list-leaks-installed-name`).

@@ -6,4 +6,4 @@
 - **Fix:** The install no longer asks for that listing.
 - **Cost:** [A part of that bug](../open/install-verifies-beside-importable-revoked.md) is open again.
 - **Test:** tests/install/test_what_stays.py::test_an_unlisted_wheel_is_named_and_its_digest_counts_once_it_is_listed
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester installed once beside an unlisted package with the authority paused. It exited 0 in 3 s.

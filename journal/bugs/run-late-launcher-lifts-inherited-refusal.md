@@ -6,4 +6,4 @@
 - **Fix:** A command that was already running ends none. By reading, a different install that starts during that pause still would.
 - **Cost:** None.
 - **Test:** tests/intake/test_late_launcher.py
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester read the change and saw its test fail without it, but tried no case of their own.

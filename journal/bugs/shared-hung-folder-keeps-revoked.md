@@ -6,4 +6,4 @@
 - **Fix:** The agent looks at the whole folder again with each beat, until it has answered.
 - **Cost:** Not measured.
 - **Test:** tests/client/test_shared_cache.py::test_an_agent_erases_what_was_revoked_while_it_could_not_use_the_folder
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester revoked a file while opens in the folder hung for over 12 s. The agent erased it within a second of the end, and kept the other file.

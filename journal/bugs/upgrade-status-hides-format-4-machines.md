@@ -6,4 +6,4 @@
 - **Fix:** It is 0.5.0.dev1.
 - **Cost:** None known; not measured.
 - **Test:** `tests/migration/test_format_4.py::test_it_can_be_told_from_this_release`
-- **Attempt to break:** None yet.
+- **Attempt to break:** An independent tester upgraded clusters of 666948e4 under load, and `keel status` counted a forgotten machine under its own release before the replicas were upgraded.
