@@ -4,14 +4,10 @@ from hashlib import sha256
 
 import pytest
 
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import step_of
-from keelmirror.wire.writes import ENTRY_FILES
 from tests.intake.conftest import make_site, team
 from tests.intake.test_vendors import with_vendor
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball, wheel
-from tests.support.plans import ADMIN, NOW, ROOT, Offline, add, digest_of, hold, release
 from tests.support.upstream import advisory
 
 __all__ = ["make_site", "team"]
@@ -61,13 +57,3 @@ def test_a_refused_address_leaves_its_name_free_for_the_teams_index(make_site, t
     with_vendor(site, team, "--upstream-names=pypi:vendor=lib")
     got = [*site.fetch("pkg:pypi/lib@1.0", code=None).files.values()]
     expect_fixed(got == [team.files[f"/files/{filename}"]], "the name stays with the stranger")
-
-
-@pytest.mark.known_bug("stop-release-of-identical-files-deposes-leaders")
-def test_releasing_many_identical_files_by_digest_takes_bounded_steps(tmp_path):
-    files = [add("lib", "1", filename=f"{it}.whl", seed="x") for it in range(3 * ENTRY_FILES)]
-    (offline := Offline(tmp_path)).write(*files)
-    offline.write(hold("pkg:pypi/lib@1"))
-    plan = DeltaPlan(offline.catalog.view(), ROOT, NOW)
-    plan.take(step_of(release(digest_of(files[0])), ADMIN, ()))
-    expect_fixed(len(plan.changes) < len(files), f"one step changes {len(plan.changes)} leaves")

@@ -85,6 +85,7 @@ class Overlay:
         self.amended: list[tuple[bytes, Leaf]] = []  # since the audit log last looked
         self.oversized = False  # whether a leaf has grown beyond MAX_LEAF_BYTES
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
+        self.unreleased: Files = []  # what a release by digest leaves to the next version
         # Where to look for leaves that the view lacks.
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)

@@ -49,7 +49,7 @@ class DeltaPlan(Overlay):
         """
         amended = len(self.amended)
         self.files += 1
-        self.unfinished, self.oversized, more = [], False, False
+        self.unfinished, self.unreleased, self.oversized, more = [], [], False, False
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
@@ -88,8 +88,10 @@ class DeltaPlan(Overlay):
             migration.set_format(self)
         cause = step.cause if isinstance(step, Sweep) else step
         if isinstance(cause, StopStep):
-            limited = cause.limited if trial or cause is step else None
+            limited = cause.limited if trial or (cause is step and not cause.rest) else None
             stopping.count_images(self, cause.op, limited, self.amended[amended:])
+            if self.unreleased:
+                step, more = stopping.rest_of_release(self, cause), True
         return [*(Sweep(it, cause) for it in dict.fromkeys(self.unfinished)), *[step] * more]
 
     def left_over(self) -> list[Step]:

@@ -88,6 +88,7 @@ class StopStep(NamedTuple):
     prefix: bytes
     limited: Grant | None = None  # its token's, if that may stop only some names
     identities: tuple[bytes, ...] = ()  # what is revoked with an image: see `image_copies`
+    rest: Sequence[tuple[bytes, Entry]] = ()  # the files that a release by digest has yet to reach
 
 
 class TagStep(NamedTuple):

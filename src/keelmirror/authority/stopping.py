@@ -123,7 +123,11 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited, identities = step
+    op, target, _, limited, identities, rest = step
+    if rest:
+        if _release_each(plan, step, list(rest)):
+            plan.tally.released.add(target)
+        return
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
@@ -413,10 +417,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         held_itself = image_holds.has_passed_on(plan, files[0])
     if target.digest and files and not held_itself:
         done = not op.overrule and image_holds.release_bytes(plan, target.digest, op.seen)
-        for key, entry in files:
-            done |= _release(plan, StopStep(op, Target.of(entry), key), [(key, entry)])
-            mark(plan, key, plan.find(key, entry) or entry)
-        return done
+        return _release_each(plan, step, files) or done
     before = plan.tally.leaves
     named = own_key(parse_target(op.target).prefix)
     own_holds = (it for key, leaf in inside if key == named for it in leaf.holds)
@@ -460,6 +461,26 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
         for _, leaf in inside
         for hold in leaf.holds
     )
+
+
+def _release_each(plan: Overlay, step: StopStep, files: Files) -> bool:
+    """The files of a digest, by their names: as many as fit in this version."""
+    done, full = False, plan.files + ENTRY_FILES
+    for at, (key, earlier) in enumerate(files):
+        if plan.files >= full:
+            plan.unreleased = files[at:]
+            break
+        plan.files += 1
+        if (entry := plan.find(key, earlier) or earlier).digest == step.target.digest:
+            done |= _release(plan, StopStep(step.op, Target.of(entry), key), [(key, entry)])
+            mark(plan, key, plan.find(key, entry) or entry)
+    return done
+
+
+def rest_of_release(plan: Overlay, step: StopStep) -> StopStep:
+    """It is dated, so that it ends no hold that is placed between its parts."""
+    op = replace(step.op, seen=step.op.seen or plan.view.version)
+    return step._replace(op=op, rest=plan.unreleased)
 
 
 def _ended(hold: Hold, version: int) -> Hold:
