@@ -24,7 +24,7 @@ from keelmirror.authority.steps import Step, StopStep
 from keelmirror.authority.stores.contents import is_admitted
 from keelmirror.ecosystems.generic import UBIQUITOUS, is_notice
 from keelmirror.ecosystems.linked import digest_in, in_any_compression, is_linked, variants_below
-from keelmirror.ecosystems.oci.manifests import MAX_BYTES
+from keelmirror.ecosystems.oci.manifests import MAX_BYTES, Descriptor
 from keelmirror.errors import KeelError
 from keelmirror.node.lanes import each
 from keelmirror.verify.digests import matches
@@ -34,6 +34,10 @@ from keelmirror.wire.frames import INLINE_LIMIT
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
 AT_ONCE = 32
 _TITLE = "org.opencontainers.image.title"
+_IMAGE_CONFIGS = (
+    "application/vnd.oci.image.config.v1+json",
+    "application/vnd.docker.container.image.v1+json",
+)
 _Read = Callable[[IO[bytes]], bytes]
 
 
@@ -51,6 +55,15 @@ class _Fields(msgspec.Struct):
     os: str | None = None
     rootfs: _Layers | None = None
     layers: list[_File] | None = None
+    config: msgspec.Raw = msgspec.Raw()  # a manifest's descriptor, or a configuration's anything
+
+    @property
+    def names_image_config(self) -> bool:
+        config = msgspec.json.decode(self.config or b"null", type=Descriptor | None)
+        return bool(config and config.media_type in _IMAGE_CONFIGS)
+
+
+_UNDECODED = _Fields()  # an artifact's settings can be in any format
 
 
 class Identities:
@@ -95,6 +108,8 @@ class Identities:
             return parts[0] if config.os else b""  # cosign's is the same for every key
         if not (config and len(parts) == 2 and (fields := await self._fields(plan, manifest))):
             return b""
+        if config is _UNDECODED and fields.names_image_config:
+            return b""  # other images may share its layer
         names = ((it.annotations or {}).get(_TITLE, "") for it in fields.layers or ())
         return b"" if any(is_notice(it.rpartition("/")[2]) for it in names) else parts[1]
 
@@ -106,7 +121,7 @@ class Identities:
         try:
             return msgspec.json.decode(data, type=_Fields)
         except (ValueError, RecursionError):
-            return _Fields()
+            return _UNDECODED
 
     def _unpacked_digest(self, layer: IO[bytes]) -> bytes:
         """From its bytes, since a configuration could state that of any other layer."""
