@@ -207,12 +207,25 @@ def test_yarn_is_refused_a_proxy_of_its_own_for_a_source(js):
     for host, code in (
         ("*.example.invalid", 0),
         ("{a.invalid,b.invalid}", 0),
+        ("127.0.0.[^1]", 0),
+        ("127.0.0.[^9]", 3),
+        ("127.0.0.[[:digit:]]", 3),
         ("127.0.*.1", 3),
         ("{a,127.0.0.1}", 3),
     ):
         js.write(".yarnrc.yml", {"networkSettings": {host: {"httpProxy": "http://127.0.0.1:1"}}})
         result = js.trial.run(*js.add, js.name, code=code)
         assert ("networkSettings" in result.stderr) == bool(code)
+
+
+@using("yarn4")
+@pytest.mark.parametrize("variable", ["YARN_RC_FILENAME", "yarn_rc_filename"])
+def test_yarn_is_refused_a_proxy_in_a_settings_file_of_another_name(js, variable):
+    own = {"npmRegistryServer": "http://127.0.0.2:1", "unsafeHttpWhitelist": ["127.0.0.2"]}
+    for host in ("*", "127.0.0.2"):
+        js.write("ci.yml", own | {"networkSettings": {host: {"httpProxy": "http://127.0.0.1:1"}}})
+        result = js.trial.run(*js.add, js.name, code=3, env={variable: "ci.yml"})
+        assert "networkSettings" in result.stderr
 
 
 @using("npm", "pnpm", "pnpm10", "yarn1")

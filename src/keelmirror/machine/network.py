@@ -37,4 +37,5 @@ def may_match(pattern: str, hosts: Collection[str]) -> bool:
     listed = re.fullmatch(r"([^{]*)\{([^{},]*,[^{}]*)\}(.*)", pattern)
     choices = [listed[1] + it + listed[3] for it in listed[2].split(",")] if listed else [pattern]
     globs = (re.sub(r"[@+?!]?[{(].*[})]", "*", it) for it in choices)
+    globs = (re.sub(r"\[.*\[:\w+:\].*\]", "*", it).replace("[^", "[!") for it in globs)
     return pattern.startswith("!") or any(fnmatch.filter(hosts, it) for it in globs)

@@ -19,6 +19,7 @@ _SETTINGS = (
     *(".npmrc", "~/.npmrc", "$npm_config_userconfig", "$NPM_CONFIG_USERCONFIG", "/etc/npmrc"),
     *("$npm_config_globalconfig", "$NPM_CONFIG_GLOBALCONFIG", "~/.config/pnpm/*"),
     *(".yarnrc", "~/.yarnrc", ".yarnrc.yml", "~/.yarnrc.yml", "bunfig.toml", "~/.bunfig.toml"),
+    *("$YARN_RC_FILENAME", "$yarn_rc_filename"),
 )
 
 

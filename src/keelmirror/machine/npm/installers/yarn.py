@@ -34,6 +34,7 @@ _GLOBAL_FOLDER = "YARN_GLOBAL__FOLDER"
 _GLOBAL_CACHE = "YARN_ENABLE_GLOBAL_CACHE"
 _USERS_CHOICE = kept_name(_GLOBAL_CACHE)
 _PROXIES = "YARN_HTTP_PROXY", "YARN_HTTPS_PROXY"
+_SETTINGS_NAME = "YARN_RC_FILENAME"
 _PRODUCTION = "--production", "--prod"
 _CERTIFICATES = {"httpsCaFilePath": "YARN_HTTPS_CA_FILE_PATH", "caFilePath": "YARN_CA_FILE_PATH"}
 
@@ -119,6 +120,17 @@ class Yarn(JsInstaller, NeedsProxy):
             changes |= {_GLOBAL_CACHE: "false" if is_pnp else own or None, _USERS_CHOICE: own}
         return changes
 
+    def sources(self, call: Invocation) -> Iterable[str]:
+        """Those in a settings file that goes by another name."""
+        yield from super().sources(call)
+        for file in _settings_files(call.env, call.cwd):
+            if spellings(call.env, _SETTINGS_NAME):
+                with suppress(*READ_ERRORS):
+                    own = settings(file)
+                    tables = (own, *(own.get("npmScopes") or {}).values())
+                    urls = (text_map(it).get("npmRegistryServer", "") for it in tables)
+                    yield from (it for it in urls if it.startswith(("http://", "https://")))
+
     def network(self, call: Invocation) -> Network:
         """A tool such as tox passes on only the usual variables, which only Yarn 1 obeys."""
         unset = [""] if "KEEL_PROXY" in call.env or _has_newer_lockfile(call.cwd) else []
@@ -147,11 +159,18 @@ class Yarn(JsInstaller, NeedsProxy):
         return plan
 
 
+def _settings_files(env: Mapping[str, str], cwd: Path) -> list[Path]:
+    """The nearest first. In the home folder, Yarn 4 reads the usual name whatever it is told."""
+    usual, home = ".yarnrc.yml", user_home(env)
+    name = next((env[it] for it in spellings(env, _SETTINGS_NAME)), "") or usual
+    return [*(it / name.lstrip("/") for it in (cwd, *cwd.parents, home)), home / usual]
+
+
 def _proxies_by_host(call: Invocation) -> Iterator[tuple[str, str]]:
     """These outrank keel's."""
-    for folder in (call.cwd, *call.cwd.parents, user_home(call.env)):
+    for file in _settings_files(call.env, call.cwd):
         with suppress(*READ_ERRORS):
-            for hosts, own in settings(folder / ".yarnrc.yml")["networkSettings"].items():
+            for hosts, own in settings(file)["networkSettings"].items():
                 proxies = (text_map(own).get(it) for it in ("httpProxy", "httpsProxy"))
                 yield from ((str(hosts), it) for it in proxies if it is not None)
 
@@ -183,7 +202,7 @@ async def _hide_development(agent: AgentServices, *, plan: Plan, call: Invocatio
 
 def _setting(env: Mapping[str, str], cwd: Path, variable: str, key: str) -> str:
     found = []
-    for folder in (cwd, *cwd.parents, user_home(env)):
+    for file in _settings_files(env, cwd):
         with suppress(*READ_ERRORS):
-            found.append(str(settings(folder / ".yarnrc.yml")[key]))
+            found.append(str(settings(file)[key]))
     return next((env[it] for it in spellings(env, variable)), "") or "".join(found[:1])
