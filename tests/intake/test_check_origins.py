@@ -181,3 +181,14 @@ def test_an_installed_wheel_from_upstream_is_still_tied_to_its_digest(site, tmp_
     files = {f"{SITE}/{name}-1.0.dist-info/METADATA": ""}
     files["pyproject.toml"] = '[project.urls]\nsource = "https://git.team.test/app"\n'
     checked(site, tmp_path, write(tmp_path / "app", files), 3)
+
+
+@pytest.mark.parametrize("place", ["requirements/py311/dev.txt", "requirements/a/b/dev.txt"])
+def test_the_index_of_a_nested_list_counts_for_the_environment(site, tmp_path, name, place):
+    record = f".venv/lib/python3.11/site-packages/{name}-1.0.dist-info"
+    files = {place: f"--index-url {TEAM}/simple\n{name}==1.0\n", ".venv/pyvenv.cfg": ""}
+    files |= {f"{record}/METADATA": f"Name: {name}\nVersion: 1.0\n", f"{record}/RECORD": ""}
+    project = write(tmp_path / "app", files)
+    report = checked(site, tmp_path, project / ".venv", 0, "--allow-unknown-files")
+    assert not any(name in path for path in site.upstream.hits)
+    assert name in json.dumps(report)

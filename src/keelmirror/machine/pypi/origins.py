@@ -59,6 +59,7 @@ def indexes(site: Path, env: Mapping[str, str], searched: Sequence[Path]) -> lis
         for at in _LISTS
         for it in glob(at, root_dir=folder)
     }
+    lists.update(it for folder in _projects_of(site) for it in _nested_lists(folder))
     files += (_text_of(str(it)) for it in lists)
     return _named_in(files, env)
 
@@ -77,6 +78,11 @@ def with_indexes(root: Path, holdings: list[Holding], env: Mapping[str, str]) ->
         return pin._replace(urls=pin.urls + named) if _lacks_index(pin) else pin
 
     return [it._replace(pins=tuple(map(located, it.pins))) for it in holdings]
+
+
+def _nested_lists(project: Path) -> Iterator[Path]:
+    for folder, _, names in os.walk(project / "requirements"):
+        yield from (Path(folder, it) for it in names if it.endswith((".txt", ".in")))
 
 
 def _settings_anywhere(root: Path) -> Iterator[str]:
