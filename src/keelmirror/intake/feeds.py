@@ -29,6 +29,7 @@ MAX_BYTES = 8 << 30
 IN_MEMORY_BYTES = 512 << 20
 ONE_BY_ONE = 1000  # more changes than these are taken from all.zip
 AT_ONCE = 8
+MAX_PAGES = 10_000
 MAX_REQUESTS = 20_000  # that are under way, or wait for their turn
 TURN_SECONDS = 2
 RECORD_SECONDS = 4  # that a reading waits with no record arriving. A later one takes the rest
@@ -48,6 +49,8 @@ class _Progress:
 
     etag: str = ""
     digest: bytes = b""  # of the last whole file
+    pages: tuple[bytes, ...] = ()  # their digests, if it has several and all were read
+    cut: str = ""  # why its later pages were not read
     bad_rows: int = 0
     damaged: tuple[str, ...] = ()  # the ids of that file's records that cannot be read
     waiting: dict[str, int] = field(default_factory=dict)  # rows whose records are still needed
@@ -82,13 +85,13 @@ class Feed:
 
     @property
     def lacking(self) -> int:
-        """How many records its index names that the last reading could not get."""
-        return len(self._next.waiting)
+        """How many records its index names that the last reading could not get, or 1 for pages."""
+        return len(self._next.waiting) + bool(self._next.cut)
 
     @property
     def is_withholding(self) -> bool:
         """Whether one of those has failed, and was neither denied nor only out of date."""
-        return bool(self._next.failing)
+        return bool(self._next.failing or self._next.cut)
 
     @property
     def unread(self) -> set[str]:
@@ -151,11 +154,36 @@ class Feed:
         self._next.etag = etag
         if batch is None:
             return []
-        if batch.unreadable and not batch.modified:
-            raise ValueError("it holds no OSV record")
+        _require_records(batch)
+        self._next.pages, self._next.cut = (), ""
+        if batch.next_page:
+            pages = await self._pages_from(batch)
+            if self._next.pages and self._next.pages == self._done.pages:
+                return []
+            batch = await asyncio.to_thread(osv.merged, pages)
         advisories, self._next.damaged = self._not_superseded(batch), batch.damaged
         self._warn(batch.unreadable, len(batch.advisories) - len(advisories))
+        self.trouble = "; ".join(filter(None, (self._next.cut, self.trouble)))
         return advisories
+
+    async def _pages_from(self, first: FeedBatch) -> list[FeedBatch]:
+        """As far as they can be read. No page's ETag or digest stands for the whole feed."""
+        progress, self._done = self._next, replace(self._done, etag="", digest=b"")
+        pages, digests, tokens = [first], [progress.digest], set[str]()
+        try:
+            while token := pages[-1].next_page:
+                if token in tokens or len(pages) >= MAX_PAGES:
+                    raise ValueError("its pages have no end")
+                tokens.add(token)
+                _, page = await self._download(_page_url(self.url, token))
+                pages.append(_require_records(page))
+                digests.append(progress.digest)
+            progress.pages = tuple(digests)
+        except (KeelError, OSError, *MALFORMED) as error:
+            where = f"the feed {shown(self.url)} cannot be read past page {len(pages):,}"
+            progress.cut = f"{where}: {str(error)[:200]}"
+        progress.etag, progress.digest = "", b""
+        return pages
 
     async def _download(self, url: str, etag: str = "") -> tuple[str, FeedBatch | None]:
         """A file's ETag, and its records unless they are the same as the last time."""
@@ -322,6 +350,18 @@ class Feed:
             for it in found.values()
         ]
         return self._not_superseded(FeedBatch(usable, dates, 0)) if usable else []
+
+
+def _require_records(batch: FeedBatch | None) -> FeedBatch:
+    if batch is None or (batch.unreadable and not batch.modified and not batch.next_page):
+        raise ValueError("it holds no OSV record")
+    return batch
+
+
+def _page_url(url: str, token: str) -> str:
+    parts = urlsplit(url)
+    kept = [it for it in parts.query.split("&") if it and not it.startswith("page_token=")]
+    return parts._replace(query="&".join([*kept, f"page_token={quote(token, safe='')}"])).geturl()
 
 
 def _id(path: str) -> str:

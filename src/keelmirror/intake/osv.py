@@ -4,7 +4,7 @@ import gzip
 import re
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from itertools import groupby
@@ -68,6 +68,7 @@ class FeedBatch(NamedTuple):
     modified: dict[str, str]  # by id, of every record
     unreadable: int
     damaged: tuple[str, ...] = ()  # the ids of those, as far as they can be told
+    next_page: str = ""  # its token, if the feed goes on
 
     def __reduce__(self) -> tuple[Callable[[bytes], "FeedBatch"], tuple[bytes]]:
         """It comes from a worker process, and pickle takes seconds over a public feed."""
@@ -144,11 +145,11 @@ def read_file(path: Path) -> FeedBatch:
 
 def read_json(body: bytes) -> FeedBatch:
     try:
-        return _batch(_records(body))
+        return _document(body)
     except _MALFORMED:
         pass
     try:
-        return _batch(_records(_repaired(body)))
+        return _document(_repaired(body))
     except _MALFORMED:
         lines = [line for line in body.split(b"\n") if line.strip()]
         if not lines:
@@ -159,13 +160,29 @@ def read_json(body: bytes) -> FeedBatch:
         return batch
 
 
-def _records(body: bytes) -> list[msgspec.Raw]:
+def _document(body: bytes) -> FeedBatch:
     document: list[msgspec.Raw] | dict[str, msgspec.Raw] = _decode_document(body)
     if isinstance(document, list):
-        return document
+        return _batch(document)
+    token = document.get("next_page_token")
     if "vulns" in document:
-        return _decode_list(document["vulns"])
-    return [msgspec.Raw(body)] if document else []
+        records = _decode_list(document["vulns"])
+    else:  # OSV leaves out an empty list
+        records = [msgspec.Raw(body)] if document.keys() - {"next_page_token"} else []
+    return _batch(records)._replace(next_page=str((token and msgspec.json.decode(token)) or ""))
+
+
+def merged(pages: Sequence[FeedBatch]) -> FeedBatch:
+    modified: dict[str, str] = {}
+    newest: dict[str, tuple[tuple[int, bool], Advisory]] = {}
+    for page in pages:
+        for (name, date), advisory in zip(page.modified.items(), page.advisories, strict=True):
+            rank = _rank(advisory, date)
+            if name not in newest or rank >= newest[name][0]:
+                newest[name], modified[name] = (rank, advisory), date
+    unreadable = sum(it.unreadable for it in pages)
+    damaged = tuple(name for it in pages for name in it.damaged)
+    return FeedBatch([it for _, it in newest.values()], modified, unreadable, damaged)
 
 
 def _repaired(body: bytes) -> bytes:
