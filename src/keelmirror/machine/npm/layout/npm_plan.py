@@ -90,10 +90,20 @@ class NpmPlanner:
         for entry in self._lock.entries.values():
             known.check_fields(name, fields(entry), known.NPM_PACKAGE_FIELDS)
 
+    def _check_strays(self, selected: dict[str, str]) -> None:
+        """A tarball with a bundle may hold other packages too. Only npm knows which it keeps."""
+        for place in (key for key, it in self._packages.items() if it.extraneous):
+            parent = None if place in selected else self._graph.parents[place]
+            while parent and self._graph.parents[parent] is not None:
+                if parent in selected and self._packages[parent].bundle_dependencies:
+                    raise NotUnderstood(f"{place[:200]} is no part of the bundle around it")
+                parent = self._graph.parents[parent]
+
     def plan(self) -> NpmPlan:
         self._check_fields()
         plan, archives, contents = NpmPlan(), ArchiveCollector(), defaultdict(list)
         units, parents, commands = self._select(), self._graph.parents, {}
+        self._check_strays(units)
         for place, unit in units.items():
             package, parent = self._packages[place], parents[place]
             if parent is None:
