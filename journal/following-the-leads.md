@@ -63,11 +63,11 @@ Independent testers had seen each of these once, or only in the code.
 | Two intake nodes against the namesake bugs | No time (a tester's `intake-second-node-is-never-asked` is fixed) |
 | e249fbf4: `--all-versions` revokes nothing if a publish lands | Refuted (by reading the manual and the tests' names only: it exits 4, so nothing is confirmed and lost) |
 | e310f591 deleted a test | Refuted (by reading: it needed an intake from before 0.3.0, which the changelog says cannot run beside this release) |
-| `keel release sha256:` of 20,000 identical files | Open (`stop-release-of-identical-files-deposes-leaders`; seen once on three replicas, no fix tried). Fine if the hold is on the digest |
+| `keel release sha256:` of 20,000 identical files | Fixed (`stop-release-of-identical-files-deposes-leaders`) |
 | upgrade-leaves-holds-without-dates has no pytest | Fixed (tests/migration/test_format_4.py) |
 | The help of `--upstream` lacks `oci` | Fixed |
 | A feed's `?token=` is lost for its records | Fixed (`intake-feed-token-is-lost-for-records`) |
-| A feed's `next_page_token` is ignored | Open (`intake-feed-pages-are-not-followed`; ran the parser, the rest by reading. No fix tried) |
+| A feed's `next_page_token` is ignored | Fixed (`intake-feed-pages-are-not-followed`) |
 
 ## Images and the hook
 
