@@ -126,7 +126,7 @@ matrix: setup
 	$(BIN)/python -m tests.support.matrix
 
 maven-extension: .venv/old-mvn/installed
-	src/keelmirror/machine/maven/installers/extension/build.sh .venv/old-mvn/env
+	src/keelmirror/toolchains/maven/installers/extension/build.sh .venv/old-mvn/env
 
 reference: .venv/installed
 	$(BIN)/python -m tests.support.reference
@@ -150,7 +150,7 @@ fuzz: .venv/installed
 		src/keelmirror/gate/_loop.c -o .venv/fuzz/keelmirror/gate/_loop.*.so
 	$(CC) -shared -fPIC -g -O1 -fsanitize=address,undefined -fno-sanitize-recover=all \
 		-I$$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("include"))') \
-		src/keelmirror/machine/_stamps.c -o .venv/fuzz/keelmirror/machine/_stamps.*.so
+		src/keelmirror/install/trees/_stamps.c -o .venv/fuzz/keelmirror/install/trees/_stamps.*.so
 	SEED=$(SEED) $(SANITIZED) -m pytest -q tests/install/test_stamps.py
 	$(SANITIZED) -c 'from keelmirror.gate import _loop; assert "/fuzz/" in _loop.__file__'
 	SEED=$(SEED) ROUNDS=$(or $(ROUNDS),50000) $(SANITIZED) -m pytest -q tests/gate/test_loop.py -k built

@@ -13,9 +13,9 @@ from typing import Any
 
 from aiohttp.test_utils import make_mocked_request
 
-from keelmirror.authority.auditing import AuditLog
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.rules.auditing import AuditLog
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.catalog import store
 from keelmirror.dashboard.search import find_targets
 from keelmirror.mirror.access.log import AccessLog

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import click
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.install.store import Store
 from keelmirror.install.store.spares import SPARES
 

@@ -20,7 +20,7 @@ import tomli_w
 from bench.client.store import HashingReceiver
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.client.client import Client
-from keelmirror.client.early import connect_for_install
+from keelmirror.client.selection.early import connect_for_install
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused

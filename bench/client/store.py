@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from keelmirror.client.downloads import Arrival
+from keelmirror.client.transfer.downloads import Arrival
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry
 

@@ -16,7 +16,7 @@ from bench.compare.builds import DistantSite, compare_builds, distant_site
 from bench.compare.link import distant
 from bench.compare.measure import rounds_option
 from bench.compare.servers import NGINX_TLS
-from keelmirror.agent import ca
+from keelmirror.agent.base import ca
 from keelmirror.cluster.local import local_url
 from keelmirror.cluster.ports import free_ports
 from tests.support import cargo as rust

@@ -17,7 +17,7 @@ from bench.compare.clusters import cluster_of, publish, upload_of
 from bench.compare.measure import cpu_seconds, rounds_option, row, spread
 from bench.generate.catalog import NPM
 from bench.workload import File
-from keelmirror.agent.control import find
+from keelmirror.agent.base.control import find
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.manifest import Manifest

@@ -30,7 +30,7 @@ from bench.compare.measure import cpu_seconds, rounds_option, row, spread
 from bench.compare.projects import NPM_PACKAGES, QUIET, Projects
 from bench.compare.servers import NGINX_TLS
 from bench.trees import Snapshot, differences, snapshot
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.cluster.local import local_url
 from keelmirror.errors import KeelError
 from tests.support.cluster import run

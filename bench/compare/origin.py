@@ -5,8 +5,8 @@ import sys
 from pathlib import Path
 from unittest import mock
 
-from keelmirror.authority.inventory import BlobInventory
 from keelmirror.authority.main import main
+from keelmirror.authority.serving.inventory import BlobInventory
 from keelmirror.config import load_node_config
 from keelmirror.node.server import run_node
 

@@ -17,7 +17,7 @@ from bench.crowd import plan
 from bench.crowd.plan import Outcome, Sent
 from bench.crowd.switch import Switch, host_of
 from bench.replay.processes import allow_many_files, die_with_parent
-from keelmirror.authority.member import marker_path
+from keelmirror.authority.replication.member import marker_path
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import LocalCluster
 from keelmirror.mirror.marker import BeatMarker

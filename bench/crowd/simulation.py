@@ -12,8 +12,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from keelmirror.client.site import swarm
-from keelmirror.client.site.picker import (
+from keelmirror.client.sharing.site import swarm
+from keelmirror.client.sharing.site.picker import (
     FIRST_PARENTS,
     MOST_PARENTS,
     PARENTS,

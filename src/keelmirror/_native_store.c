@@ -1,7 +1,7 @@
 /* The store's loops over thousands of files, without the GIL.
  *
- * Each function does what its namesake in install/store/files.py, machine/tagging.py,
- * client/large.py or machine/pypi/unpacking.py does. `make fuzz` runs them under sanitizers.
+ * Each function does what its namesake in install/store/files.py, toolchains/installers/tagging.py,
+ * client/transfer/large.py or install/trees/pypi/unpacking.py does. `make fuzz` runs them under sanitizers.
  */
 
 #define PY_SSIZE_T_CLEAN

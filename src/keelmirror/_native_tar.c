@@ -1,6 +1,6 @@
 /* Plain tarballs, many to a call and without the GIL. install/store/tarballs.py says more.
  *
- * It refuses nothing: whatever is unusual is left to the scan in machine/npm/unpacking.py.
+ * It refuses nothing: whatever is unusual is left to the scan in install/trees/npm/unpacking.py.
  * `make fuzz` compares the two.
  */
 

@@ -1,4 +1,4 @@
-/* The directory of a plain wheel, as machine/pypi/unpacking.py would read it.
+/* The directory of a plain wheel, as install/trees/pypi/unpacking.py would read it.
  *
  * It refuses nothing: whatever is unusual is left to that reader. `make fuzz` compares the two.
  */

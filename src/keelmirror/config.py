@@ -20,7 +20,7 @@ from keelmirror.errors import KeelError, UsageError, inert
 from keelmirror.home import home_of
 from keelmirror.trust.tokens import IDENTITY_SOURCE, Grant, token_id
 
-# The lists that register them. Each has the folders `ecosystems/NAME` and `machine/NAME`.
+# The lists that register them. Each has the folders `ecosystems/NAME` and `toolchains/NAME`.
 UPSTREAM_ECOSYSTEMS = ("pypi", "npm", "maven", "golang", "cargo")
 ECOSYSTEM_NAMES = (*UPSTREAM_ECOSYSTEMS, "generic", "oci")
 

@@ -1,6 +1,6 @@
 """A new agent's first look at the caches that an earlier one has left."""
 
-from keelmirror.agent.caches import InstallerCache
+from keelmirror.agent.caches.caches import InstallerCache
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import parse_target
 from tests.support.packages import wheel

@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 from cryptography import x509
 
-from keelmirror.agent import ca, leftovers
+from keelmirror.agent.base import ca
+from keelmirror.agent.gate import leftovers
 
 
 @pytest.mark.parametrize("host", ["pypi.org", "registry.example"])

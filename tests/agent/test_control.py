@@ -12,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.agent import control, server
-from keelmirror.agent.access import peer_user
+from keelmirror.agent import server
+from keelmirror.agent.base import control
+from keelmirror.agent.base.access import peer_user
 from keelmirror.agent.main import main
 from tests.support.agent import RunningAgent
 from tests.support.cluster import KEEL, eventually, run

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelmirror.authority.steps import Objection
+from keelmirror.authority.rules.steps import Objection
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify import leaves
 from keelmirror.verify.records import DOUBT_BYTES

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.authority import marking
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.rules import marking
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.tokens import Grant

@@ -2,7 +2,7 @@
 
 import pytest
 
-from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import Stop
 from tests.support.plans import add

@@ -9,11 +9,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from keelmirror.authority import lost_files
-from keelmirror.authority.checkpoint import FORMAT, Checked, Mark
-from keelmirror.authority.counting import find_lacking
-from keelmirror.authority.inventory import LARGE_CATALOG, BlobInventory
-from keelmirror.authority.origin import OriginStore
+from keelmirror.authority.blobs.origin import OriginStore
+from keelmirror.authority.rules import lost_files
+from keelmirror.authority.serving.checkpoint import FORMAT, Checked, Mark
+from keelmirror.authority.serving.counting import find_lacking
+from keelmirror.authority.serving.inventory import LARGE_CATALOG, BlobInventory
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.disk import unseal

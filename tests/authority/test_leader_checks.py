@@ -6,9 +6,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import WriteJob, _take_part
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.replication.sequencer import WriteJob, _take_part
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.client.writer import Writer
 from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.errors import Rejected

@@ -9,11 +9,11 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.authority import marking, progress
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import WriteJob, _take_part
-from keelmirror.authority.steps import step_of
-from keelmirror.authority.writing import Writing
+from keelmirror.authority.replication.sequencer import WriteJob, _take_part
+from keelmirror.authority.rules import marking, progress
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
+from keelmirror.authority.serving.writing import Writing
 from keelmirror.catalog.view import View
 from keelmirror.client.writer import Writer, _Attempts
 from keelmirror.client.writer.leader import Leader

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.backup import backup, restore
-from keelmirror.authority.repair import repair
+from keelmirror.authority.recovery.backup import backup, restore
+from keelmirror.authority.recovery.repair import repair
 from keelmirror.cluster.keyfiles import read_keys
 from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.trust import signing

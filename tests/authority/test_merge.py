@@ -5,14 +5,14 @@ import shutil
 
 import pytest
 
-from keelmirror.authority import merge_record
-from keelmirror.authority.auditing import AuditLog
-from keelmirror.authority.editor import Editor
-from keelmirror.authority.log_tail import Unconfirmed
-from keelmirror.authority.merge import Merge, Merged, merge
-from keelmirror.authority.overlay import Tally
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.recovery import merge_record
+from keelmirror.authority.recovery.editor import Editor
+from keelmirror.authority.recovery.merge import Merge, Merged, merge
+from keelmirror.authority.replication.log_tail import Unconfirmed
+from keelmirror.authority.rules.auditing import AuditLog
+from keelmirror.authority.rules.overlay import Tally
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.catalog import store
 from keelmirror.catalog.comparing import count_lacking, lacking_revocations
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING

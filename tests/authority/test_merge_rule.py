@@ -6,13 +6,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import merge_record
-from keelmirror.authority.auditing import AuditLog
-from keelmirror.authority.editor import Editor
-from keelmirror.authority.log_tail import unconfirmed
-from keelmirror.authority.merge import Merge, Merged
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, StopStep
+from keelmirror.authority.recovery import merge_record
+from keelmirror.authority.recovery.editor import Editor
+from keelmirror.authority.recovery.merge import Merge, Merged
+from keelmirror.authority.replication.log_tail import unconfirmed
+from keelmirror.authority.rules.auditing import AuditLog
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, StopStep
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX, SECOND_PERSON_SETTING
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.mirror.sync.unmerged import lacking_writes

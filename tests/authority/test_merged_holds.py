@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import pytest
 
-from keelmirror.authority import merge_record
-from keelmirror.authority.editor import Editor
-from keelmirror.authority.log_tail import Unconfirmed
-from keelmirror.authority.merge import Merged
+from keelmirror.authority.recovery import merge_record
+from keelmirror.authority.recovery.editor import Editor
+from keelmirror.authority.recovery.merge import Merged
+from keelmirror.authority.replication.log_tail import Unconfirmed
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.verify.leaves import HoldStatus, State, own_key
 from tests.authority.test_merge import both_ways, first, target_of

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.upstream import advised
+from keelmirror.authority.rules.upstream import advised
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import EVERYTHING, HoldStatus, Project, Range, State
 from keelmirror.wire.writes import Advise, Take

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelmirror.authority.steps import Objection
+from keelmirror.authority.rules.steps import Objection
 from keelmirror.trust.tokens import Grant
 from keelmirror.trust.tuf_files import make_root
 from keelmirror.verify.leaves import Blob, Entry, Release, State

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from keelmirror.authority.inventory import GarbageCollector
-from keelmirror.authority.member import settings_of
-from keelmirror.authority.origin import OriginStore
-from keelmirror.authority.payload import Payload
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.receipts import Backing, Copier, Receipt
-from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.blobs.origin import OriginStore
+from keelmirror.authority.replication.member import settings_of
+from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
+from keelmirror.authority.rules.payload import Payload
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
+from keelmirror.authority.serving.inventory import GarbageCollector
+from keelmirror.authority.serving.receipts import Backing, Copier, Receipt
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import local_topology
 from keelmirror.consensus.driver import LogStatus

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.authority.alarm import Alarm
-from keelmirror.authority.epochs import Epochs
-from keelmirror.authority.machine import Machine
-from keelmirror.authority.member import settings_of
-from keelmirror.authority.signer import Signed, Signer
+from keelmirror.authority.replication.alarm import Alarm
+from keelmirror.authority.replication.epochs import Epochs
+from keelmirror.authority.replication.machine import Machine
+from keelmirror.authority.replication.member import settings_of
+from keelmirror.authority.replication.signer import Signed, Signer
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.keyfiles import read_keys
 from keelmirror.cluster.local import local_topology

@@ -2,7 +2,7 @@
 
 from unittest.mock import Mock
 
-from keelmirror.authority.links import Links
+from keelmirror.authority.replication.links import Links
 from keelmirror.config import Peer
 
 

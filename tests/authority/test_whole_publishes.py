@@ -9,10 +9,11 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import reservations, sequencer, staged_publishes
-from keelmirror.authority.payload import Payload
-from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
-from keelmirror.authority.writing import Writing
+from keelmirror.authority.replication import sequencer
+from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
+from keelmirror.authority.rules import reservations, staged_publishes
+from keelmirror.authority.rules.payload import Payload
+from keelmirror.authority.serving.writing import Writing
 from keelmirror.consensus.messages import Position
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Rejected

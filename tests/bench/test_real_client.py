@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from bench.client.install import write_config
 from bench.client.launcher import Launcher
-from keelmirror.client import early
+from keelmirror.client.selection import early
 from keelmirror.cluster.ports import free_ports
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError

@@ -7,10 +7,10 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.agent.caches import _VETTED as VETTED
-from keelmirror.client.budget import Budget, Unit
-from keelmirror.client.cache import Cache
+from keelmirror.agent.caches.caches import _VETTED as VETTED
 from keelmirror.client.client import Client
+from keelmirror.client.transfer.budget import Budget, Unit
+from keelmirror.client.transfer.cache import Cache
 from keelmirror.disk import locked
 from keelmirror.ecosystems.targets import parse_target
 from tests.support.faults import SmallDisk
@@ -27,8 +27,8 @@ def publish(cluster, folder, name, sizes):
 
 
 async def test_an_install_larger_than_the_budget_works(shared_cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr("keelmirror.client.downloads.IN_MEMORY_BYTES", MB)
-    monkeypatch.setattr("keelmirror.client.downloads.FLUSH_BYTES", MB)
+    monkeypatch.setattr("keelmirror.client.transfer.downloads.IN_MEMORY_BYTES", MB)
+    monkeypatch.setattr("keelmirror.client.transfer.downloads.FLUSH_BYTES", MB)
     files = publish(shared_cluster, tmp_path, "overflowing", [MB // 2] * 30 + [3 * MB] * 6)
     config = replace(shared_cluster.client_config, cache_bytes=4 * MB)
     for _ in range(2):

@@ -3,7 +3,7 @@
 from contextlib import closing
 from hashlib import sha256
 
-from keelmirror.client.cache import Cache
+from keelmirror.client.transfer.cache import Cache
 from keelmirror.disk import locked
 
 

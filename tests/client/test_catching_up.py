@@ -4,7 +4,7 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-from keelmirror.client import freshness
+from keelmirror.client.freshness import link as freshness
 from tests.support.signing import TRUSTING, HandClock, head, show, statement
 
 

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.client.trusted import StoredFacts, Trusted
+from keelmirror.client.freshness.trusted import StoredFacts, Trusted
 from keelmirror.verify.facts import Facts, SavedFacts, finding
 from keelmirror.verify.leaves import Entry, own_key
 from keelmirror.verify.records import Record

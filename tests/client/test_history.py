@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.freshness import Link
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.freshness.trusted import Trusted
 from keelmirror.disk import seal
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.client import listening
-from keelmirror.client.endpoints import Endpoint
+from keelmirror.client.freshness import listening
+from keelmirror.client.selection.endpoints import Endpoint
 from keelmirror.wire import frames
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.pool import IS_LISTENER

@@ -11,11 +11,11 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.client.batch import Batch
 from keelmirror.client.client import Client
-from keelmirror.client.freshness import Link
-from keelmirror.client.large import Download
-from keelmirror.client.race import Race
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.selection.race import Race
+from keelmirror.client.transfer.batch import Batch
+from keelmirror.client.transfer.large import Download
 from keelmirror.config import Peer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused

@@ -17,7 +17,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
-from keelmirror.client.trusted import FORMAT
+from keelmirror.client.freshness.trusted import FORMAT
 from keelmirror.disk import locked, seal, unseal
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import parse_target

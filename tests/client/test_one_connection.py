@@ -8,8 +8,8 @@ import ssl
 import pytest
 from aiohttp import web
 
-from keelmirror.client import installs
-from keelmirror.client.jobs import Attempt
+from keelmirror.client.freshness import installs
+from keelmirror.client.selection.jobs import Attempt
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
 from keelmirror.trust import certificates
@@ -89,7 +89,7 @@ async def test_the_calls_of_one_install_share_a_check_of_the_time(cluster, tmp_p
     async with client_of(cluster, cluster.url("mirror-0")) as client:
         with installs.part_of(installs.moment()):
             await client.fetch(targets)
-            monkeypatch.setattr("keelmirror.client.freshness.RECENT_MS", 0)
+            monkeypatch.setattr("keelmirror.client.freshness.link.RECENT_MS", 0)
             (link := client._link).period = 600  # for a busy machine
             link.check_time()
             assert not link._is_check_due

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from keelmirror.client.site.picker import REQUESTS, Parent, Picker
+from keelmirror.client.sharing.site.picker import REQUESTS, Parent, Picker
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -5,8 +5,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from keelmirror.client import regions
-from keelmirror.client.members import Members
+from keelmirror.client.selection import regions
+from keelmirror.client.selection.members import Members
 from keelmirror.cluster.ports import free_ports
 from keelmirror.config import Peer, load_client_config
 from tests.support.signing import CONFIG

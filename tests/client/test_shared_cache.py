@@ -13,8 +13,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.client import shared_cache
-from keelmirror.client.shared_folder import INNER, PART, USAGE, SharedFolder
+from keelmirror.client.sharing import shared_cache
+from keelmirror.client.sharing.shared_folder import INNER, PART, USAGE, SharedFolder
 from keelmirror.ecosystems.manifest import CHUNK
 from tests.support.agent import RunningAgent
 from tests.support.authority import publish, upload

@@ -16,9 +16,9 @@ from http.client import HTTPConnection, IncompleteRead
 import pytest
 from aiohttp import web
 
-from keelmirror.agent import control
-from keelmirror.client.site.connections import dial, may_dial, new_identity, read_word
-from keelmirror.client.site.swarm import MACHINE_LANES
+from keelmirror.agent.base import control
+from keelmirror.client.sharing.site.connections import dial, may_dial, new_identity, read_word
+from keelmirror.client.sharing.site.swarm import MACHINE_LANES
 from keelmirror.cluster.ports import free_ports
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.errors import BadAnswer

@@ -8,10 +8,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.client import shared_cache
-from keelmirror.client.cache import HeldFile
-from keelmirror.client.downloads import Downloads
-from keelmirror.client.shared_folder import INNER, SharedFolder
+from keelmirror.client.sharing import shared_cache
+from keelmirror.client.sharing.shared_folder import INNER, SharedFolder
+from keelmirror.client.transfer.cache import HeldFile
+from keelmirror.client.transfer.downloads import Downloads
 
 CALLS = "__enter__", "read", "lock", "adding", "count"
 CONTENTS = {sha256(it).digest(): it for it in (b"one", b"two", b"three")}

@@ -8,13 +8,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.client import race
-from keelmirror.client.endpoints import Endpoint
-from keelmirror.client.hedging import Hedging
-from keelmirror.client.jobs import Job
-from keelmirror.client.patience import Patience
-from keelmirror.client.race import Race
-from keelmirror.client.survey import LoadSurvey, Survey
+from keelmirror.client.selection import race
+from keelmirror.client.selection.endpoints import Endpoint
+from keelmirror.client.selection.hedging import Hedging
+from keelmirror.client.selection.jobs import Job
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.selection.race import Race
+from keelmirror.client.selection.survey import LoadSurvey, Survey
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
 

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from keelmirror.client.client import Client
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.trusted import Trusted
 from keelmirror.signer.timekeeper import Timekeeper
 from keelmirror.trust.clock import SYSTEM, Clock
 from keelmirror.verify.bounds import Bound, Moment

@@ -12,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.trusted import StoredFacts, Trusted
+from keelmirror.client.freshness.trusted import StoredFacts, Trusted
 from keelmirror.disk import locked, seal
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey
@@ -175,7 +175,7 @@ async def test_a_slower_process_does_not_save_over_a_newer_beat(tmp_path):
 SAVER = """
 import asyncio, itertools, pathlib, sys
 from msgspec.structs import replace
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.trusted import Trusted
 from tests.support.signing import *
 
 async def main():

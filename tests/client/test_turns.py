@@ -2,7 +2,7 @@
 
 import asyncio
 
-from keelmirror.client.turns import ConnectionTurns
+from keelmirror.client.transfer.turns import ConnectionTurns
 
 
 def test_the_largest_waiting_file_goes_next_and_a_cancelled_one_keeps_no_connection():

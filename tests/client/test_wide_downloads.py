@@ -8,8 +8,8 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.client import large
 from keelmirror.client.client import Client
+from keelmirror.client.transfer import large
 from keelmirror.config import Peer
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import parse_target
@@ -33,7 +33,7 @@ def content(shared_cluster, tmp_path_factory):
 def download(shared_cluster, content, tmp_path, monkeypatch):
     """Gives the ranges that were asked for. `answer` may take over each request."""
     monkeypatch.setattr(large, "BRISK", 600)
-    monkeypatch.setattr("keelmirror.client.fetcher.MANIFEST_SECONDS", 600)
+    monkeypatch.setattr("keelmirror.client.transfer.fetcher.MANIFEST_SECONDS", 600)
 
     async def download(answer):
         asked = []
@@ -98,8 +98,8 @@ async def test_a_late_answer_does_not_bring_again_what_another_has_brought(
     shared_cluster, content, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(large, "WIDE_CHUNKS", 1000)
-    monkeypatch.setattr("keelmirror.client.fetcher.MANIFEST_SECONDS", 600)
-    monkeypatch.setattr("keelmirror.client.race.Race._keep_fastest", lambda *_: None)
+    monkeypatch.setattr("keelmirror.client.transfer.fetcher.MANIFEST_SECONDS", 600)
+    monkeypatch.setattr("keelmirror.client.selection.race.Race._keep_fastest", lambda *_: None)
     both_asked, first_has_broken = threading.Event(), threading.Event()
 
     async def stream(request, size):

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness.link import Link
 from keelmirror.mirror.main import Mirror
 from keelmirror.wire.messages import encode
 from tests.support.signing import CONFIG, START, HandClock, head, statement, time_answer

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.authority.lost_files import is_lost
+from keelmirror.authority.rules.lost_files import is_lost
 from keelmirror.catalog.store import Catalog
 from keelmirror.node import blob_integrity
 from tests.cluster.test_restores import BAD, GOOD, A, M, on_replica, revoke_bad
@@ -87,7 +87,7 @@ def test_files_that_are_revoked_while_they_are_copied_leave_a_backup_whole(make_
     program = f"""if True:
         import asyncio, itertools, runpy, sys, types
         sys.path.insert(0, {str(Path(__file__).parents[2])!r})
-        from keelmirror.authority import backup
+        from keelmirror.authority.recovery import backup
         from keelmirror.config import load_client_config
         from tests.support.authority import publish, revoke, upload, write
         load, numbers = backup.load_catalog, itertools.count()

@@ -6,8 +6,8 @@ from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 
-from keelmirror.authority.dialback import CONFIRM, INTRODUCE, Session
-from keelmirror.authority.links import LINK
+from keelmirror.authority.replication.dialback import CONFIRM, INTRODUCE, Session
+from keelmirror.authority.replication.links import LINK
 from keelmirror.cluster.operations import operating
 from keelmirror.node.membership import MEMBERSHIP
 from keelmirror.trust.tokens import reading_token, token_id

@@ -7,9 +7,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.former import name_of
-from keelmirror.authority.log_tail import log_path
-from keelmirror.authority.member import marker_path
+from keelmirror.authority.replication.former import name_of
+from keelmirror.authority.replication.log_tail import log_path
+from keelmirror.authority.replication.member import marker_path
 from keelmirror.consensus.log import Save
 from keelmirror.consensus.store import LogStore
 from keelmirror.disk import seal

@@ -7,7 +7,7 @@ from tests.support.cluster import eventually
 # Entries of three files, and none after the first for as long as a file exists.
 HALTING = """
 import os
-from keelmirror.authority import sequencer
+from keelmirror.authority.replication import sequencer
 sequencer.ENTRY_FILES, take = 3, sequencer._take_part
 
 def halting(plan, job, logs=None):

@@ -7,10 +7,10 @@ from contextlib import closing
 
 import pytest
 
-from keelmirror.authority import auditing, staged_publishes
-from keelmirror.authority.editor import Editor
-from keelmirror.authority.lost_files import MARKS_DUE
-from keelmirror.authority.reservations import RESERVED
+from keelmirror.authority.recovery.editor import Editor
+from keelmirror.authority.rules import auditing, staged_publishes
+from keelmirror.authority.rules.lost_files import MARKS_DUE
+from keelmirror.authority.rules.reservations import RESERVED
 from keelmirror.catalog.store import Catalog
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.node.time_slices import TimeSlicer
@@ -155,7 +155,7 @@ def test_lost_files_take_no_room_from_a_new_one_that_a_follower_has_missed(make_
     healthy(cluster, M, publish(cluster, [upload(f"p{it}") for it in range(1500)]).version)
     restore_without_mirrors(cluster, tmp_path / "backup")
     shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
-    limit = "from keelmirror.authority import inventory; inventory.MOST_REMEMBERED = 100"
+    limit = "from keelmirror.authority.serving import inventory; inventory.MOST_REMEMBERED = 100"
     (tmp_path / "sitecustomize.py").write_text(limit)
     names = cluster.names("authority")
     cluster.prefixes |= dict.fromkeys(names, ("env", f"PYTHONPATH={tmp_path}"))
@@ -201,7 +201,7 @@ def test_a_merge_that_a_crash_breaks_off_marks_what_is_lost(make_cluster, tmp_pa
     shutil.rmtree(cluster.data(M) / "blobs", ignore_errors=True)
     program = """if True:
         import os, runpy
-        from keelmirror.authority.merge import Merge
+        from keelmirror.authority.recovery.merge import Merge
         Merge._audit_log = lambda self: (os._exit(9) for _ in "1")
         runpy.run_module("keelmirror", run_name="__main__")
     """

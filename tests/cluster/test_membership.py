@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from keelmirror.authority.links import LEARN_SECONDS
+from keelmirror.authority.replication.links import LEARN_SECONDS
 from keelmirror.cluster.operations import operating
 from tests.support.authority import healthy, status, warnings
 from tests.support.cluster import eventually

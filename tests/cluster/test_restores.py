@@ -8,9 +8,9 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from keelmirror.authority.alarm import Alarm
-from keelmirror.authority.log_tail import log_path
-from keelmirror.authority.member import marker_path
+from keelmirror.authority.replication.alarm import Alarm
+from keelmirror.authority.replication.log_tail import log_path
+from keelmirror.authority.replication.member import marker_path
 from keelmirror.consensus.log import Save
 from keelmirror.consensus.store import LogStore
 from keelmirror.wire.writes import Describe
@@ -105,7 +105,7 @@ def test_a_backup_counts_more_missing_files_than_a_replica_remembers(make_cluste
     items = [upload(f"p{number}") for number in range(2500)]
     publish(cluster, items)
     program = """if True:
-        from keelmirror.authority import inventory
+        from keelmirror.authority.serving import inventory
         import runpy
         inventory.MOST_REMEMBERED, copy, calls = 1, inventory.copy_blobs, []
         async def late(*arguments):

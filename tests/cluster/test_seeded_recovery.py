@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from keelmirror.authority import backup
+from keelmirror.authority.recovery import backup
 from keelmirror.wire.writes import Stop
 from tests.support.authority import copy_disk, healthy, publish, status, upload, write
 from tests.support.cluster import eventually

@@ -11,8 +11,8 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.roster import current
 from keelmirror.client.writer import Writer
+from keelmirror.client.writer.roster import current
 from keelmirror.config import Peer
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import HttpError
@@ -248,7 +248,8 @@ def test_a_replica_that_was_down_during_a_move_asks_a_mirror_first(make_cluster)
     version = status(cluster, cluster.leader())["version"]
     eventually(lambda: status(cluster, "mirror-0")["version"] >= version)
     cluster.configure(late, authorities=stale.authorities)
-    patient = "from keelmirror.authority import links; links.START_SECONDS = links.PATIENCE = 120"
+    patient = "from keelmirror.authority.replication import links"
+    patient += "; links.START_SECONDS = links.PATIENCE = 120"
     run = "import runpy, sys; del sys.argv[:4]; runpy.run_module('keelmirror', None, '__main__')"
     cluster.prefixes[late] = [sys.executable, "-c", f"{patient}; {run}"]
     with stranger_at(url) as shown:

@@ -24,7 +24,7 @@ class Contents(NamedTuple):
 
 
 class Member(Node):
-    """Does what `authority/epochs.py`, `former.py` and `merging.py` do."""
+    """Does what `authority/replication/epochs.py`, `former.py` and `merging.py` do."""
 
     def __init__(self, world, settings):
         super().__init__(world, settings)

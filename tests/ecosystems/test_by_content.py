@@ -8,8 +8,8 @@ import lzma
 import pytest
 
 from keelmirror.errors import KeelError
-from keelmirror.machine.pypi import holdings
-from keelmirror.machine.search import search
+from keelmirror.toolchains.pypi.scan import holdings
+from keelmirror.toolchains.search import search
 from tests.ecosystems.test_python_readers import UV, installing, releases
 from tests.ecosystems.test_search import JS, METADATA, PACKAGE, PY, found, names, write
 from tests.support.packages import tar_bytes, zip_bytes

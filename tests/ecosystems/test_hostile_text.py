@@ -12,7 +12,7 @@ import sys
 import pytest
 
 from keelmirror.ecosystems.documents import MAX_VALUES
-from keelmirror.machine.search import search
+from keelmirror.toolchains.search import search
 
 LONG = 300_000
 RUNS = [
@@ -72,8 +72,8 @@ FILES = {
 PROGRAM = """
 import contextlib, sys
 from pathlib import Path
-from keelmirror.machine.pypi.requirements import WantedPackages
-from keelmirror.machine.search import search
+from keelmirror.toolchains.pypi.scan.requirements import WantedPackages
+from keelmirror.toolchains.search import search
 from keelmirror.errors import KeelError
 folder = Path(sys.argv[1])
 with contextlib.suppress(KeelError, OSError):

@@ -9,8 +9,8 @@ import tempfile
 import pytest
 import pyzstd
 
-from keelmirror.machine import scratch
-from keelmirror.machine.search import search
+from keelmirror.toolchains.scan import scratch
+from keelmirror.toolchains.search import search
 from tests.ecosystems.test_by_content import LAYER, LOCK
 from tests.ecosystems.test_search import JS, METADATA, PACKAGE, PY, SITE, found, names, write
 from tests.support.packages import tar_bytes, zip_bytes

@@ -10,9 +10,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelmirror.ecosystems.targets import Target
-from keelmirror.machine.npm.holdings import LOCKFILES, locked
-from keelmirror.machine.npm.installed import read_node_modules, read_project_cache
-from keelmirror.machine.search import search
+from keelmirror.toolchains.npm.scan.holdings import LOCKFILES, locked
+from keelmirror.toolchains.npm.scan.installed import read_node_modules, read_project_cache
+from keelmirror.toolchains.search import search
 from tests.support.packages import npm_tarball
 
 HOST = "https://registry.npmjs.org"

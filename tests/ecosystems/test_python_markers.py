@@ -10,9 +10,9 @@ from packaging.tags import sys_tags
 from packaging.utils import canonicalize_version
 
 from keelmirror.ecosystems.pypi import PyPI
-from keelmirror.machine.pypi.layout import in_target_python
-from keelmirror.machine.pypi.layout.interpreters import Interpreter
-from keelmirror.machine.pypi.layout.markers import allows, holds
+from keelmirror.install.trees.pypi import in_target_python
+from keelmirror.install.trees.pypi.interpreters import Interpreter
+from keelmirror.install.trees.pypi.markers import allows, holds
 
 HERE = Interpreter(in_target_python.describe())
 ORDERS = ("<", "<=", ">", ">=", "==", "!=")

@@ -9,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelmirror.errors import KeelError
-from keelmirror.machine.command_line import Words
-from keelmirror.machine.pypi.requirements import WantedPackages
-from keelmirror.machine.search import search
+from keelmirror.toolchains.installers.command_line import Words
+from keelmirror.toolchains.pypi.scan.requirements import WantedPackages
+from keelmirror.toolchains.search import search
 
 HASH = "ab" * 32
 

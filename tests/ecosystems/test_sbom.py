@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 import yaml
 
-from keelmirror.machine.sbom import may_be_sbom
-from keelmirror.machine.search import search
+from keelmirror.toolchains.scan.sbom import may_be_sbom
+from keelmirror.toolchains.search import search
 from tests.ecosystems.test_search import JS, found, write
 
 DOCUMENTS = sorted(Path(__file__).with_name("sboms").iterdir())

@@ -10,8 +10,8 @@ from hashlib import sha256
 
 import pytest
 
-from keelmirror.machine.npm import holdings
-from keelmirror.machine.search import search
+from keelmirror.toolchains.npm.scan import holdings
+from keelmirror.toolchains.search import search
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_bytes
 
 PY, JS = "pkg:pypi/bad@1.0", "pkg:npm/bad@1.0.0"

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from keelmirror.machine.search import search
+from keelmirror.toolchains.search import search
 from tests.ecosystems.test_search import found, write
 
 UV_ROOT = '[tool.uv]\nworkspace = {members = ["libs/*"], exclude = ["libs/out"]}\n'

@@ -9,7 +9,7 @@ from packaging.version import Version
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.machine.target_lists import read_targets
+from keelmirror.toolchains.scan.target_lists import read_targets
 from keelmirror.verify.leaves import Entry, tombstone_key
 
 ENTRY = Entry("pypi", "acme-data-tools", "1.0", "acme_data_tools-1.0.tar.gz", b"\xab" * 32, 1)

@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from keelmirror.machine.npm.lockfiles import read_pnpm_lock
-from keelmirror.machine.search import search
+from keelmirror.toolchains.npm.scan.lockfiles import read_pnpm_lock
+from keelmirror.toolchains.search import search
 from tests.ecosystems.test_search import JS, PACKAGE, PY, found, write
 
 SRI = f"sha512-{b64encode(bytes(64)).decode()}"

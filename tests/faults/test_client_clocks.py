@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.trusted import FORMAT
+from keelmirror.client.freshness.trusted import FORMAT
 from keelmirror.disk import seal, unseal
 from keelmirror.verify.forks import Fork, Suspicion
 from keelmirror.verify.state import Saved

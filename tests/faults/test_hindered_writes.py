@@ -4,7 +4,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from keelmirror.authority.origin import SYNC_BYTES
+from keelmirror.authority.blobs.origin import SYNC_BYTES
 from tests.support.authority import healthy, leader, publish, upload, warnings
 from tests.support.cluster import eventually
 from tests.support.faults import SlowDisk

@@ -4,7 +4,7 @@ import asyncio
 
 from aiohttp import web
 
-from keelmirror.client.freshness import HOPELESS
+from keelmirror.client.freshness.link import HOPELESS
 from keelmirror.node.stamps import PATIENCE
 from keelmirror.wire import messages
 from tests.support.liar import lying_mirror

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from keelmirror.client.endpoints import SUSPECT_SECONDS
+from keelmirror.client.selection.endpoints import SUSPECT_SECONDS
 from keelmirror.errors import Cause, KeelError, Refused
 from keelmirror.wire.hints import Hint
 from tests.support import crowd as ways

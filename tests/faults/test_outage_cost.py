@@ -8,8 +8,8 @@ from statistics import median
 import pytest
 from yarl import URL
 
-from keelmirror.client.endpoints import Endpoint
-from keelmirror.client.hints import HintSocket
+from keelmirror.client.selection.endpoints import Endpoint
+from keelmirror.client.selection.hints import HintSocket
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
 from keelmirror.wire import hints

@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from keelmirror.client import installs
 from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
 from keelmirror.config import Peer
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused

@@ -9,7 +9,7 @@ from itertools import count
 import pytest
 
 from keelmirror.client.client import Client
-from keelmirror.client.endpoints import in_order
+from keelmirror.client.selection.endpoints import in_order
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.verify.roots import Root
 from keelmirror.wire import messages
@@ -177,8 +177,10 @@ async def test_a_client_leaves_a_mirror_that_ails_only_after_its_start(
 ):
     cluster = make_cluster(mirrors=2)
     cluster.publish(npm_tarball(tmp_path, "good", "1.0.0"))
-    monkeypatch.setattr("keelmirror.client.hedging.TICK", 600)  # silence alone never moves it on
-    monkeypatch.setattr("keelmirror.client.hints.UNANSWERED", 30)  # for a loaded machine
+    monkeypatch.setattr(
+        "keelmirror.client.selection.hedging.TICK", 600
+    )  # silence alone never moves it on
+    monkeypatch.setattr("keelmirror.client.selection.hints.UNANSWERED", 30)  # for a loaded machine
     config = cluster.client_config
     async with Client(config, tmp_path / "home", timeout=600) as client:
         first = in_order(client._link.mirrors)[0]

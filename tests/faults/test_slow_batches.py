@@ -18,7 +18,7 @@ M0 = "mirror-0"
 async def test_a_file_is_not_called_held_in_a_version_that_has_revoked_it(
     start, lockfile, monkeypatch
 ):
-    monkeypatch.setattr("keelmirror.client.fetcher.BATCH", 1)
+    monkeypatch.setattr("keelmirror.client.transfer.fetcher.BATCH", 1)
     cluster, probe = await start(mirrors=1)
     revoked, held, slow = lockfile[:3]
     await probe.stop("revoke", [revoked], [M0])

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from keelmirror.authority.receipts import KEPT_ENTRIES
+from keelmirror.authority.serving.receipts import KEPT_ENTRIES
 from keelmirror.client.writer import Writer
 from tests.support.authority import (
     healthy,

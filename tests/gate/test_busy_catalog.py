@@ -5,7 +5,7 @@ import socket
 from itertools import chain, repeat
 from types import SimpleNamespace
 
-from keelmirror.agent import gate
+from keelmirror.agent.gate import questions as gate
 from keelmirror.gate.line import encoded
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.gate.test_loop import ORDINARY
 from tests.installers.conftest import trial
 from tests.installers.test_lost_variables import SETUP

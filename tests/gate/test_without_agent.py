@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.gate.test_loop import has_ended
 from tests.installers.conftest import trial
 from tests.support.cluster import eventually

@@ -13,7 +13,7 @@ from keelmirror.ecosystems.golang import GOLANG
 from keelmirror.ecosystems.golang.modfiles import parse_mod
 from keelmirror.ecosystems.golang.paths import escape, matches, release_of, unescape
 from keelmirror.errors import Rejected
-from keelmirror.machine.search import search
+from keelmirror.toolchains.search import search
 from tests.support.golang import PSEUDO, module_zip, write
 
 LIB = "example.test/lib"
@@ -114,7 +114,7 @@ def test_a_read_only_module_is_erased_by_any_user():
     program = """
 import os, tempfile
 from pathlib import Path
-from keelmirror.agent import trash
+from keelmirror.agent.caches import trash
 if os.geteuid() == 0:
     os.setuid(65534)
 with tempfile.TemporaryDirectory(dir="/tmp") as root:

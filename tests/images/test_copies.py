@@ -9,9 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.authority import image_copies
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
+from keelmirror.authority.serving import image_copies
 from keelmirror.wire.writes import Stop
 from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
 from tests.images.test_rules import push

@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from keelmirror.authority import marking, stopping
+from keelmirror.authority.rules import marking, stopping
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Blob, State

@@ -6,10 +6,10 @@ from contextlib import suppress
 
 import pytest
 
-from keelmirror.authority import marking, stopping
-from keelmirror.authority.overlay import Tally
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.rules import marking, stopping
+from keelmirror.authority.rules.overlay import Tally
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.ecosystems.linked import tagged
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target

@@ -6,7 +6,7 @@ from socket import gethostname
 
 import pytest
 
-from keelmirror.authority.survey import FEWEST
+from keelmirror.authority.rules.survey import FEWEST
 from keelmirror.errors import UsageError
 from keelmirror.wire.writes import Stop
 from tests.support import authority

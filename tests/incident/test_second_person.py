@@ -6,10 +6,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from keelmirror.authority import survey
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.second_person import DAY, SecondPersonRule
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.rules import survey
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.second_person import DAY, SecondPersonRule
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
 from keelmirror.trust.policy import GroupRights, PeopleRule

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from keelmirror.agent.pruning import units_of
+from keelmirror.agent.caches.pruning import units_of
 from tests.support.cluster import eventually
 from tests.support.installing import installed, keel_install, lock
 from tests.support.packages import npm_tarball, wheel

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from keelmirror.machine.layout import InstallRequest, Unsupported
-from keelmirror.machine.npm.layout import plan_install
+from keelmirror.install.trees.layout import InstallRequest, Unsupported
+from keelmirror.install.trees.npm import NpmLockfiles
 from tests.support.installing import lock
 from tests.support.js_projects import edited
 from tests.support.packages import npm_tarball
@@ -29,6 +29,6 @@ def test_a_stray_beside_a_bundle_is_left_to_npm(tmp_path, parent, is_for_npm):
     request = InstallRequest(project, env, tmp_path / "home")
     if is_for_npm:
         with pytest.raises(Unsupported):
-            plan_install(request)
+            NpmLockfiles().plan_install(request)
     else:
-        assert len(plan_install(request).archives) == 2
+        assert len(NpmLockfiles().plan_install(request).archives) == 2

@@ -13,7 +13,7 @@ from hashlib import sha256
 import pytest
 
 from keelmirror import native
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.errors import Cause
 from keelmirror.install.store import Store
 from tests.support.cluster import KEEL, eventually

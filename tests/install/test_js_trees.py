@@ -14,8 +14,8 @@ import pytest
 from bench.trees import differences, snapshot
 from keelmirror.ecosystems.documents import yaml_documents
 from keelmirror.errors import KeelError
-from keelmirror.machine.layout import InstallRequest, OutOfDate, Unsupported
-from keelmirror.machine.npm.layout import plan_install
+from keelmirror.install.trees.layout import InstallRequest, OutOfDate, Unsupported
+from keelmirror.install.trees.npm import NpmLockfiles
 from tests.support.js_projects import edited, faults, lock, running_site
 from tests.support.packages import npm_tarball
 
@@ -525,7 +525,7 @@ def test_no_shape_of_lockfile_or_manifest_makes_planning_crash(app):
         path = rng.choice(list(texts))
         path.write_text(json.dumps(_mutated(rng, documents[path])))
         try:
-            plan_install(request).finish(Mock())
+            NpmLockfiles().plan_install(request).finish(Mock())
         except (Unsupported, KeelError) as error:
             outcomes[type(error)] += 1
         else:

@@ -12,8 +12,8 @@ import pytest
 from bench.python_trees import compare_trees, environment_snapshot
 from bench.trees import differences
 from keelmirror.install.store.spares import FEWEST_FILES
-from keelmirror.machine.layout import InstallRequest
-from keelmirror.machine.pypi.layout.interpreters import describe
+from keelmirror.install.trees.layout import InstallRequest
+from keelmirror.install.trees.pypi.interpreters import describe
 from tests.support.cluster import running_cluster
 from tests.support.installing import DIES_AT_A_RENAME
 from tests.support.packages import sdist, wheel

@@ -8,7 +8,7 @@ from hashlib import sha256
 import pytest
 
 from bench.python_trees import environment_snapshot
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.errors import Cause
 from tests.support.cluster import eventually
 from tests.support.installing import is_untouched, keel_install, lock

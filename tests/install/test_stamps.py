@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from keelmirror.machine import _stamps, stamps
+from keelmirror.install.trees import _stamps, stamps
 
 SEED = int(os.environ.get("SEED") or 0)
 

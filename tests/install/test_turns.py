@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.install.locks import Busy, TreeLocks
 from tests.support.cluster import KEEL, eventually
 from tests.support.installing import installed, lock

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from keelmirror.install.store import Store
-from keelmirror.machine.pypi.layout.wheels import Style
+from keelmirror.install.trees.pypi.wheels import Style
 from tests.support.cluster import KEEL, eventually, running_cluster
 from tests.support.folders import contents_under
 from tests.support.installing import installed, keel_install

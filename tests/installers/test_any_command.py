@@ -12,8 +12,8 @@ from http.server import BaseHTTPRequestHandler
 
 import pytest
 
-from keelmirror.agent import control
-from keelmirror.agent.caches import cache_units
+from keelmirror.agent.base import control
+from keelmirror.agent.caches.caches import cache_units
 from keelmirror.install.store import Store
 from tests.support.cluster import eventually
 from tests.support.folders import files_under, looked_at

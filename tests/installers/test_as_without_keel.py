@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.support.cluster import eventually
 from tests.support.nodes import Js
 from tests.support.packages import npm_tarball, sdist, wheel

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from keelmirror.machine.search import search
+from keelmirror.toolchains.search import search
 from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python, sha256

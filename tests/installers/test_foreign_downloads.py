@@ -7,7 +7,7 @@ import zipfile
 
 import pytest
 
-from keelmirror.machine.maven.installers.mvn import EXTENSION
+from keelmirror.toolchains.maven.installers.mvn import EXTENSION
 from tests.support import cargo, golang, maven
 from tests.support.cluster import running_cluster
 from tests.support.maven import GROUP, needing, write

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.machine.installer import Invocation
 from keelmirror.run.installers import INSTALLERS
+from keelmirror.toolchains.installers.installer import Invocation
 from tests.installers.test_any_command import shell
 from tests.installers.test_js_leftovers import js, using
 from tests.support import golang

@@ -10,8 +10,8 @@ import pytest
 from cryptography.hazmat.primitives import serialization as form
 from cryptography.hazmat.primitives.serialization import pkcs12
 
-from keelmirror.machine.installer import AgentAccess
-from keelmirror.machine.maven.installers import jvm
+from keelmirror.toolchains.installers.installer import AgentAccess
+from keelmirror.toolchains.maven.installers import jvm
 from tests.support import maven
 from tests.support.cluster import run, running_cluster
 from tests.support.maven import GROUP, Repository, needing, write

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.installers.test_bystanders import cleared_sync_of_an_sdist
 from tests.installers.test_lost_variables import SETUP
 from tests.installers.test_python_places import two_versions

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.agent.callers import call_of
-from keelmirror.agent.stray_uploads import is_stray_upload
+from keelmirror.agent.base.callers import call_of
+from keelmirror.agent.proxy.stray_uploads import is_stray_upload
 from tests.support.nodes import NPMS, Js
 
 

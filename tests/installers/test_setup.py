@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from keelmirror.agent import ca, control
+from keelmirror.agent.base import ca, control
 from tests.support.installations import installation
 from tests.support.nodes import Js
 from tests.support.packages import npm_tarball

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.support.cluster import eventually
 from tests.support.nodes import INSTALLERS, Js
 from tests.support.packages import wheel

@@ -10,8 +10,8 @@ from importlib.util import find_spec
 
 import pytest
 
-from keelmirror.agent import control
-from keelmirror.agent.callers import Process
+from keelmirror.agent.base import control
+from keelmirror.agent.base.callers import Process
 from keelmirror.run import trigger
 from tests.support.maven import write
 from tests.support.nodes import Js

@@ -10,13 +10,13 @@ from types import SimpleNamespace
 import pytest
 
 from keelmirror import native
-from keelmirror.agent.files import _chunks
-from keelmirror.agent.handover import Handover
+from keelmirror.agent.indexes.handover import Handover
+from keelmirror.agent.registry.files import _chunks
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Refused
-from keelmirror.machine import tagging
-from keelmirror.machine.pypi.installers.uv_links import MANY, LinkedCache
+from keelmirror.toolchains.installers import tagging
+from keelmirror.toolchains.pypi.installers.uv_links import MANY, LinkedCache
 from tests.support.packages import wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python

@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.intake.test_confusion import versions
 from tests.intake.test_pages_of_links import link
 from tests.support.upstream import Said, running_upstream

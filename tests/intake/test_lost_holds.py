@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.upstream import holds_of
+from keelmirror.authority.rules.upstream import holds_of
 from keelmirror.catalog import store
 from keelmirror.config import IntakeConfig
 from keelmirror.errors import Rejected, UnknownFate

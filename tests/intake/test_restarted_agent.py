@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.intake.test_confusion import indexes, versions
 from tests.intake.test_other_indexes import proxy
 from tests.intake.test_pages_of_links import link

@@ -8,8 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.catalog import store
 from keelmirror.cluster.deployment import SCOPES
 from keelmirror.ecosystems.targets import Target

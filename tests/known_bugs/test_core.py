@@ -8,8 +8,8 @@ import time
 
 import pytest
 
-from keelmirror.client.shared_cache import SharedCache
-from keelmirror.client.shared_folder import SharedFolder
+from keelmirror.client.sharing.shared_cache import SharedCache
+from keelmirror.client.sharing.shared_folder import SharedFolder
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
 from tests.cluster import test_lost_bytes as lost
@@ -101,9 +101,9 @@ def test_a_mirror_with_a_fresh_beat_serves_a_file_that_only_the_replicas_have(ma
 
 
 HASTY_COLLECTOR = """
-from keelmirror.authority import receipts
+from keelmirror.authority.serving import receipts
 receipts.KEPT_ENTRIES = 4
-from keelmirror.authority import inventory
+from keelmirror.authority.serving import inventory
 inventory.COLLECT_AGES = 0.1
 """
 

@@ -10,7 +10,7 @@ from keelmirror.ecosystems.maven import MAVEN
 from keelmirror.ecosystems.maven.paths import file_at, path_of
 from keelmirror.ecosystems.maven.pom import Model, read_pom
 from keelmirror.errors import UsageError
-from keelmirror.machine.target_lists import read_line
+from keelmirror.toolchains.scan.target_lists import read_line
 from tests.support import maven
 from tests.support.cluster import run
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from keelmirror.client import trusted
+from keelmirror.client.freshness import trusted
 from tests.migration import history
 from tests.migration.history import PEOPLES, file_of
 from tests.migration.upgrading import (

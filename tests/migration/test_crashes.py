@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from keelmirror.authority.migration import OWNING, SPREADING
+from keelmirror.authority.rules.migration import OWNING, SPREADING
 from keelmirror.verify.leaves import OpenAuditEvent
 from keelmirror.wire.writes import ENTRY_FILES
 from tests.migration.history import hold

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.migration.history import hold
 from tests.migration.upgrading import answer, assert_states
 from tests.support.folders import files_under

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from keelmirror.authority import migration
-from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.rules import migration
+from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (

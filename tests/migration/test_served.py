@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from keelmirror.agent.caches import HEADER, InstallerCache
+from keelmirror.agent.caches.caches import HEADER, InstallerCache
 from keelmirror.ecosystems.targets import Target
 
 

@@ -1,6 +1,6 @@
 """The trusted state of 0.3.0, which has format 3."""
 
-from keelmirror.client.trusted import FORMAT, StoredFacts, Trusted
+from keelmirror.client.freshness.trusted import FORMAT, StoredFacts, Trusted
 from keelmirror.trust.clock import SYSTEM
 from tests.migration.upgrading import answer, old_cluster
 from tests.support.packages import wheel

@@ -8,7 +8,7 @@ from itertools import count
 import pytest
 
 from keelmirror import __version__
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.migration.upgrading import answer, assert_states, old_cluster, on_replica
 from tests.support.authority import healthy, leader
 from tests.support.cluster import eventually

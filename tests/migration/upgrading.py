@@ -9,7 +9,7 @@ from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
-from keelmirror.authority.migration import PROGRESS
+from keelmirror.authority.rules.migration import PROGRESS
 from keelmirror.catalog.store import Catalog
 from keelmirror.verify.leaves import FORMAT
 from tests.support.cluster import eventually, running_cluster

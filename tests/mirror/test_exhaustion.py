@@ -15,7 +15,7 @@ import lmdb
 import pytest
 
 from keelmirror.catalog.failures import is_exhaustion
-from keelmirror.client.patience import Patience
+from keelmirror.client.selection.patience import Patience
 from keelmirror.errors import Damaged
 from keelmirror.mirror.serve import front
 from keelmirror.node.chores import outlast_exhaustion

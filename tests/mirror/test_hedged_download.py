@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from keelmirror.client.endpoints import Endpoint, in_order, live_neighbours_first
+from keelmirror.client.selection.endpoints import Endpoint, in_order, live_neighbours_first
 from keelmirror.mirror.fill import hedging, misses, peer_health
 from keelmirror.mirror.fill.peer_health import PeerHealth
 from keelmirror.mirror.tasks import Tasks

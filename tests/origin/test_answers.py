@@ -5,8 +5,8 @@ import asyncio
 import msgspec
 import pytest
 
-from keelmirror.authority.stores import main
-from keelmirror.authority.stores.bucket import PART_BYTES, Bucket
+from keelmirror.authority.blobs.stores.bucket import PART_BYTES, Bucket
+from keelmirror.authority.serving.stores import main
 from keelmirror.config import StoreConfig
 from keelmirror.errors import Damaged
 from tests.support.authority import (

@@ -2,7 +2,7 @@
 
 import time
 
-from keelmirror.authority.image_copies import WAIT_SECONDS
+from keelmirror.authority.serving.image_copies import WAIT_SECONDS
 from tests.images.test_copies import recompressed
 from tests.support.agent import RunningAgent
 from tests.support.authority import stored

@@ -4,7 +4,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from keelmirror.authority.stores.bucket import PAGE, PART_BYTES
+from keelmirror.authority.blobs.stores.bucket import PAGE, PART_BYTES
 from tests.support.authority import publish, revoke, upload, write
 from tests.support.gateway import gateway_to
 from tests.support.origin import arrives, buckets_on, leaves, lose, offloaded, settled

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.authority.stores.bucket import PAGE, PART_BYTES
-from keelmirror.authority.stores.store import MOST_SKIPPED_BYTES, ObjectStore
-from keelmirror.authority.stores.upkeep import SCRUB_AGES, StoreUpkeep
+from keelmirror.authority.blobs.stores.bucket import PAGE, PART_BYTES
+from keelmirror.authority.blobs.stores.store import MOST_SKIPPED_BYTES, ObjectStore
+from keelmirror.authority.serving.stores.upkeep import SCRUB_AGES, StoreUpkeep
 from keelmirror.node.signed_catalog import CatalogWriter
 from keelmirror.verify.roots import Root
 from keelmirror.wire import messages

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelmirror.authority.stores.bucket import PART_BYTES
+from keelmirror.authority.blobs.stores.bucket import PART_BYTES
 from keelmirror.errors import KeelError
 from tests.support.authority import has_bytes, publish, status, stored, upload, warnings
 from tests.support.cluster import eventually

@@ -15,11 +15,11 @@ import pytest
 import tomli_w
 
 from keelmirror.client.client import Client
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.trusted import Trusted
 from keelmirror.errors import BadAnswer, Cause, KeelError, Refused
 from keelmirror.install import pipeline
 from keelmirror.install.store import Store
-from keelmirror.machine.layout import InstallRequest
+from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.trust.tuf_files import make_root
 from keelmirror.wire import messages

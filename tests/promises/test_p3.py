@@ -13,7 +13,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.trusted import Trusted
 from keelmirror.errors import BadAnswer
 from keelmirror.trust.signing import SigningKey, sign_stamp
 from keelmirror.trust.tuf_files import make_root

@@ -4,11 +4,11 @@ from hashlib import sha256
 
 import pytest
 
-from keelmirror.authority import deferral, logins, privacy
-from keelmirror.authority.marking import DEFERRALS
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.second_person import SecondPersonRule
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.rules import deferral, logins, privacy
+from keelmirror.authority.rules.marking import DEFERRALS
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.second_person import SecondPersonRule
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.catalog.store import Catalog
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import AuditEvent, decode_leaves

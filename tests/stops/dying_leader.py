@@ -12,7 +12,7 @@ from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
-from keelmirror.authority import deferral
+from keelmirror.authority.rules import deferral
 
 stage, order, calls = sys.argv[1], Path(sys.argv[2]), count()
 save = getattr(deferral.Deferral, stage)

@@ -14,13 +14,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import deferral, survey
-from keelmirror.authority.merge import Editor
-from keelmirror.authority.payload import Payload
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import Sequencer, WriteJob, _take_part
-from keelmirror.authority.steps import Objection, step_of
-from keelmirror.authority.writing import Writing
+from keelmirror.authority.recovery.merge import Editor
+from keelmirror.authority.replication.sequencer import Sequencer, WriteJob, _take_part
+from keelmirror.authority.rules import deferral, survey
+from keelmirror.authority.rules.payload import Payload
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
+from keelmirror.authority.serving.writing import Writing
 from keelmirror.catalog.buckets import split_pending
 from keelmirror.catalog.store import Catalog
 from keelmirror.client.client import Client

@@ -4,9 +4,9 @@ from hashlib import sha256
 
 import pytest
 
-from keelmirror.authority import deferral, marking
-from keelmirror.authority.sequencer import WriteJob
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.replication.sequencer import WriteJob
+from keelmirror.authority.rules import deferral, marking
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, State, tombstone_key
 from tests.stops.test_deferral import files_in, finish, job_of, take_part
 from tests.support.authority import revoke

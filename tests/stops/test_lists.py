@@ -10,7 +10,7 @@ from click.testing import CliRunner
 from keelmirror.cli import stop
 from keelmirror.client.writer import Writer
 from keelmirror.errors import UsageError
-from keelmirror.machine.target_lists import read_targets
+from keelmirror.toolchains.scan.target_lists import read_targets
 from keelmirror.wire.incidents import Bundlers
 from tests.options.marker import for_commands
 from tests.support.authority import revoke

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import WriteJob, _take_part
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.replication.sequencer import WriteJob, _take_part
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.verify.leaves import KEY_BYTES, AuditEvent, Entry, State
 from keelmirror.wire.writes import ENTRY_FILES, Stop
 from tests.support.plans import ADMIN, NOW, ROOT, Offline, add, digest_of, hold, release

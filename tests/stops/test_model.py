@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import marking
-from keelmirror.authority.steps import Objection
+from keelmirror.authority.rules import marking
+from keelmirror.authority.rules.steps import Objection
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.ecosystems.targets import Target

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import survey
+from keelmirror.authority.rules import survey
 from keelmirror.errors import Forbidden
 from keelmirror.trust.policy import GroupRights, PeopleRule, SignInPolicy
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id

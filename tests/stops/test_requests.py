@@ -6,10 +6,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.authority import marking
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import WriteJob, _take_part
-from keelmirror.authority.steps import step_of
+from keelmirror.authority.replication.sequencer import WriteJob, _take_part
+from keelmirror.authority.rules import marking
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.client.writer import Writer
 from keelmirror.errors import UnknownFate
 from keelmirror.node.audit_log import read_log

@@ -2,7 +2,7 @@ import pytest
 
 from keelmirror import native
 from keelmirror.install.store import Store, files, tarballs
-from keelmirror.machine.pypi import unpacking as wheels
+from keelmirror.install.trees.pypi import unpacking as wheels
 
 
 @pytest.fixture(params=["built", "plain"])

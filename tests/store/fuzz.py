@@ -19,8 +19,8 @@ from hashlib import sha512
 from keelmirror.ecosystems.archive_files import folders_of
 from keelmirror.errors import KeelError
 from keelmirror.install.store.tarballs import opened
-from keelmirror.machine.npm.unpacking import scanned
-from keelmirror.machine.pypi.unpacking import _columns, _directory, plain_zip, unpack_wheel
+from keelmirror.install.trees.npm.unpacking import scanned
+from keelmirror.install.trees.pypi.unpacking import _columns, _directory, plain_zip, unpack_wheel
 from tests.support.odd_tarballs import END, member
 from tests.support.packages import zip_bytes
 

@@ -17,7 +17,7 @@ from keelmirror.ecosystems import archive_files
 from keelmirror.ecosystems.npm.tarball import ScanLimits, open_tarball
 from keelmirror.errors import KeelError
 from keelmirror.install.store import tarballs
-from keelmirror.machine.pypi import unpacking as wheels
+from keelmirror.install.trees.pypi import unpacking as wheels
 from tests.store import fuzz
 from tests.support.odd_tarballs import END, member, odd_tarballs
 from tests.support.stores import add, place, tree

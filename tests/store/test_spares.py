@@ -7,11 +7,11 @@ from contextlib import closing
 import pytest
 
 from keelmirror import native
-from keelmirror.agent.pruning import prune_home, units_of
+from keelmirror.agent.caches.pruning import prune_home, units_of
 from keelmirror.install.store import Store, files
 from keelmirror.install.store.package import StoreChanged
 from keelmirror.install.store.spares import PackageUse, Selection, Spares
-from keelmirror.machine.layout import Placement
+from keelmirror.install.trees.layout import Placement
 from tests.store.test_store import EDITS, FILES, MANY, modes, packed
 from tests.support.faults import SmallDisk
 from tests.support.stores import place, tree, unpack

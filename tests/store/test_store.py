@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from keelmirror import native
-from keelmirror.agent.pruning import prune_home, units_of
+from keelmirror.agent.caches.pruning import prune_home, units_of
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Store, files
 from tests.support.cluster import eventually

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from keelmirror.agent.pruning import prune_home, units_of
+from keelmirror.agent.caches.pruning import prune_home, units_of
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import StoreChanged, StoreFull

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from keelmirror.authority.member import lasting_marker_path, marker_path
+from keelmirror.authority.replication.member import lasting_marker_path, marker_path
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import LocalCluster, local_url
 from keelmirror.cluster.ports import free_ports

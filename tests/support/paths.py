@@ -31,7 +31,7 @@ from typing import NamedTuple
 
 import pytest
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from tests.support.cluster import eventually, run, running_cluster
 
 MODES = ("control", "revoked", "stale")

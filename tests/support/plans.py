@@ -2,9 +2,9 @@
 
 import pytest
 
-from keelmirror.authority.overlay import Tally
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.steps import Objection, step_of
+from keelmirror.authority.rules.overlay import Tally
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.catalog import store
 from keelmirror.ecosystems.npm.packument import dist_tags
 from keelmirror.ecosystems.targets import Target, parse_target

@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from keelmirror.machine.npm.layout.machine import admits, this_platform
+from keelmirror.install.trees.npm.machine import admits, this_platform
 
 PROJECTS = Path(__file__).parents[1] / "install/projects"
 

@@ -49,7 +49,7 @@ def _export_next(folder):
     package = shutil.copytree(CHECKOUT / "src/keelmirror", folder / "src/keelmirror")
     for file, old, new in (
         ("verify/leaves.py", f"FORMAT: Final = {FORMAT}", f"FORMAT: Final = {FORMAT + 1}"),
-        ("authority/payload.py", f", {FORMAT}]", f", {FORMAT}, {FORMAT + 1}]"),
+        ("authority/rules/payload.py", f", {FORMAT}]", f", {FORMAT}, {FORMAT + 1}]"),
     ):
         text = (package / file).read_text()
         assert text.count(old) == 1, f"{file} no longer has {old!r}"

@@ -4,7 +4,7 @@ import hashlib
 import os
 from pathlib import Path
 
-from keelmirror.machine.layout import Placement
+from keelmirror.install.trees.layout import Placement
 from keelmirror.verify.leaves import Entry
 
 

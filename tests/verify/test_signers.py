@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from keelmirror.client.trusted import Trusted
+from keelmirror.client.freshness.trusted import Trusted
 from keelmirror.errors import BadAnswer
 from keelmirror.signer.timekeeper import Timekeeper
 from keelmirror.trust.signing import SigningKey, sign_stamp

@@ -7,8 +7,8 @@ import socket
 import sys
 from pathlib import Path
 
-from keelmirror.agent import ca
-from keelmirror.agent.control import Agent, Folder
+from keelmirror.agent.base import ca
+from keelmirror.agent.base.control import Agent, Folder
 from keelmirror.errors import KeelError
 from keelmirror.gate.below import stand_aside
 
@@ -31,7 +31,7 @@ def detached(
         gc.disable()  # imports make no garbage
         import msgspec
 
-        from keelmirror.client.early import connect_early
+        from keelmirror.client.selection.early import connect_early
         from keelmirror.config import ClientConfig
 
         config = msgspec.json.decode(folder.settings.read_bytes(), type=ClientConfig)

@@ -11,13 +11,13 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 
-from keelmirror.agent.access import is_loopback_host
-from keelmirror.agent.ca import certificate
-from keelmirror.agent.callers import CALLER, Launches, ProxyCaller
-from keelmirror.agent.certificates import trusted_by
-from keelmirror.agent.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
-from keelmirror.agent.namespaces import accept_each
-from keelmirror.agent.service import Service
+from keelmirror.agent.base.access import is_loopback_host
+from keelmirror.agent.base.ca import certificate
+from keelmirror.agent.base.callers import CALLER, Launches, ProxyCaller
+from keelmirror.agent.base.certificates import trusted_by
+from keelmirror.agent.base.namespaces import accept_each
+from keelmirror.agent.proxy.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
+from keelmirror.agent.state.service import Service
 
 Protocols = Callable[[], asyncio.Protocol]
 

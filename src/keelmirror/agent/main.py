@@ -11,22 +11,22 @@ from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from keelmirror.agent import ca
-from keelmirror.agent.callers import CALLER
-from keelmirror.agent.control import Agent, Folder, encode_settings, fingerprint, listen
-from keelmirror.agent.gate import serve_gates
-from keelmirror.agent.guard import CacheWatcher
-from keelmirror.agent.launches import LaunchServer
+from keelmirror.agent.base import ca
+from keelmirror.agent.base.callers import CALLER
+from keelmirror.agent.base.control import Agent, Folder, encode_settings, fingerprint, listen
+from keelmirror.agent.base.namespaces import serve_namespaces
+from keelmirror.agent.gate.questions import serve_gates
+from keelmirror.agent.images import serve_hooks
+from keelmirror.agent.launch.launches import LaunchServer
+from keelmirror.agent.launch.preparing import Preparer
 from keelmirror.agent.memory_trim import give_back_memory
-from keelmirror.agent.namespaces import serve_namespaces
-from keelmirror.agent.preparing import Preparer
-from keelmirror.agent.services import Services
-from keelmirror.agent.services import keep_watching as keep_watching
-from keelmirror.agent.stored_images import serve_hooks
-from keelmirror.client import installs
+from keelmirror.agent.state.guard import CacheWatcher
+from keelmirror.agent.state.services import Services
+from keelmirror.agent.state.services import keep_watching as keep_watching
+from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
-from keelmirror.machine.installer import AgentAccess
 from keelmirror.run.launcher import NAMESPACES
+from keelmirror.toolchains.installers.installer import AgentAccess
 
 
 async def main(
@@ -95,8 +95,8 @@ async def _serve_installs(folder: Folder, services: Services) -> None:
     await asyncio.sleep(0.2)  # whoever has started the agent comes first
     while not (folder.path.parent / "store").exists():
         await asyncio.sleep(1)
-    import keelmirror.agent.installs  # noqa: F401
-    from keelmirror.agent.spare_making import keep_making_spares
+    import keelmirror.agent.launch.installs  # noqa: F401
+    from keelmirror.agent.launch.spare_making import keep_making_spares
     from keelmirror.install.planning import load_layouts
 
     await asyncio.to_thread(load_layouts)

@@ -7,13 +7,13 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from keelmirror.agent import routing
-from keelmirror.agent.access import is_loopback_host, peer_user
-from keelmirror.agent.answers import answer_for
-from keelmirror.agent.requests import PROXIED, SERVICE
-from keelmirror.agent.service import Service
+from keelmirror.agent.base.access import is_loopback_host, peer_user
+from keelmirror.agent.proxy import routing
+from keelmirror.agent.registry.answers import answer_for
+from keelmirror.agent.registry.requests import PROXIED, SERVICE
+from keelmirror.agent.state.service import Service
 from keelmirror.errors import KeelError, Refused
-from keelmirror.machine.registry import Problem, json_answer
+from keelmirror.toolchains.registry.interface import Problem, json_answer
 from keelmirror.wire import identity
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]

@@ -10,11 +10,11 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from keelmirror.agent.gate import GateServer
-from keelmirror.agent.judging import Judge
-from keelmirror.agent.withheld import Withheld
-from keelmirror.client import installs
+from keelmirror.agent.base.withheld import Withheld
+from keelmirror.agent.check.judging import Judge
+from keelmirror.agent.gate.questions import GateServer
 from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
 from keelmirror.config import home_path, load_client_config
 from keelmirror.gate.below import Channel
 from keelmirror.node.process import run_until_signal

@@ -13,12 +13,12 @@ from aiohttp import web
 from msgspec.structs import replace
 from nacl.exceptions import CryptoError
 
-from keelmirror.authority import auditing
-from keelmirror.authority.epochs import is_merging
 from keelmirror.authority.join_rules import check_address, share_a_certificate
-from keelmirror.authority.plan import DeltaPlan
-from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
-from keelmirror.authority.steps import Edit, Objection
+from keelmirror.authority.replication.epochs import is_merging
+from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
+from keelmirror.authority.rules import auditing
+from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.steps import Edit, Objection
 from keelmirror.config import CLUSTER_SETTINGS, JOINED, MIRRORS_SETTING, NodeConfig, Peer
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.node.health import read_status

@@ -11,30 +11,31 @@ from typing import Any
 import lmdb
 from aiohttp import web
 
-from keelmirror.authority import links, receipts
+from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.bundlers import serve_bundlers
-from keelmirror.authority.dialback import CONFIRM, INTRODUCE, Dialback
-from keelmirror.authority.epochs import is_merging
-from keelmirror.authority.former import FORMER
-from keelmirror.authority.handover import Handover
-from keelmirror.authority.inventory import BlobInventory, GarbageCollector
 from keelmirror.authority.joined_mirrors import Registrar
-from keelmirror.authority.links import Links
-from keelmirror.authority.lost_history import HistoryCheck
-from keelmirror.authority.machine import CatalogTrouble
-from keelmirror.authority.member import Member, settings_of
-from keelmirror.authority.merging import Merger
 from keelmirror.authority.misdated import keep_noting_misdated
-from keelmirror.authority.origin import OriginStore
 from keelmirror.authority.provider_keys import KeyFollower
-from keelmirror.authority.receipts import Copier
+from keelmirror.authority.recovery.lost_history import HistoryCheck
+from keelmirror.authority.recovery.merging import Merger
 from keelmirror.authority.relaying import Relay
+from keelmirror.authority.replication import links
+from keelmirror.authority.replication.dialback import CONFIRM, INTRODUCE, Dialback
+from keelmirror.authority.replication.epochs import is_merging
+from keelmirror.authority.replication.former import FORMER
+from keelmirror.authority.replication.links import Links
+from keelmirror.authority.replication.machine import CatalogTrouble
+from keelmirror.authority.replication.member import Member, settings_of
+from keelmirror.authority.replication.sequencer import Sequencer
 from keelmirror.authority.review import serve_stops
 from keelmirror.authority.roster import serve_permit, serve_roster
 from keelmirror.authority.scraping import ScrapeRoutes
-from keelmirror.authority.sequencer import Sequencer
-from keelmirror.authority.stores.main import Stores
-from keelmirror.authority.writing import serve_write
+from keelmirror.authority.serving import receipts
+from keelmirror.authority.serving.handover import Handover
+from keelmirror.authority.serving.inventory import BlobInventory, GarbageCollector
+from keelmirror.authority.serving.receipts import Copier
+from keelmirror.authority.serving.stores.main import Stores
+from keelmirror.authority.serving.writing import serve_write
 from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion, may_be_damage
 from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
 from keelmirror.consensus.marker import Disk

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
-from keelmirror.authority.member import Member
+from keelmirror.authority.replication.member import Member
 from keelmirror.verify import beats
 from keelmirror.verify.forks import MISDATED
 from keelmirror.wire.messages import encode

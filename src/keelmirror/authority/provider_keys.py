@@ -7,8 +7,8 @@ from contextlib import suppress
 
 import msgspec
 
-from keelmirror.authority.epochs import is_merging
-from keelmirror.authority.sequencer import Deposed, Sequencer, WriteJob
+from keelmirror.authority.replication.epochs import is_merging
+from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.policy import (

@@ -2,8 +2,8 @@
 
 from aiohttp import web
 
-from keelmirror.authority import migration
-from keelmirror.authority.overlay import Overlay
+from keelmirror.authority.rules import migration
+from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.series import project_leaves

@@ -168,7 +168,7 @@ def _dispatch(arguments: list[str]) -> int:
     module, attribute = places[name].split(":")
     gc.disable()  # imports make no garbage, and what they make need never be searched for any
     if name == "fetch" and not {"-h", "--help"} & {*rest}:
-        from keelmirror.client.early import connect_early
+        from keelmirror.client.selection.early import connect_early
 
         named = sum(word.startswith("pkg:") for word in rest)  # or else they are in a file
         connect_early(min(named // 2 + 2, _MANY) if named else _MANY)

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import click
 
-from keelmirror.agent import control
+from keelmirror.agent.base import control
 from keelmirror.cli.report import say
 from keelmirror.config import home_path, load_client_config
 from keelmirror.errors import KeelError

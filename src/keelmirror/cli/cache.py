@@ -5,10 +5,10 @@ from collections.abc import Iterable
 
 import click
 
-from keelmirror.agent.pruning import prune_home, units_of
+from keelmirror.agent.caches.pruning import prune_home, units_of
 from keelmirror.cli.options import json_option
 from keelmirror.cli.report import finish, table
-from keelmirror.client.budget import FILES, Budget, Unit
+from keelmirror.client.transfer.budget import FILES, Budget, Unit
 from keelmirror.config import CACHE_BYTES, config_path, home_path, load_client_config
 
 

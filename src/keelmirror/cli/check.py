@@ -8,8 +8,8 @@ from pathlib import Path
 import click
 import uvloop
 
-from keelmirror.agent.judging import Found, Judge
-from keelmirror.agent.locked_files import LockedFiles
+from keelmirror.agent.check.judging import Found, Judge
+from keelmirror.agent.check.locked_files import LockedFiles
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
@@ -18,7 +18,7 @@ from keelmirror.ecosystems.pins import Holding, Skipped, Uncompared, Unread
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused, UsageError
 from keelmirror.install.known_stops import known_stops
-from keelmirror.machine.search import SearchResult, search
+from keelmirror.toolchains.search import SearchResult, search
 
 SHOWN = 5  # findings or causes for one path, and paths for one cause
 SHOWN_SKIPPED = 20  # causes

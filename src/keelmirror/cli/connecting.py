@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import uvloop
 
-from keelmirror.client import installs
 from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
 from keelmirror.config import home_path, load_client_config
 
 T = TypeVar("T")

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from keelmirror.agent import control
-from keelmirror.agent.stored_images import StoredImages
+from keelmirror.agent.base import control
+from keelmirror.agent.images import StoredImages
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client

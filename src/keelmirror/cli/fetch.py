@@ -15,7 +15,7 @@ from keelmirror.cli.report import count, finish
 from keelmirror.cli.targets import file_fields, from_option, gather, targets_argument
 from keelmirror.client.client import Client
 from keelmirror.client.delivery import Delivery
-from keelmirror.client.series import stopped_builds
+from keelmirror.client.writer.series import stopped_builds
 from keelmirror.config import load_client_config
 from keelmirror.errors import Refused, UsageError
 from keelmirror.wire.site import LEAST_BYTES

@@ -32,7 +32,7 @@ def gateway(listen: str, certificate: Path | None, key: Path | None, workers: in
         raise UsageError("--key needs --certificate")
     if not (certificate or is_loopback(host)):
         raise UsageError(f"off loopback it needs TLS: give --certificate to listen on {host}")
-    from keelmirror.agent.caches import Caches
+    from keelmirror.agent.caches.caches import Caches
     from keelmirror.disk import make_folders
     from keelmirror.gateway.main import free_port, run
     from keelmirror.gateway.worker import Certificate, Settings

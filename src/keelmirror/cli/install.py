@@ -6,7 +6,7 @@ import click
 
 from keelmirror.cli import installing
 from keelmirror.cli.options import json_option, timeout_option, was_given
-from keelmirror.machine import SUPPORT
+from keelmirror.install.trees.formats import LOCKFILES
 
 
 @click.command()
@@ -21,7 +21,7 @@ from keelmirror.machine import SUPPORT
 )
 @click.option(
     "--only",
-    type=click.Choice([name for name, it in SUPPORT.items() if it.other_lockfiles]),
+    type=click.Choice([name for name, it in LOCKFILES.items() if it.other_lockfiles]),
     multiple=True,
     help="Install only this ecosystem's lockfile.",
 )

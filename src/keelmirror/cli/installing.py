@@ -111,7 +111,7 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     locks = [fd for it in held for fd in it.descriptors]
     if not (paths := _run_commands(report, env, locks, not options.get("is_repeated"))):
         return report
-    from keelmirror.machine.npm.layout.generated import set_aside
+    from keelmirror.install.trees.npm.generated import set_aside
 
     print(
         f"keel: a script may have failed since {paths[0]} exists, so trying again", file=sys.stderr
@@ -194,7 +194,7 @@ def _here(
     reads_twice = all(map(os.path.isfile, options.get("requirements", ())))  # as no pipe does
     plans_ahead = is_fresh and reads_twice and not options.get("has_ended")
     ahead = PlanningAhead(options, env) if plans_ahead else None
-    from keelmirror.client.early import connect_for_install
+    from keelmirror.client.selection.early import connect_for_install
     from keelmirror.install.tuning import tune_process
 
     tune_process()
@@ -211,7 +211,7 @@ def _here(
                 ahead.finish()
 
         async def require_clear(holdings: Any) -> None:
-            from keelmirror.agent.judging import Judge
+            from keelmirror.agent.check.judging import Judge
             from keelmirror.errors import Refused
 
             judge = Judge(client)
@@ -220,7 +220,7 @@ def _here(
                 raise Refused([it.located for it in found])
 
         async def move_names(*arguments: Any) -> None:
-            from keelmirror.agent.moves import move_names_of
+            from keelmirror.agent.indexes.moves import move_names_of
 
             await move_names_of(*arguments)
 
@@ -250,11 +250,11 @@ def _here(
 
 def _keep_to_budget(home: Any, cache_bytes: int) -> None:
     """Where no agent does. Nothing is measured while the estimate is within the budget."""
-    from keelmirror.client.budget import Budget
+    from keelmirror.client.transfer.budget import Budget
     from keelmirror.install.store import Store
 
     if sum(Store(home).estimate()) > Budget(home, cache_bytes).size:
-        from keelmirror.agent.pruning import try_pruning
+        from keelmirror.agent.caches.pruning import try_pruning
 
         try_pruning(home, cache_bytes)
 
@@ -271,7 +271,7 @@ def _run_commands(
 
     from keelmirror.cli.report import Failure, note
     from keelmirror.errors import Refused
-    from keelmirror.machine.npm.layout.generated import snapshot
+    from keelmirror.install.trees.npm.generated import snapshot
 
     for command, (at_end, in_the_way) in zip(report["commands"], report["endings"], strict=True):
         argv, reason, own, folder = command
@@ -298,12 +298,11 @@ def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: 
     import shlex
     import subprocess
 
-    from keelmirror.cli import laying_first
     from keelmirror.cli.report import note
 
     note(f"keel: {reason}, so running `{shlex.join(argv)}`")
     command = [sys.executable, "-P", "-m", "keelmirror", "run", "--", *argv]
-    variables = env | _absolute_settings() | {laying_first.SWITCH: "0"}
+    variables = env | _absolute_settings() | {"KEEL_LAY_FIRST": "0"}
     with subprocess.Popen(command, cwd=folder, env=variables, stdout=sys.stderr) as installer:
         try:
             with subprocess.Popen(
@@ -332,7 +331,7 @@ def leave_agent() -> None:
     """It makes later installs faster, and erases what is revoked. Nothing here waits for it."""
     from contextlib import suppress
 
-    from keelmirror.agent import control
+    from keelmirror.agent.base import control
     from keelmirror.config import config_path, home_path, load_client_config
     from keelmirror.errors import KeelError
 

@@ -22,8 +22,8 @@ from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import finish, note, say
 from keelmirror.client.client import Client
-from keelmirror.client.login import LoginClient
-from keelmirror.client.roster import RETRY_SECONDS, current
+from keelmirror.client.writer.login import LoginClient
+from keelmirror.client.writer.roster import RETRY_SECONDS, current
 from keelmirror.config import (
     ClientConfig,
     Login,

@@ -2,7 +2,7 @@
 
 import uvloop
 
-from keelmirror.client.roster import BRIEF_SECONDS, Current, current
+from keelmirror.client.writer.roster import BRIEF_SECONDS, Current, current
 from keelmirror.config import Purpose, load_client_config
 
 

@@ -7,14 +7,14 @@ import click
 import uvloop
 from msgspec.structs import replace
 
-from keelmirror.authority import backup as backups
-from keelmirror.authority import repair as repairs
-from keelmirror.authority.lacking_files import Lacking
+from keelmirror.authority.recovery import backup as backups
+from keelmirror.authority.recovery import repair as repairs
+from keelmirror.authority.recovery.lacking_files import Lacking
 from keelmirror.cli.options import FILE, FOLDER, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import count, note, say
-from keelmirror.client.roster import current
 from keelmirror.client.writer import Writer
+from keelmirror.client.writer.roster import current
 from keelmirror.config import ClientConfig, NodeConfig, load_client_config, load_node_config
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.wire.incidents import utc

@@ -43,7 +43,7 @@ def start_agent() -> None:
         if code:
             raise KeelError("the agent did not start")
         return
-    from keelmirror.agent import control
+    from keelmirror.agent.base import control
     from keelmirror.config import config_path, home_path, load_client_config
 
     control.ensure(load_client_config(config_path()), home_path(), control.asked_port())

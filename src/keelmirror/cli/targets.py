@@ -13,7 +13,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
-from keelmirror.machine.target_lists import read_line, read_targets
+from keelmirror.toolchains.scan.target_lists import read_line, read_targets
 from keelmirror.verify.leaves import Entry, Project
 
 if TYPE_CHECKING:
@@ -136,7 +136,7 @@ def _with_images(
     if not any(is_tag(it) or (stopping and it.version and is_linked(it)) for it in targets):
         return targets
     from keelmirror.cli.connecting import run_with_client
-    from keelmirror.client.tags import images_meant
+    from keelmirror.client.writer.tags import images_meant
 
     meant = run_with_client(
         lambda client, _: images_meant(client, targets, stopping, revoking), timeout

@@ -1,10 +1,10 @@
 """What admitted files bundle: by their manifests, or else by the archives themselves."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from io import BytesIO
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -14,14 +14,20 @@ from keelmirror.ecosystems.targets import Target, packages_inside
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.verify.leaves import Blob, Entry
 
-if TYPE_CHECKING:
-    from keelmirror.client.client import Client
-
 _REMEMBERED = 100_000
 _by_digest: dict[tuple[bytes, Blob | None], list[Target]] = {}  # and by manifest, which can change
 
 
-async def bundled_in(client: "Client", entries: Iterable[Entry]) -> dict[Entry, list[Target]]:
+class _Contents(Protocol):
+    def content(self, entry: Entry) -> bytes | memoryview | Path: ...
+
+
+class Fetching(Protocol):
+    async def blobs_if_prompt(self, blobs: Sequence[Blob]) -> dict[bytes, bytes] | None: ...
+    async def fetch(self, targets: Sequence[Target]) -> _Contents: ...
+
+
+async def bundled_in(client: Fetching, entries: Iterable[Entry]) -> dict[Entry, list[Target]]:
     """For each of these allowed files that bundles anything. Refused if one cannot be read."""
     known = {
         entry: _by_digest.get((entry.digest, entry.manifest))
@@ -51,7 +57,7 @@ async def bundled_in(client: "Client", entries: Iterable[Entry]) -> dict[Entry, 
     return {entry: targets for entry, targets in known.items() if targets}
 
 
-async def carriers_of(client: "Client", entries: Iterable[Entry]) -> dict[Target, Entry]:
+async def carriers_of(client: Fetching, entries: Iterable[Entry]) -> dict[Target, Entry]:
     """Each bundled package, and a file that it is in."""
     return {
         it: entry for entry, inside in (await bundled_in(client, entries)).items() for it in inside

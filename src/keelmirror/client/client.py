@@ -9,23 +9,28 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from keelmirror.client import installs
 from keelmirror.client.bundles import carriers_of
-from keelmirror.client.cache import Cache, Progress
 from keelmirror.client.delivery import Delivery
-from keelmirror.client.downloads import CachedDownloads, Downloads, Receiver, StreamedDownloads
-from keelmirror.client.fetcher import Fetcher
 from keelmirror.client.final_check import FinalCheck
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.freshness.listening import Listener
+from keelmirror.client.freshness.refusals import is_too_young, unavailable
 from keelmirror.client.head_start import HeadStart
-from keelmirror.client.listening import Listener
 from keelmirror.client.lookup import Decision, Lookup
 from keelmirror.client.lost import LostBlobs
-from keelmirror.client.patience import Patience
 from keelmirror.client.queries import UpstreamQueries
-from keelmirror.client.refusals import is_too_young, unavailable
 from keelmirror.client.replicas import find_replicas
-from keelmirror.client.sharing import Sharing
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.shared_sources import Sharing
+from keelmirror.client.transfer.cache import Cache, Progress
+from keelmirror.client.transfer.downloads import (
+    CachedDownloads,
+    Downloads,
+    Receiver,
+    StreamedDownloads,
+)
+from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.client.upstream import Upstream
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, ClientConfig, Peer
 from keelmirror.ecosystems.linked import is_linked, tagged

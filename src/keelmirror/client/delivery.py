@@ -13,9 +13,9 @@ from pathlib import Path
 from urllib.parse import quote
 
 from keelmirror.blobs.packs import write_all
-from keelmirror.client.cache import Bytes
-from keelmirror.client.downloads import CachedDownloads
 from keelmirror.client.final_check import FinalCheck
+from keelmirror.client.transfer.cache import Bytes
+from keelmirror.client.transfer.downloads import CachedDownloads
 from keelmirror.ecosystems import ecosystem
 from keelmirror.errors import KeelError
 from keelmirror.verify.beats import Statement

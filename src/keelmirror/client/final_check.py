@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from keelmirror.client.bundles import refuse_carriers
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness.link import Link
 from keelmirror.client.lookup import Decision, Lookup
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.beats import Statement

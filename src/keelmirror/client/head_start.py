@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
-from keelmirror.client.downloads import Arrival, Receiver, StreamedDownloads
-from keelmirror.client.fetcher import Fetcher
-from keelmirror.client.patience import Patience
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.transfer.downloads import Arrival, Receiver, StreamedDownloads
+from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Entry
 

@@ -2,16 +2,22 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
-from keelmirror.client import installs
-from keelmirror.client.batch import record_bytes
-from keelmirror.client.downloads import Downloads
-from keelmirror.client.fetcher import Fetcher
-from keelmirror.client.freshness import BRIEFLY, CATCH_UP, RECENT_MS, Link
-from keelmirror.client.patience import Patience
-from keelmirror.client.refusals import behind, half_published, refusal_of, unavailable, unconfirmed
+from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.link import BRIEFLY, CATCH_UP, RECENT_MS, Link
+from keelmirror.client.freshness.refusals import (
+    behind,
+    half_published,
+    refusal_of,
+    unavailable,
+    unconfirmed,
+)
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.transfer.batch import record_bytes
+from keelmirror.client.transfer.downloads import Downloads
+from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement
@@ -233,3 +239,6 @@ class Lookup:
             for at, entries in enumerate(files)
             if any(map(downloads.lacks, entries))
         ]
+
+
+Release = Callable[[Lookup], Awaitable[Decision]]

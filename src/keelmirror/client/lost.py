@@ -4,8 +4,8 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from keelmirror.client.fetcher import Fetcher
-from keelmirror.client.patience import Patience
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement

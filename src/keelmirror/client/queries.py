@@ -4,8 +4,8 @@ import asyncio
 import time
 from contextlib import suppress
 
-from keelmirror.client.endpoints import in_order
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.selection.endpoints import in_order
 from keelmirror.client.upstream import OPTIONAL_SECONDS, REST_SECONDS, Upstream
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.wire.calls import NODE_FAILURES, describe

@@ -4,8 +4,8 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from keelmirror.client.endpoints import in_order
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.selection.endpoints import in_order
 from keelmirror.config import Peer
 from keelmirror.errors import KeelError
 from keelmirror.verify.roots import Root

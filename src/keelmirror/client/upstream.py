@@ -6,12 +6,12 @@ from collections.abc import AsyncGenerator, Container, Iterable, Sequence
 from contextlib import aclosing, suppress
 from itertools import islice
 
-from keelmirror.client.endpoints import Endpoint, in_order
-from keelmirror.client.fetcher import Fetcher
-from keelmirror.client.freshness import Link
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.freshness.refusals import refusal_of, unavailable, undecided
 from keelmirror.client.lookup import Lookup
-from keelmirror.client.patience import Patience
-from keelmirror.client.refusals import refusal_of, unavailable, undecided
+from keelmirror.client.selection.endpoints import Endpoint, in_order
+from keelmirror.client.selection.patience import Patience
+from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.config import ClientConfig
 from keelmirror.disk import replace_file
 from keelmirror.ecosystems import WITH_INSTALLERS

@@ -47,7 +47,7 @@ class Ecosystem(ABC):
     has_tags = False  # names for versions, such as `latest`
     bundles = False  # whether one package may install others that lie inside its archive
     # Its versions are digests, whose files refer to each other, and tags that point to those. The
-    # rules are in `authority/images.py`.
+    # rules are in `authority/rules/images.py`.
     by_digest = False
 
     @property

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from keelmirror.client import installs
 from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
 from keelmirror.verify.beats import Statement
 
 

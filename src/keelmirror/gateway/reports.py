@@ -3,9 +3,9 @@
 import asyncio
 from collections import defaultdict, deque
 
-from keelmirror.client.freshness import Link, Until
-from keelmirror.client.jobs import Attempt
-from keelmirror.machine.registry import Problem
+from keelmirror.client.freshness.link import Link, Until
+from keelmirror.client.selection.jobs import Attempt
+from keelmirror.toolchains.registry.interface import Problem
 from keelmirror.wire.gateways import MAX_CALLERS, SERVED, GatewayCaller, Report
 
 REPORT_BYTES = 512 << 10

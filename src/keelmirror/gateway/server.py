@@ -4,11 +4,18 @@ import re
 
 from aiohttp import web
 
-from keelmirror.agent import routing
-from keelmirror.agent.requests import FINAL_CHECK, PROXIED, REMOTE, SERVICE, token_of, unauthorized
+from keelmirror.agent.proxy import routing
+from keelmirror.agent.registry.requests import (
+    FINAL_CHECK,
+    PROXIED,
+    REMOTE,
+    SERVICE,
+    token_of,
+    unauthorized,
+)
 from keelmirror.agent.server import with_refusals
-from keelmirror.agent.service import Service
-from keelmirror.client import installs
+from keelmirror.agent.state.service import Service
+from keelmirror.client.freshness import installs
 from keelmirror.gateway.beats import SharedBeats
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of

@@ -6,14 +6,14 @@ from collections import OrderedDict
 from contextlib import nullcontext
 from typing import NamedTuple
 
-from keelmirror.agent.requests import unauthorized
+from keelmirror.agent.registry.requests import unauthorized
 from keelmirror.client.client import Client
-from keelmirror.client.freshness import Until
-from keelmirror.client.jobs import Attempt
+from keelmirror.client.freshness.link import Until
+from keelmirror.client.selection.jobs import Attempt
 from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.errors import KeelError
-from keelmirror.machine.registry import Problem
 from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
+from keelmirror.toolchains.registry.interface import Problem
 from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import is_identity, reading_token
 from keelmirror.verify.beats import Statement

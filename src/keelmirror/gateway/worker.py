@@ -11,12 +11,12 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from keelmirror.agent.caches import Caches
+from keelmirror.agent.base.withheld import Withheld
+from keelmirror.agent.caches.caches import Caches
 from keelmirror.agent.main import keep_watching
-from keelmirror.agent.service import Service
-from keelmirror.agent.withheld import Withheld
-from keelmirror.client import installs
+from keelmirror.agent.state.service import Service
 from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
 from keelmirror.gateway.draining import DRAIN_SECONDS, Drain

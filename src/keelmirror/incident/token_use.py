@@ -4,7 +4,7 @@ import time
 from typing import NamedTuple
 from urllib.parse import urlencode
 
-from keelmirror.client.roster import current
+from keelmirror.client.writer.roster import current
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
 from keelmirror.incident.queries import read_log

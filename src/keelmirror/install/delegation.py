@@ -5,8 +5,8 @@ lockfile is left out and a line says why. No option is dropped in silence.
 """
 
 from keelmirror.errors import UsageError
-from keelmirror.machine.base import Support
-from keelmirror.machine.layout import InstallerCommand, InstallRequest, find_program
+from keelmirror.install.trees.base import Lockfiles
+from keelmirror.install.trees.layout import InstallerCommand, InstallRequest, find_program
 
 _UNDER_WAY = "KEEL_INSTALL_DELEGATED"  # the lockfiles whose installers are around this process
 _MANIFESTS = {
@@ -18,11 +18,11 @@ _MANIFESTS = {
 }
 
 
-def command_for(support: Support, request: InstallRequest, name: str) -> InstallerCommand | str:
+def command_for(lockfiles: Lockfiles, request: InstallRequest, name: str) -> InstallerCommand | str:
     """Or the line that says why there is none."""
     lockfile, outer = request.folder / name, request.env.get(_UNDER_WAY, "\n")
     try:
-        argv = support.own_install(request, name)
+        argv = lockfiles.own_install(request, name)
     except UsageError as error:
         return f"{name} is not installed, since {error}"
     if f"\n{lockfile}\n" in outer:

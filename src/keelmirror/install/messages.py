@@ -13,8 +13,8 @@ from keelmirror.install.pipeline import Installed
 from keelmirror.install.planning import passed_over
 from keelmirror.install.stager import Tree
 from keelmirror.install.store import spares
-from keelmirror.machine import SUPPORT
-from keelmirror.machine.layout import InstallRequest
+from keelmirror.install.trees.formats import LOCKFILES
+from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.verify.leaves import Entry
 
 LISTED = 30  # changed packages, beyond which the summary only counts them
@@ -55,7 +55,7 @@ def report_of(
         "postponed_for": pickle.dumps([*installed.postponed_for]),
         "handed_over": [
             *completed,
-            *(it for it in request.only or SUPPORT if installed.instead and it not in own),
+            *(it for it in request.only or LOCKFILES if installed.instead and it not in own),
         ],
         "environments": {
             root: [*names] for it in commands for root, names in it.environments.items()

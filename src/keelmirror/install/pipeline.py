@@ -24,9 +24,8 @@ from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
-from keelmirror.install.unlisted import warnings_of_unlisted
-from keelmirror.machine import SUPPORT
-from keelmirror.machine.layout import (
+from keelmirror.install.trees.formats import LOCKFILES
+from keelmirror.install.trees.layout import (
     STAGING,
     CannotStay,
     InstallerCommand,
@@ -35,6 +34,7 @@ from keelmirror.machine.layout import (
     LockedArchive,
     Unsupported,
 )
+from keelmirror.install.unlisted import warnings_of_unlisted
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry
 
@@ -90,7 +90,7 @@ async def install(
     if request.has_ended:
         await begun.located
         for name in request.only:
-            if holdings := await in_thread(SUPPORT[name].left_installed, request):
+            if holdings := await in_thread(LOCKFILES[name].left_installed, request):
                 await judge_staying(holdings)
         return earlier._replace(warnings=warnings)
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
@@ -231,7 +231,7 @@ async def _goes_first(instead: Sequence[InstallerCommand], require_clear: Requir
 
     But the project's scripts may need those. Then it raises Refused if its lockfiles name a stop.
     """
-    from keelmirror.machine.search import search
+    from keelmirror.toolchains.search import search
 
     if not (
         paths := await in_thread(lambda: [p for it in instead for p in it.scripted_lockfiles()])
@@ -349,7 +349,7 @@ async def _plan_alone(
     if not (layouts or instead):
         if lines := passed_over(request):
             raise UsageError("\n".join(lines))
-        names = ", ".join(name for each in SUPPORT.values() for name in each.lockfiles)
+        names = ", ".join(name for each in LOCKFILES.values() for name in each.lockfiles)
         raise UsageError(f"{request.folder} has no lockfile: expected one of {names}, or -r FILE")
     return layouts, instead
 

@@ -6,8 +6,9 @@ from pathlib import Path
 from typing import Any
 
 from keelmirror.errors import UsageError
-from keelmirror.machine import SUPPORT
-from keelmirror.machine.layout import InstallerCommand, InstallRequest, Layout, Unsupported
+from keelmirror.install.trees import npm, pypi
+from keelmirror.install.trees.formats import LOCKFILES
+from keelmirror.install.trees.layout import InstallerCommand, InstallRequest, Layout, Unsupported
 
 
 def request_of(
@@ -28,13 +29,13 @@ def plan(request: InstallRequest) -> tuple[list[Layout], list[InstallerCommand]]
     """For each ecosystem that the project has a lockfile of, a layout or else commands."""
     layouts: list[Layout] = []
     instead: list[InstallerCommand] = []
-    for name in request.only or SUPPORT:
+    for name in request.only or LOCKFILES:
         try:
-            if layout := SUPPORT[name].plan_install(request):
+            if layout := LOCKFILES[name].plan_install(request):
                 layouts.append(layout)
             elif isinstance(command := _delegated(request, name), InstallerCommand):
-                support = SUPPORT[name]
-                support.check_installer(request, support.passed_over(request.folder) or "")
+                lockfiles = LOCKFILES[name]
+                lockfiles.check_installer(request, lockfiles.passed_over(request.folder) or "")
                 instead.append(command)
         except Unsupported as unsupported:
             instead += unsupported.commands
@@ -46,16 +47,16 @@ def plan(request: InstallRequest) -> tuple[list[Layout], list[InstallerCommand]]
 
 
 def _delegated(request: InstallRequest, ecosystem: str) -> InstallerCommand | str | None:
-    if request.requirements or not (name := SUPPORT[ecosystem].passed_over(request.folder)):
+    if request.requirements or not (name := LOCKFILES[ecosystem].passed_over(request.folder)):
         return None
     from keelmirror.install.delegation import command_for
 
-    return command_for(SUPPORT[ecosystem], request, name)
+    return command_for(LOCKFILES[ecosystem], request, name)
 
 
 def passed_over(request: InstallRequest) -> list[str]:
     """A line for each lockfile that is for its own installer, and cannot be handed to it."""
-    found = (_delegated(request, name) for name in request.only or SUPPORT)
+    found = (_delegated(request, name) for name in request.only or LOCKFILES)
     return [it for it in found if isinstance(it, str)]
 
 
@@ -63,7 +64,6 @@ def load_layouts() -> None:
     """They otherwise load on first use."""
     import pkgutil
 
-    for name in SUPPORT:
-        folder = Path(import_module(package := f"keelmirror.machine.{name}").__path__[0])
-        for module in pkgutil.iter_modules([str(folder / "layout")], f"{package}.layout."):
+    for package in (npm, pypi):
+        for module in pkgutil.iter_modules(package.__path__, f"{package.__name__}."):
             import_module(module.name)

@@ -9,6 +9,8 @@ import marshal
 import os
 import sys
 
+_PLANNING_CODE = "keelmirror.install.trees.", "keelmirror.toolchains."
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterable, Mapping
@@ -63,7 +65,7 @@ def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) ->
     from keelmirror.config import home_path
     from keelmirror.install.locks import TreeLocks
     from keelmirror.install.planning import plan, request_of
-    from keelmirror.machine import SUPPORT
+    from keelmirror.install.trees.formats import LOCKFILES
 
     targets, has_said = list["Target"](), False
 
@@ -71,14 +73,14 @@ def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) ->
         nonlocal has_said
         if not has_said:
             prefixes = [*dict.fromkeys(it.prefix for it in (*targets, *more))]
-            modules = [it for it in sys.modules if it.startswith("keelmirror.machine.")]
+            modules = [it for it in sys.modules if it.startswith(_PLANNING_CODE)]
             pipe.write(len(said := marshal.dumps((prefixes, modules))).to_bytes(4) + said)
             pipe.flush()
             has_said = True
 
     request, locks = request_of(options, os.getcwd(), env, home_path()), TreeLocks(env)
     try:
-        for name in request.only or SUPPORT:
+        for name in request.only or LOCKFILES:
             layouts, _ = plan(request._replace(only=(name,), lock=locks.take, announce=announce))
             archives = (it for layout in layouts for it in layout.archives)
             targets += [it.target for it in archives if not (it.only_judged or it.choose)]

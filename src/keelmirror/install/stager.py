@@ -13,12 +13,12 @@ from pathlib import Path
 from queue import PriorityQueue
 from threading import Lock
 
-from keelmirror.client.cache import Bytes
-from keelmirror.client.downloads import Arrival
+from keelmirror.client.transfer.cache import Bytes
+from keelmirror.client.transfer.downloads import Arrival
 from keelmirror.errors import KeelError
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Package, Store
-from keelmirror.machine.layout import (
+from keelmirror.install.trees.layout import (
     CannotStay,
     InstallerCommand,
     Layout,

@@ -11,8 +11,9 @@ from typing import Self
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Package, files
 from keelmirror.install.store.files import NewEntry
-from keelmirror.machine.layout import COMING, GOING, STAGING, Placement, StoredPackage, TreeChanges
-from keelmirror.machine.renames import Renames, clear_away, is_folder
+from keelmirror.install.trees.layout import STAGING, Placement, StoredPackage, TreeChanges
+from keelmirror.install.trees.renames import Renames, clear_away, is_folder
+from keelmirror.toolchains.pypi.scan.suffixes import COMING, GOING
 
 _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsencode is slow
 

@@ -9,9 +9,9 @@ from typing import NamedTuple
 from msgspec.structs import asdict, replace
 from prometheus_client import Counter
 
-from keelmirror.authority.alarm import repaired_at
-from keelmirror.authority.joining import is_outdated, joined, undated
-from keelmirror.authority.upstream import advised, holds_of
+from keelmirror.authority.replication.alarm import repaired_at
+from keelmirror.authority.rules.joining import is_outdated, joined, undated
+from keelmirror.authority.rules.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.feed_ids import FeedIds

@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from typing import NamedTuple
 
-from keelmirror.authority.alarm import repaired_at
+from keelmirror.authority.replication.alarm import repaired_at
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError

@@ -11,7 +11,10 @@ from pathlib import Path
 
 from keelmirror.config import user_folder, user_home
 from keelmirror.disk import replace_file
-from keelmirror.machine.installer import (
+from keelmirror.run import exemptions, launcher
+from keelmirror.run.installers import INSTALLERS, TOOLCHAINS
+from keelmirror.run.launcher import PROXY
+from keelmirror.toolchains.installers.installer import (
     KEPT,
     LAUNCHER,
     NO_HOST,
@@ -24,10 +27,7 @@ from keelmirror.machine.installer import (
     spelled_once,
     spellings,
 )
-from keelmirror.machine.settings_files import configured
-from keelmirror.run import exemptions, launcher
-from keelmirror.run.installers import INSTALLERS, TOOLCHAINS
-from keelmirror.run.launcher import PROXY
+from keelmirror.toolchains.scan.settings_files import configured
 
 OTHER = "other"  # beside the ecosystems' caches, for the programs that keel does not know
 PROXIES = ("http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY")

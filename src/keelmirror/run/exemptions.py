@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
-from keelmirror.machine.installer import NO_HOST, authority, own_value
 from keelmirror.run.installers import PUBLIC_REGISTRIES
+from keelmirror.toolchains.installers.installer import NO_HOST, authority, own_value
 
 NO_PROXY = ("no_proxy", "NO_PROXY")
 

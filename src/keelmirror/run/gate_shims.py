@@ -8,9 +8,9 @@ from pathlib import Path
 
 from keelmirror.gate import outside
 from keelmirror.gate.starting import PRIVILEGED, gains_privileges
-from keelmirror.machine.installer import script
 from keelmirror.run.environment import real_program
 from keelmirror.run.launcher import SHIMS
+from keelmirror.toolchains.installers.installer import script
 
 
 def for_command(env: Mapping[str, str], folder: Path) -> str:

@@ -5,8 +5,8 @@ import re
 from collections.abc import Iterable, Sequence
 
 from keelmirror.ecosystems import ECOSYSTEMS
-from keelmirror.machine import SUPPORT
-from keelmirror.machine.installer import Installer, plain_name
+from keelmirror.toolchains import SUPPORT
+from keelmirror.toolchains.installers.installer import Installer, plain_name
 
 TOOLCHAINS = {name: each.toolchain() for name, each in SUPPORT.items()}
 INSTALLERS = [installer for each in TOOLCHAINS.values() for installer in each.installers]

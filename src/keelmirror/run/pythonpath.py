@@ -9,8 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, open_regular
-from keelmirror.machine.installer import Changes
-from keelmirror.machine.pypi.installers.pip import HOOK
+from keelmirror.toolchains.installers.installer import Changes
+from keelmirror.toolchains.pypi.installers.pip import HOOK
 
 _DEFAULT = re.compile(rb"\bPYTHONPATH[ \t]*\?=|\$\{PYTHONPATH:?[-=][^}]")  # make's, and a shell's
 _IN_ENV_FILE = re.compile(rb"^(export )?PYTHONPATH[ \t]*=", re.MULTILINE)

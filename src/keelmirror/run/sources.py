@@ -12,8 +12,8 @@ from pathlib import Path
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.documents import parse_toml
 from keelmirror.ecosystems.pins import GIT_ARCHIVE, READ_ERRORS, file_reader
-from keelmirror.machine.installer import Invocation
 from keelmirror.run.installers import INSTALLERS, SOURCE_KEYS, installer_named
+from keelmirror.toolchains.installers.installer import Invocation
 
 _URL = re.compile(r"""https?://[^\s"',<>]+""", re.I)
 # What leads up to an address that is a source: a key or an option, or that and further addresses.

@@ -15,7 +15,11 @@ from importlib.util import find_spec
 from pathlib import Path
 from shutil import which
 
-from keelmirror.machine.installer import (
+from keelmirror.run.environment import cache_settings, changed
+from keelmirror.run.installers import INSTALLERS, INTERPRETERS
+from keelmirror.run.launcher import COMMAND, SHIMS, TRIGGER
+from keelmirror.run.profiles import PASSED_ON
+from keelmirror.toolchains.installers.installer import (
     LAUNCHER,
     NO_OPTION,
     NOWHERE,
@@ -25,10 +29,6 @@ from keelmirror.machine.installer import (
     own_value,
     without_spaces,
 )
-from keelmirror.run.environment import cache_settings, changed
-from keelmirror.run.installers import INSTALLERS, INTERPRETERS
-from keelmirror.run.launcher import COMMAND, SHIMS, TRIGGER
-from keelmirror.run.profiles import PASSED_ON
 
 _PRELOAD = "LD_PRELOAD"
 _OURS = re.compile(r":?[^:\s]*/_trigger\.[^:\s/]*so")

@@ -6,9 +6,9 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.machine.installer import AgentAccess, kept_name
 from keelmirror.run import environment, launcher, trigger
 from keelmirror.run.launcher import PROXY
+from keelmirror.toolchains.installers.installer import AgentAccess, kept_name
 
 _NO_PROXY = "http://127.0.0.1:1"  # nothing listens there
 _NO_CACHES = Path("/dev/null", launcher.FOLDER, "caches", "none")  # nothing can be made there

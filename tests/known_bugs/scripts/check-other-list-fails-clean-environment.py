@@ -2,7 +2,7 @@
 
 The trigger: uv has filled .venv from the public index. The project also has a list that was never installed and names another index,
 such as requirements-gpu.txt or docs/requirements.txt. The check exits 1 as incomplete, although upstream has every package.
-The cause: `indexes` (machine/pypi/origins.py) counts the indexes of all lists in and below the project for every installed package.
+The cause: `indexes` (toolchains/pypi/scan/origins.py) counts the indexes of all lists in and below the project for every installed package.
 Control: the same project without that list.
 """
 

@@ -2,7 +2,7 @@
 
 The promises are CMD-2 and P5. The trigger is an ordinary fault that is over: the machine's mirror was cut off, and the
 agent was asked for any listing meanwhile. The control has the same cut and publish without that request. The cause:
-client/freshness.py `catch_up` notes the try as `_in_vain`, and listings then do not wait for the mirror again until it has a
+client/freshness/link.py `catch_up` notes the try as `_in_vain`, and listings then do not wait for the mirror again until it has a
 newer beat, so they are answered with 200 from the older catalog.
 """
 

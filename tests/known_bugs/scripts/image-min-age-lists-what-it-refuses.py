@@ -2,7 +2,7 @@
 
 Trigger: 1.0.0 of an upstream's chart is admitted, `--min-age` is a day, and upstream releases 1.1.0. `helm pull --version ^1.0.0`
 now chooses 1.1.0 and fails with "not found", however often it is run, until that day is over.
-Cause: `tags` (machine/oci/lists.py) and `ImageAdmitter.answer` (intake/images.py) pass on upstream's list whatever the minimum age.
+Cause: `tags` (toolchains/oci/lists.py) and `ImageAdmitter.answer` (intake/images.py) pass on upstream's list whatever the minimum age.
 Right: Helm gets 1.0.0, at the latest once intake has refused the younger one.
 Control: the same command gets 1.0.0 before that release.
 """

@@ -2,7 +2,7 @@
 
 The trigger: the project has `sharedWorkspaceLockfile: false`, `modulesDir`, a global virtual store, or a variable in `storeDir`.
 A plain `pnpm add` then fails with ERR_PNPM_UNEXPECTED_STORE or ERR_PNPM_UNEXPECTED_VIRTUAL_STORE.
-Only the global virtual store is still open. The cause: `keel run` turns it off (machine/npm/installers/pnpm.py).
+Only the global virtual store is still open. The cause: `keel run` turns it off (toolchains/npm/installers/pnpm.py).
 Control: the same project after pnpm's own install.
 """
 

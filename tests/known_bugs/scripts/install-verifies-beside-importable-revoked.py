@@ -3,7 +3,7 @@
 The environment has a package that the requirements do not name. It stays and imports, with exit 0, if pip installed it without keel and its
 wheel is revoked by SHA-256 before the catalog has listed it; if it lies in a site folder that a .pth file adds; or if it is an .egg.
 The first two are called "Verified". `keel check` exits 3 for the first and the last.
-Cause: what stays is judged with from_upstream=False, unlike in the check. sites_of (machine/pypi/holdings.py) goes by patterns and not by
+Cause: what stays is judged with from_upstream=False, unlike in the check. sites_of (toolchains/pypi/scan/holdings.py) goes by patterns and not by
 what Python names, and environment() reads only names that end in "-info".
 Control: a wheel in site-packages that is revoked by name is refused.
 """

@@ -3,7 +3,7 @@
 Promises: UPG-1, P2, REC-1. Trigger: in step 5 both followers are upgraded, and the leader stalls for a few seconds and
 returns. It then never takes part again; with five replicas, both that are left end so. When one other replica crashes
 before the operator gets to it, nothing can be revoked, and all installs stop after `max-age`.
-Cause: `_may_write` in authority/member.py lets a new leader go to format 4 as soon as a bare majority reads it, and a
+Cause: `_may_write` in authority/replication/member.py lets a new leader go to format 4 as soon as a bare majority reads it, and a
 replica of 0.4.0 stops at the first such entry. So an election, and not the operator, ends the upgrade.
 """
 

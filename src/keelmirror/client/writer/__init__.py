@@ -11,11 +11,11 @@ from typing import Any, NamedTuple, Self, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from keelmirror.client.roster import ANSWER_BYTES, BRIEF_SECONDS, current
 from keelmirror.client.writer.bursts import BurstSender, may_travel_together
 from keelmirror.client.writer.leader import FINAL, Leader, LeaderFinder, cancel
 from keelmirror.client.writer.propagation import spread
 from keelmirror.client.writer.relayed import RelayedPool
+from keelmirror.client.writer.roster import ANSWER_BYTES, BRIEF_SECONDS, current
 from keelmirror.client.writer.seen import lacks_version, version_now, with_versions
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems import ecosystem

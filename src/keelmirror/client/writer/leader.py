@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from keelmirror.client.roster import Poll
+from keelmirror.client.writer.roster import Poll
 from keelmirror.config import ClientConfig
 from keelmirror.errors import TOO_OLD, BadAnswer, Rejected
 from keelmirror.trust.tokens import reading_token

@@ -163,7 +163,7 @@ async def _read_images(
 ) -> dict[int, str]:
     """Have intake read what is within them. Gives why it could not, by position."""
     from keelmirror.client.client import Client
-    from keelmirror.client.tags import read_images
+    from keelmirror.client.writer.tags import read_images
 
     targets = {at: parse_target(it) for at, it in images.items()}
     async with Client(config, home, timeout=timeout) as client:

@@ -18,7 +18,7 @@ from mmap import PROT_READ, mmap
 from pathlib import Path
 from typing import Self, TypeVar
 
-from keelmirror.client.budget import Unit
+from keelmirror.client.transfer.budget import Unit
 from keelmirror.disk import locked
 from keelmirror.ecosystems.archive_files import pieces_of
 from keelmirror.ecosystems.targets import Target
@@ -36,8 +36,8 @@ from keelmirror.install.store.package import (
     unfinished,
 )
 from keelmirror.install.store.spares import SPARES, PackageUse, SparePackage, Spares
-from keelmirror.machine import SUPPORT
-from keelmirror.machine.layout import Placement, UnknownCompression
+from keelmirror.install.trees.formats import LOCKFILES
+from keelmirror.install.trees.layout import Placement, UnknownCompression
 from keelmirror.verify.leaves import Entry
 
 __all__ = ["Package", "Store"]
@@ -216,7 +216,7 @@ class Store:
     ) -> Package:
         try:
             view = _view(content)
-            archive = SUPPORT[entry.ecosystem].unpack(view, self._folder)
+            archive = LOCKFILES[entry.ecosystem].unpack(view, self._folder)
             hashes = {name: _hash(name, view) for name in algorithms}
             folder, table = f"{self._folder}/{entry.digest.hex()}", Table(Target.of(entry), hashes)
             return Package.write(folder, entry.digest, table, archive, self._spread)

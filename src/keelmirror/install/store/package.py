@@ -19,7 +19,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.install.store import files
 from keelmirror.install.store.files import FILE_COST, Check, Placing
-from keelmirror.machine.layout import Placement, StoredFile
+from keelmirror.install.trees.layout import Placement, StoredFile
 
 FORMAT = 1
 TABLE, UNFINISHED = "table", "."

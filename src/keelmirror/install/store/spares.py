@@ -17,7 +17,7 @@ from keelmirror.disk import replace_file
 from keelmirror.install.store import files
 from keelmirror.install.store.files import Placing
 from keelmirror.install.store.package import Package, StoreChanged
-from keelmirror.machine.layout import Placement
+from keelmirror.install.trees.layout import Placement
 
 SPARES, LAST_INSTALL = "spares", "last-install"  # in the store's folder
 FEWEST_FILES = 1000  # in a tree that is worth them

@@ -1,0 +1,1 @@
+"""What the agent's other parts share: its folder, its CA and its callers."""

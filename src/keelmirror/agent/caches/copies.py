@@ -1,0 +1,298 @@
+"""The unpacked packages in a cache, and comparing each with an archive.
+
+This goes by names alone, and reads no installer's index. Other things in a cache need no comparing:
+the gate knows an archive by its digest, and Cargo and Go keep one beside each copy.
+"""
+
+import base64
+import csv
+import hashlib
+import os
+import re
+import stat
+import zipfile
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import partial
+from io import BytesIO
+from pathlib import Path
+from typing import IO, NamedTuple
+
+from keelmirror.ecosystems.manifest import CHUNK, MAX_METADATA
+from keelmirror.ecosystems.npm.tarball import ScanLimits, open_tarball
+from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
+from keelmirror.ecosystems.pypi.filenames import release_of
+from keelmirror.ecosystems.targets import Target
+from keelmirror.gate import marks
+from keelmirror.toolchains.npm.scan.installed import stated_release
+from keelmirror.toolchains.opened import stated_by
+from keelmirror.toolchains.pypi.scan import holdings
+from keelmirror.toolchains.pypi.scan.replaced import recorded
+from keelmirror.toolchains.scan.unpacked import Unpacked, unpacked_in
+
+ERRORS = (*READ_ERRORS, zipfile.BadZipFile, csv.Error)
+# Files that are named by their hashes, work in progress, checkouts, and projects' environments.
+_PASSED_OVER = re.compile(r"[0-9a-f]{2}|\.?tmp.*|builds-v\d+|git-v\d+|python-envs")
+_IN_BUNS_CACHE = re.compile(r"(?!@[A-Z]+@).+@@@\d+")
+_BY_YARN = re.compile(r".+-npm-\d+\.\d+\.\d.+\.zip")
+_MOVED = re.compile(r"[^/]+\.data/((?:pure|plat)lib/)?")  # by the installer of a wheel
+# Where an installer says which archives it has taken, from the folder that holds node_modules.
+_NOTES = "node_modules/.package-lock.json", "node_modules/.pnpm/lock.yaml", "bun.lock"
+_YARNS_NOTE = ".yarn-metadata.json"
+_SCRIPT = re.compile(rb'"(?:pre|post)?install"\s*:')
+
+
+class Contents(NamedTuple):
+    """Of an archive."""
+
+    files: dict[str, str]  # each path with its hash, as a wheel's RECORD has them
+    names: tuple[str, ...] = ()  # its own hashes, as installers note them
+
+
+def copies_in(folder: str) -> Iterator[str]:
+    """Of what may have come from a registry."""
+    with suppress(OSError):
+        entries = [*os.scandir(folder)]
+        if infos := [it.path for it in entries if it.name.endswith(".dist-info")]:
+            yield from infos
+            return
+        for entry in entries:
+            if entry.is_symlink() or (entry.name == "src" and "/sdists-v" in folder):
+                continue
+            if is_copy(entry.path):
+                yield entry.path
+                yield from copies_in(f"{entry.path}/{marks.MODULES}")
+            elif entry.is_dir() and not _PASSED_OVER.fullmatch(entry.name):
+                yield from copies_in(entry.path) if "@@@" not in entry.name else ()
+
+
+def is_passed_over(path: str) -> bool:
+    return any(map(_PASSED_OVER.fullmatch, path.partition(f"/{marks.MODULES}/")[0].split("/")))
+
+
+def is_copy(path: str) -> bool:
+    name = path.rpartition("/")[2]
+    is_named = _IN_BUNS_CACHE.fullmatch(name) or _BY_YARN.fullmatch(name)
+    return bool(is_named) or name.endswith(".dist-info") or marks.is_in_modules(path)
+
+
+def stamp_of(copy: str, *, with_edits: bool = False) -> bytes:
+    """It changes if another copy is written over this one, with its dates or without. A hard link
+    changes a file's ctime, so only the folder's counts, unless it is `with_edits`.
+    """
+    facts: list[int] = []
+    with suppress(OSError):
+        facts += (status := os.stat(copy)).st_ino, status.st_ctime_ns
+        status = os.stat(f"{copy}/{'RECORD' if copy.endswith('.dist-info') else 'package.json'}")
+        facts += status.st_ino, status.st_mtime_ns, status.st_size
+        if top := _folder_to_install(copy):
+            arrived = os.stat(top).st_ctime_ns
+            facts += [arrived] * (top != copy)
+            facts += sorted(it for it in _changes_in(top) if it > arrived) if with_edits else ()
+    return hashlib.sha256(repr(facts).encode()).digest()[:8]
+
+
+def _folder_to_install(copy: str) -> str:
+    """What an installer copies into projects. Empty for a tool, which runs where it lies."""
+    if copy.endswith(".dist-info"):
+        return "" if _is_installed(copy) else os.path.dirname(copy)
+    return "" if marks.is_in_modules(copy) and not os.path.exists(f"{copy}/{_YARNS_NOTE}") else copy
+
+
+def _changes_in(top: str) -> Iterator[int]:
+    folders = [top]
+    for folder in folders:
+        for entry in os.scandir(folder):
+            yield entry.stat(follow_symlinks=False).st_ctime_ns
+            folders += [entry.path] * entry.is_dir(follow_symlinks=False)
+
+
+def pins_of(copy: str) -> tuple[Pin, ...]:
+    """What it claims to be. Nothing for a source tree, and for what another package bundles."""
+    if copy.endswith(".dist-info"):
+        return holdings.installed(Path(copy))
+    if copy.endswith(".zip"):
+        return stated_by(Path(copy), False)[:1]
+    outer = copy.rpartition(f"/{marks.MODULES}/")[0]
+    while is_copy(outer):
+        with suppress(*READ_ERRORS):
+            if not _notes(outer) or b'"bundle' in read_bytes(f"{outer}/package.json"):
+                return ()
+        outer = outer.rpartition(f"/{marks.MODULES}/")[0]
+    found = unpacked_in("npm", copy, 0)
+    return tuple(pin for it in found if isinstance(it, Unpacked) for pin in it.holding.pins)
+
+
+def is_named_after(copy: str, project: str) -> bool:
+    """An installer names it after what it has asked for, whatever the package says of itself."""
+    end = "-".join(copy.rsplit("/", 2)[1:]) + "@"
+    return any(project.replace("/", "-") + it in end for it in ("@", "-npm-"))
+
+
+def is_settled(copy: str) -> bool:
+    """Or an installer is still writing it. Outside of environments, a copy appears in one step."""
+    if copy.endswith(".dist-info"):
+        return not _is_installed(copy) or any(
+            it.endswith(".dist-info/INSTALLER") for it, _ in recorded(Path(copy))
+        )
+    return not marks.is_in_modules(copy) or bool(_notes(copy))
+
+
+def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bool:
+    """Files may be missing, since installers leave some out. They also differ on odd names.
+
+    A tool may change its own files. So those count only before a command, where a difference
+    refuses nothing, and only if they are dated before the tool arrived.
+    """
+    if copy.endswith(".dist-info"):
+        return _is_from_wheel(Path(copy), archive.files)
+    if copy.endswith(".zip"):
+        with zipfile.ZipFile(copy) as packed:
+            found = _members(packed)
+        return {*found.values()} <= {*archive.files.values()}
+    if marks.is_in_modules(copy):
+        is_noted = any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
+        if not is_noted or _folder_to_install(copy):
+            return is_noted and not any(_edited(copy, archive.files))
+        arrived = max(map(os.path.getctime, _notes(copy)))
+        added = _added(copy, archive.files) if _is_restored(copy) else ()
+        edited = _edited(copy, archive.files, added) if before_command else ()
+        return all(os.path.getmtime(it) > arrived for it in edited) or _may_be_built(copy)
+    return {*files_in(copy).values()} <= {*archive.files.values()}
+
+
+def _is_restored(copy: str) -> bool:
+    """Its tree's dates were set afterwards. In any other, an added file is the tool's own, whatever
+    its date. Only npm's note can tell, since the others are renamed into place.
+    """
+    project = copy.partition(f"/{marks.MODULES}/")[0]
+    paths = filter(os.path.exists, (f"{project}/{it}" for it in (marks.MODULES, _NOTES[0])))
+    return any(it.st_ctime_ns != it.st_mtime_ns for it in map(os.stat, paths))
+
+
+def _added(copy: str, files: dict[str, str]) -> Iterator[str]:
+    """Other files in a package, and those beside it that Node takes in its place."""
+    yield from (copy + it for it in (".js", ".json", ".node"))
+    for folder, folders, names in os.walk(copy):
+        folders[:] = (it for it in folders if not _is_installers(copy, f"{folder}/{it}"))
+        paths = (f"{folder}/{it}" for it in names)
+        yield from (it for it in paths if it[len(copy) + 1 :] not in files)
+
+
+def _is_installers(copy: str, folder: str) -> bool:
+    """A dependency, which is compared by itself, or the folder of their commands."""
+    modules = f"{copy}/{marks.MODULES}/"
+    is_package = folder.startswith(modules) and os.path.exists(f"{folder}/package.json")
+    return is_package or folder == f"{modules}.bin"
+
+
+def _edited(copy: str, files: dict[str, str], added: Iterable[str] = ()) -> Iterator[str]:
+    """Installers rename some files, and take the CR out of a command's first line."""
+    hashes = {*files.values()}
+    own = (f"{copy}/{it}" for it in files if marks.MODULES not in it.split("/"))
+    for path in (*own, *added):
+        if os.path.isfile(path):
+            with open(path, "rb") as file:
+                if _hash(file) not in hashes:
+                    file.seek(0)
+                    if _hash(BytesIO(file.read().replace(b"\n", b"\r\n", 1))) not in hashes:
+                        yield path
+
+
+def _may_be_built(copy: str) -> bool:
+    """An install script may change any package of a tool's tree."""
+    return any(
+        os.path.exists(f"{it}/binding.gyp") or _SCRIPT.search(read_bytes(f"{it}/package.json"))
+        for it in marks.installed(f"{copy.partition(f'/{marks.MODULES}/')[0]}/{marks.MODULES}")
+        if os.path.exists(f"{it}/package.json")
+    )
+
+
+def _notes(copy: str) -> list[str]:
+    project = copy.partition(f"/{marks.MODULES}/")[0]
+    paths = f"{copy}/{_YARNS_NOTE}", *(f"{project}/{it}" for it in _NOTES)
+    return [it for it in paths if os.path.exists(it) and os.path.getsize(it)]
+
+
+def _is_installed(info: str | Path) -> bool:
+    return os.path.dirname(info).endswith("-packages")
+
+
+def _is_from_wheel(info: Path, files: dict[str, str]) -> bool:
+    record = f"{info.name}/RECORD"
+    if not _is_installed(info):
+        found = files_in(str(info.parent)).items()
+        return all(files.get(name) == it for name, it in found if name != record)
+    differing = set()
+    for name, wanted in files.items():
+        if name != record and not ((moved := _MOVED.match(name)) and not moved[1]):
+            placed = name[moved.end() :] if moved else name
+            with suppress(FileNotFoundError), open(info.parent / placed, "rb") as file:
+                differing |= {placed} if _hash(file) != wanted else set()
+    others = (it for it in info.parent.glob("*.dist-info") if differing and it != info)
+    return not differing.difference(name for it in others for name, _ in recorded(it))
+
+
+def of_wheel(file: IO[bytes], *, as_recorded: bool = False) -> tuple[Target | None, Contents]:
+    """`as_recorded` reads only its end, and believes its RECORD, which is sometimes wrong."""
+    with zipfile.ZipFile(file) as wheel:
+        tops = (it.partition("/") for it in wheel.namelist())
+        info = next((it for it, _, name in tops if name == "RECORD" and ".dist-info" in it), "")
+        if as_recorded:
+            with wheel.open(f"{info}/RECORD") as record:
+                rows = csv.reader(record.read(MAX_METADATA).decode().splitlines())
+            files = {it[0]: it[1] for it in rows if it[1:]}
+        else:
+            files = _members(wheel)
+    named = holdings.INSTALLED.fullmatch(info)
+    return release_of(named["name"], named["version"]) if named else None, Contents(files)
+
+
+def of_tarball(file: IO[bytes]) -> tuple[Target | None, Contents]:
+    names, files, release = [], {}, None
+    for kind in ("sha512", "sha1"):
+        file.seek(0)
+        digest = hashlib.file_digest(file, kind).digest()  # type: ignore[call-overload]
+        names += [base64.b64encode(digest).decode(), digest.hex()]
+    limits = ScanLimits(file.seek(0, os.SEEK_END))
+    file.seek(0)
+    with open_tarball(iter(partial(file.read, CHUNK), b""), limits) as tarball:
+        for name, members in tarball.files.items():
+            for member in (it for it in members if it.regular):
+                hasher = hashlib.sha256()
+                for chunk in tarball.chunks(member):
+                    hasher.update(chunk)
+                files[name] = _encoded(hasher.digest())
+                if name == "package.json":
+                    release = stated_release(tarball.read(member, name))
+    return release, Contents(files, tuple(names))
+
+
+def _members(archive: zipfile.ZipFile) -> dict[str, str]:
+    found = {}
+    for member in (it for it in archive.infolist() if not it.is_dir()):
+        if stat.S_ISLNK(member.external_attr >> 16) and member.filename.startswith(marks.MODULES):
+            continue
+        with archive.open(member) as file:
+            found[member.filename] = _hash(file)
+    return found
+
+
+def files_in(top: str) -> dict[str, str]:
+    found = {}
+    for folder, _, names in os.walk(top):
+        for path in filter(os.path.isfile, (f"{folder}/{it}" for it in names)):
+            with open(path, "rb", buffering=0) as file:
+                found[path[len(top) + 1 :]] = _hash(file)
+    return found
+
+
+def _hash(file: IO[bytes]) -> str:
+    hasher = hashlib.sha256()
+    while chunk := file.read(1 << 16):
+        hasher.update(chunk)
+    return _encoded(hasher.digest())
+
+
+def _encoded(digest: bytes) -> str:
+    return f"sha256={base64.urlsafe_b64encode(digest).decode().rstrip('=')}"

@@ -1,0 +1,311 @@
+"""Noticing that a job has restored packages into a private cache.
+
+An unpacked copy does not say which archive it came from, and a revoked digest does not say which
+names it had. So each copy that is new or has changed is compared, once, with the archives of its
+release that the agent has served or the gate has let a command open.
+"""
+
+import asyncio
+import logging
+import os
+import tempfile
+import time
+from collections.abc import Collection, Iterable
+from contextlib import aclosing, suppress
+from functools import partial
+from io import BytesIO
+from pathlib import Path
+from typing import IO
+
+from keelmirror.agent.caches import copies
+from keelmirror.agent.caches.cache_damage import WRITE_BACK_SECONDS, damaged_in
+from keelmirror.agent.caches.caches import Caches
+from keelmirror.agent.caches.copies import Contents
+from keelmirror.agent.caches.trash import discard
+from keelmirror.agent.check.judging import Judge
+from keelmirror.client.client import Client
+from keelmirror.disk import replace_file
+from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.toolchains.pypi.installers.uv_links import LINKED
+from keelmirror.toolchains.records import fingerprint, load_record, save_record
+from keelmirror.verify.leaves import Entry
+
+ECOSYSTEMS = "npm", "pypi"
+_RELEASES_KEPT, _ARCHIVES_KEPT = 5000, 16  # of local archives, and of each release's
+_MAX_TARBALL = 256 << 20
+_WHEELS_END = 4 << 20  # bytes, in which its RECORD lies as a rule
+_TO_INSTALL = ".whl", ".tgz", ".tar.gz", ".tar"
+_STAMP = 8  # bytes
+
+
+class Restores:
+    def __init__(self, caches: Caches, client: Client, judge: Judge) -> None:
+        self._caches, self._client, self._judge = caches, client, judge
+        self._compared: dict[Path, set[bytes]] = {}  # the stamps of each cache's sound copies
+        self._looking = asyncio.Lock()
+        self._undamaged, self._inspecting = set[tuple[str, bool]](), asyncio.Lock()
+        self._recent = set[bytes]()
+        self._denied: dict[str, str] = {}  # by ecosystem. The gate may have taken that copy out
+
+    async def opened(self, path: Path, name: str, pins: Iterable[Pin]) -> None:
+        """A command is about to read a local archive, and may cache a copy or a build of it."""
+        await asyncio.to_thread(self._remember, path, name)
+        for pin in pins if name.endswith(_TO_INSTALL) else ():
+            if pin.release and pin.release.ecosystem in ECOSYSTEMS:
+                keys = map(pin.release.with_digest, pin.digests or [b""])
+                await self._caches[pin.release.ecosystem].note([], keys)
+
+    async def foreign_among(
+        self, packages: list[Path], laid: Collection[str]
+    ) -> dict[Path, Refusal]:
+        """For the gate, since a script may restore a cache and then start an installer by its path.
+
+        uv's cache is looked at once a package has been installed.
+        """
+        top, refusals = os.path.realpath(self._caches.vetted), dict[Path, Refusal]()
+        for name in ECOSYSTEMS:
+            cached = [
+                it
+                for it in map(str, packages)
+                if it.startswith(f"{top}/{name}/") and copies.is_copy(it)
+                if not copies.is_passed_over(it.removeprefix(top))
+            ]
+            new = [
+                it
+                for it in packages
+                if name == "pypi" and it.suffix == ".dist-info" and str(it) in laid
+            ]
+            used = {*cached}
+            if new:
+                cached += await asyncio.to_thread(list, copies.copies_in(f"{top}/{name}"))
+                names = {it.name for it in new}
+                used.update(it for it in cached if os.path.basename(it) in names)
+            # Only a uv that was started by its name has that one, and edits reach it.
+            cached = [it for it in cached if f"/{LINKED}/" not in it]
+            with suppress(Refused):  # without fresh metadata, installed code goes on running
+                if cached and (copy := await self._foreign_in(name, True, cached, used)):
+                    self.note_foreign(name, copy)
+                    why = "it is in keel's cache, and came from no archive that keel has judged"
+                    step = (
+                        "restore nothing there, keep registries out of NO_PROXY, and run it again"
+                    )
+                    refusal = Refusal(copy, Cause.REVOKED, "unsafe", why, step)
+                    refusals |= dict.fromkeys([*map(Path, cached), *new], refusal)
+        return refusals
+
+    def note_foreign(self, ecosystem: str, copy: str) -> None:
+        """The gate has denied it, and its cache starts anew before the next command."""
+        self._denied[ecosystem] = copy
+
+    def _remember(self, path: Path, name: str) -> None:
+        """What it holds, since it may be gone when its copy is found."""
+        is_tarball = name.endswith((".tgz", ".tar.gz", ".tar"))
+        with suppress(*copies.ERRORS), path.open("rb") as file:
+            if name.endswith(".whl") or (is_tarball and path.stat().st_size <= _MAX_TARBALL):
+                release, new = copies.of_tarball(file) if is_tarball else copies.of_wheel(file)
+                if release and new not in (known := self._local(release)):
+                    save_record(
+                        self._memory(release), [new, *known][:_ARCHIVES_KEPT], _RELEASES_KEPT
+                    )
+
+    def _memory(self, release: Target) -> Path:
+        return self._caches.root / "opened" / fingerprint(release.release.prefix).hex()
+
+    def _local(self, release: Target) -> list[Contents]:
+        return load_record(self._memory(release), list[Contents]) or []
+
+    async def _discard_damaged(self, ecosystem: str, gated: bool) -> None:
+        """Once, since the last agent may have ended in a power cut."""
+        async with self._inspecting:
+            if (ecosystem, gated) in self._undamaged:
+                return
+            folder = self._caches.folder_for(gated) / ecosystem
+            served = self._caches[ecosystem].digests_by_name()
+            if damaged := await asyncio.to_thread(
+                damaged_in, folder, lambda name, digest: digest.startswith(served.get(name, b""))
+            ):
+                logging.warning("starting a cache anew, since %s is damaged", folder / damaged)
+                await self._caches.start_anew(ecosystem, gated)
+            self._undamaged.add((ecosystem, gated))
+
+    async def check(self, ecosystem: str, gated: bool) -> None:
+        if (ecosystem, gated) not in self._undamaged:
+            await self._discard_damaged(ecosystem, gated)
+        denied = self._denied.pop(ecosystem, None) if gated else None
+        while foreign := denied or await self._foreign_in(ecosystem, gated):
+            if f"/{LINKED}/" not in foreign:
+                logging.warning("starting a cache anew, since keel did not bring %s", foreign)
+                return await self._caches.start_anew(ecosystem, gated)
+            # As a rule it was edited through a link, which says nothing against the others.
+            wheel = Path(foreign).parent
+            await self._caches[ecosystem].change(partial(discard, self._caches.root, [wheel]))
+        return None
+
+    async def _foreign_in(
+        self,
+        ecosystem: str,
+        gated: bool,
+        only: Collection[str] | None = None,
+        used: Collection[str] = (),
+    ) -> str | None:
+        """In those that are about to be `used`, each file is looked at for a change."""
+        if ecosystem not in ECOSYSTEMS:
+            return None
+        folder = self._caches.folder_for(gated) / ecosystem
+        path = self._caches.root / f"{ecosystem}{'' if gated else '-ungated'}.compared"
+
+        def stamps() -> dict[str, bytes]:
+            found = copies.copies_in(str(folder)) if only is None else only
+            return {it: copies.stamp_of(it, with_edits=it in used) for it in found}
+
+        compared, found = self._stamps_in(path), await asyncio.to_thread(stamps)
+        if compared.issuperset(found.values()):
+            return None
+        async with self._looking:
+            new = [it for it in found if found[it] not in compared]
+            claims = await asyncio.to_thread(_claims, new)
+            unmatched = partial(self._unmatched, before_command=only is None)
+            unknown = await unmatched({it: pins for it, pins in claims.items() if pins})
+            if ecosystem == "npm":
+                await self._note_listed(pin for pins in unknown.values() for pin in pins)
+            # A package may state another name or version than it is listed by.
+            served = self._caches[ecosystem].projects() if unknown else []
+            wider = {
+                copy: (
+                    *(Pin(it.release.whole) for it in pins if it.release),
+                    *(Pin(it) for it in served if copies.is_named_after(copy, it.project)),
+                )
+                for copy, pins in unknown.items()
+            }
+            unknown = {it: unknown[it] for it in await unmatched(wider)} if wider else {}
+            # One that has changed meanwhile is for the next look.
+            unknown = {
+                it: unknown[it]
+                for it in unknown
+                if copies.stamp_of(it, with_edits=it in used) == found[it]
+            }
+            compared.difference_update(map(copies.stamp_of, unknown))  # from before an edit
+            foreign, held = await self._foreign_among(unknown, ecosystem, gated)
+            if foreign:
+                return foreign
+            if sound := {found[it] for it in claims if it not in held}:
+                compared.intersection_update(compared if only else found.values())
+                compared |= sound
+                # The next agent compares again what may not be on disk yet.
+                self._recent |= {found[it] for it in claims if _is_recent(it)}
+                with suppress(OSError):
+                    replace_file(path, b"".join(compared - self._recent), sync=False)
+        return None
+
+    async def _note_listed(self, pins: Iterable[Pin]) -> None:
+        """An installer that a script has exempted from the proxy may have fetched a valid file."""
+
+        async def note(release: Target) -> None:
+            with suppress(Refused):
+                await self._caches["npm"].note((await self._client.allowed([release]))[0])
+
+        await asyncio.gather(*map(note, {it.release for it in pins if it.release}))
+
+    def _stamps_in(self, path: Path) -> set[bytes]:
+        if path not in self._compared:
+            data = path.read_bytes() if path.exists() else b""
+            self._compared[path] = {data[at : at + _STAMP] for at in range(0, len(data), _STAMP)}
+        return self._compared[path]
+
+    async def _foreign_among(
+        self, unknown: dict[str, tuple[Pin, ...]], ecosystem: str, gated: bool
+    ) -> tuple[str | None, set[str]]:
+        """A stopped copy is noted, so that it is taken out. Also gives those that are only held.
+
+        Without the gate local archives go unseen, so what may be from one is judged by its name.
+        """
+        holdings = [Holding(Path(it), pins) for it, pins in unknown.items()]
+        found = await self._judge.stopped(holdings, every_digest=False) if holdings else []
+        stopped = {str(it.holding.path): it.refusal.state for it in found}
+        cache = self._caches[ecosystem]
+        if gated:
+            names = {it.pin.release for it in found if it.pin.release}
+            unnoted = (it for it in names if not any(map(cache.has_served, cache.files_of(it))))
+            await cache.note([], unnoted)
+            held = {it for it in stopped if stopped[it] != "revoked"}
+            return next((it for it in unknown if it not in stopped), None), held
+        for copy, pins in unknown.items():
+            may_be_local = copy.endswith(".dist-info") or "/node_modules/" in copy
+            if copy in stopped or not may_be_local or self._served(pins):
+                return copy, set()
+        await cache.note([], (it.release for pins in unknown.values() for it in pins if it.release))
+        return None, set()
+
+    def _served(self, pins: Iterable[Pin]) -> list[Target]:
+        releases = (it.release for it in pins if it.release)
+        files = (file for it in releases for file in self._caches[it.ecosystem].files_of(it))
+        return [it for it in files if (it.filename or "").endswith((".tgz", ".whl"))]
+
+    async def _unmatched(
+        self, claims: dict[str, tuple[Pin, ...]], *, before_command: bool
+    ) -> dict[str, tuple[Pin, ...]]:
+        left, is_from = dict(claims), partial(copies.is_from, before_command=before_command)
+
+        def compare(copy: str, archives: Iterable[Contents]) -> None:
+            with suppress(*copies.ERRORS):
+                if copy in left and any(is_from(copy, it) for it in archives):
+                    del left[copy]
+
+        def compare_with_local() -> None:
+            for copy, pins in claims.items():
+                compare(
+                    copy, (it for pin in pins if pin.release for it in self._local(pin.release))
+                )
+
+        def compare_with(entry: Entry, file: IO[bytes], as_recorded: bool) -> None:
+            with suppress(*copies.ERRORS):
+                of_wheel = partial(copies.of_wheel, as_recorded=as_recorded)
+                contents = (copies.of_tarball if entry.ecosystem == "npm" else of_wheel)(file)[1]
+                for copy in claiming[Target.of(entry)]:
+                    compare(copy, [contents])
+
+        await asyncio.to_thread(compare_with_local)
+        claiming: dict[Target, list[str]] = {}
+        for copy, pins in left.items():
+            for file in self._served(pins):
+                claiming.setdefault(file, []).append(copy)
+        files = [*claiming]
+        refused = {it.position for it in await self._client.verdicts(files)} if files else ()
+        files = [it for at, it in enumerate(files) if at not in refused]
+        for (entry,) in await self._client.allowed(files) if files else ():
+            for as_recorded in (True, False) if entry.ecosystem == "pypi" else (False,):
+                if not left.keys().isdisjoint(claiming[Target.of(entry)]):
+                    with (
+                        suppress(Refused),
+                        await read_file(self._client, entry, as_recorded) as content,
+                    ):
+                        await asyncio.to_thread(compare_with, entry, content, as_recorded)
+        return left
+
+
+async def read_file(client: Client, entry: Entry, only_end: bool = False) -> IO[bytes]:
+    file = BytesIO() if entry.size <= _WHEELS_END else tempfile.TemporaryFile()  # noqa: SIM115
+    file.seek(start := max(0, entry.size - _WHEELS_END) if only_end else 0)
+    async with aclosing(client.stream(entry, start)) as chunks:
+        async for chunk in chunks:
+            file.write(chunk)
+    file.seek(0)
+    return file
+
+
+def _is_recent(copy: str) -> bool:
+    with suppress(OSError):
+        return os.stat(copy).st_ctime > time.time() - WRITE_BACK_SECONDS
+    return True
+
+
+def _claims(found: Iterable[str]) -> dict[str, tuple[Pin, ...]]:
+    """One that is still being written, or cannot be read, is for the next look."""
+    claims = {}
+    for copy in found:
+        with suppress(*copies.ERRORS):
+            if copies.is_settled(copy):
+                claims[copy] = copies.pins_of(copy)
+    return claims

@@ -1,0 +1,1 @@
+"""Verdicts on the packages that lockfiles and environments name."""

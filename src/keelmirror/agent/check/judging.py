@@ -1,0 +1,195 @@
+"""Which of the packages in lockfiles, environments and local archives are revoked or held."""
+
+from collections.abc import Mapping, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from keelmirror.client.bundles import bundled_in
+from keelmirror.client.client import Client
+from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.client.writer.series import own_builds, stopped_builds
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refusal
+from keelmirror.toolchains import SUPPORT
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Entry, Leaf
+
+_REMEMBERED = 100_000
+
+
+class Found(NamedTuple):
+    holding: Holding
+    pin: Pin
+    refusal: Refusal
+
+    @property
+    def located(self) -> Refusal:
+        return self.refusal._replace(reason=f"{self.refusal.reason}; it is in {self.holding.path}")
+
+
+class Judge:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        # The client keeps no fact of absence, and most environments hold something unlisted.
+        self._clear: set[Target] = set()
+        self._clear_at = client.head.record if client.head else None
+        client.listeners.append(self._note_beat)
+        self._bundled: dict[Target, tuple[Target, ...]] = {}  # for each listed release
+
+    async def stopped(self, holdings: Sequence[Holding], *, every_digest: bool) -> list[Found]:
+        """Without `every_digest`, a digest is looked up by itself only if the file is local:
+        an installer can get no other file that the catalog does not list.
+        """
+        pins = [(holding, pin) for holding in holdings for pin in holding.pins]
+        targets = {pin.release for _, pin in pins if pin.release}
+        for _, pin in pins:
+            if every_digest or pin.local or pin.installed or not pin.release:
+                targets.update(it for it in _bearing_on(pin) if it and it.digest)
+        refusals = await self._refusals(targets)
+        carriers = await self._carriers(targets)
+        builds = await stopped_builds(self._client, targets)
+        # A closer look, at the few pins that anything stopped bears on.
+        near = {
+            pin
+            for _, pin in (pins if refusals else ())
+            if any(it in refusals for it in _bearing_on(pin))
+        }
+        # Maven copies a build to its snapshot's name. Only that name can stop an allowed build.
+        own = await own_builds(self._client, (it.release for it in near if it.release))
+        asked = {
+            pin: pin._replace(digests=()) if own.issuperset(_questions(pin)) else pin
+            for pin in near
+        }
+        questions = list({question for each in asked.values() for question in _questions(each)})
+        found = (
+            await self._client.lookup(questions, from_upstream=every_digest) if questions else []
+        )
+        leaves = dict(zip(questions, found, strict=True))
+        result = {}
+        for holding, pin in pins if refusals or carriers or builds else ():
+            refusal = _refusal(asked[pin], leaves) if pin in asked else None
+            if pin.release and not pin.digests:
+                refusal = refusal or carriers.get(pin.release)
+            if pin.release:
+                refusal = refusal or builds.get(pin.release)
+            if refusal:
+                # An installed package may be judged both with and without its digest.
+                key = pin._replace(digests=()) if pin.installed else pin
+                result[holding.path, key] = Found(holding, pin, _explained(holding, pin, refusal))
+        return list(result.values())
+
+    async def has_choice(self, pin: Pin) -> bool:
+        """Whether it is only locked, and one of its files is allowed."""
+        if not pin.release or pin.local or pin.installed or len(pin.digests) < 2:
+            return False
+        files = [pin.release.with_digest(it) for it in pin.digests]
+        return len({it.position for it in await self._client.verdicts(files)}) < len(files)
+
+    async def with_listed_versions(
+        self, holdings: Sequence[Holding], *, from_upstream: bool = True
+    ) -> list[Holding]:
+        """Adds the listed versions that installed packages may be, which state an unlisted one."""
+        pins = (pin for holding in holdings for pin in holding.pins)
+        stated = list({it.release for it in pins if it.release and it.installed and not it.digests})
+        refusals = await self._client.verdicts(stated) if stated else []
+        unlisted = [stated[it.position] for it in refusals if it.cause is Cause.UNLISTED]
+        wholes = [it.whole for it in unlisted]
+        found = await self._client.lookup(wholes, from_upstream=from_upstream) if wholes else []
+        others: dict[Target | None, set[Target]] = {}
+        for release, leaves in zip(unlisted, found, strict=True):
+            may_become = SUPPORT[release.ecosystem].finder().may_become
+            entries = [it for it in leaves if type(it) is Entry and release.whole.names(it)]
+            if not any(map(release.names, entries)):
+                others[release] = {
+                    Target.of(it).release
+                    for it in entries
+                    if may_become(it.version, release.version or "")
+                }
+
+        def more(pin: Pin) -> list[Pin]:
+            releases = others.get(pin.release, ()) if pin.installed and not pin.digests else ()
+            return [pin, *(pin._replace(release=it) for it in releases)]
+
+        return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
+
+    async def _carriers(self, targets: set[Target]) -> dict[Target, Refusal]:
+        """The releases that bundle a stopped one, of which most lockfiles say nothing."""
+        bundled = {it: inside for it in targets if (inside := self._bundled.get(it))}
+        refusals = await self._refusals({it for inside in bundled.values() for it in inside})
+        return {
+            carrier: found._replace(reason=f"it bundles {found.package}: {found.reason}")
+            for carrier, inside in bundled.items()
+            for found in filter(None, map(refusals.get, inside))
+        }
+
+    async def _learn_bundled(self, allowed: list[Target]) -> None:
+        new = [
+            it
+            for it in allowed
+            if it.version
+            and not it.digest
+            and ecosystem(it.ecosystem).bundles
+            and it not in self._bundled
+        ]
+        files = await self._client.allowed(new) if new else []
+        inside = await bundled_in(self._client, (entry for each in files for entry in each))
+        for release, entries in zip(new, files, strict=True):
+            self._bundled[release] = tuple(it for entry in entries for it in inside.get(entry, ()))
+
+    def _note_beat(self, beat: Statement) -> None:
+        """What was asked before any beat had come is answered as of the first one, or later."""
+        if self._clear_at not in (None, beat.record) or len(self._clear) > _REMEMBERED:
+            self._clear = set()
+        self._clear_at = beat.record
+
+    async def _refusals(self, targets: set[Target]) -> dict[Target, Refusal]:
+        if self._client.head:
+            self._note_beat(self._client.head)
+        clear, asked = self._clear, list(targets - self._clear)
+        verdicts = await self._client.verdicts(asked) if asked else []
+        refusals = {asked[it.position]: it for it in verdicts if it.cause is Cause.REVOKED}
+        refused = {it.position for it in verdicts}
+        await self._learn_bundled([it for at, it in enumerate(asked) if at not in refused])
+        clear.update(target for target in asked if target not in refusals)
+        return refusals
+
+
+def _questions(pin: Pin) -> list[Target]:
+    return [(pin.release or Target()).with_digest(it) for it in pin.digests or [b""]]
+
+
+def _bearing_on(pin: Pin) -> list[Target | None]:
+    """Its name and its bytes, apart and together: an advisory may hold only a namesake's bytes."""
+    return [pin.release, *(Target(digest=it) for it in pin.digests), *_questions(pin)]
+
+
+def _refusal(pin: Pin, leaves: Mapping[Target, Sequence[Leaf]]) -> Refusal | None:
+    """A pin is stopped with any file that it may be, unless it leaves the choice open."""
+    asked = _questions(pin)
+    verdicts, about = [it.verdict(leaves[it]) for it in asked], leaves[asked[0]]
+    entries = [it for it in about if type(it) is Entry and pin.release and pin.release.names(it)]
+    if pin.release and pin.release.version and not any(it.digest in pin.digests for it in entries):
+        # Other bytes count as the files that they stand in for, since repacking changes them.
+        at_hand = pin.local or pin.installed
+        if at_hand:
+            entries = list(SUPPORT[pin.release.ecosystem].finder().origins(pin, entries))
+        named = [replace(pin.release, filename=it) for it in pin.filenames]
+        files = [it.verdict(about) for it in named or map(Target.of, entries)]
+        if not (at_hand or named or all(it.stopped for it in files)):
+            files = [it for it in files if not it.stopped]
+        verdicts = verdicts + files if pin.digests else files or verdicts
+    stopped = [verdict for verdict in verdicts if verdict.stopped]
+    return refusal_of(asked[0], max(stopped, key=lambda it: it.state)) if stopped else None
+
+
+def _explained(holding: Holding, pin: Pin, refusal: Refusal) -> Refusal:
+    name = pin.release.project if pin.release else "it"
+    return refusal._replace(
+        package=str(pin.release or refusal.package),
+        next_step=holding.way_out.replace("{name}", name) or refusal.next_step,
+        position=-1,
+    )

@@ -1,0 +1,52 @@
+"""What the agent's answers to a gate share: the wording of a stop, and the command that asks."""
+
+from contextlib import suppress
+from typing import Any
+
+from keelmirror.agent.base.callers import Process
+from keelmirror.agent.state.commands import Commands
+from keelmirror.client.freshness import installs
+from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.errors import Refusal, Refused, error_lines
+
+Message = dict[str, Any]
+
+
+class Asker:
+    """Finds the command that a question is about. A stand-in knows of none."""
+
+    def __init__(self, commands: Commands | None) -> None:
+        self._commands = commands
+
+    def advised(self, holding: Holding, question: Message) -> Holding:
+        """An npm package that is locked comes back until the lockfile is mended."""
+        ours = {it.release for it in holding.pins if it.release and it.release.ecosystem == "npm"}
+        with suppress(OSError):
+            above = self._commands.above(Process(question["pid"])) if self._commands else ()
+            for lock in (lock for it in above if it.plan for lock in it.plan.locked):
+                if any(it.release in ours for it in lock.pins):
+                    return holding._replace(way_out=lock.way_out)
+        return holding
+
+    def install_of(self, question: Message) -> int:
+        """All that one command installs shares one answer of a mirror's."""
+        with suppress(OSError):
+            if self._commands and (above := self._commands.above(Process(question["pid"]))):
+                return max(it.install for it in above)
+        return installs.moment()
+
+
+def first_stop(stopped: dict[Pin, Refusal], holding: Holding) -> Refusal | None:
+    return next((stopped[it] for it in holding.pins if it in stopped), None)
+
+
+def told_stop(refusal: Refusal, holding: Holding) -> Message:
+    if refusal.state in ("revoked", "held"):
+        pin = next((it for it in holding.pins if it.release), None)
+        way_out = holding.way_out.replace(
+            "{name}", pin.release.project if pin and pin.release else "it"
+        )
+        refusal = refusal._replace(
+            reason=f"{refusal.reason}; it is in {holding.path}", next_step=way_out
+        )
+    return {"code": int(refusal.cause), "lines": error_lines(Refused([refusal]))}

@@ -1,0 +1,128 @@
+"""Judging an archive that a process below a gate is about to open."""
+
+import asyncio
+import os
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+
+from keelmirror.agent.base.callers import Process
+from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
+from keelmirror.agent.gate.cached_archives import is_bystander
+from keelmirror.agent.gate.download_vetting import DownloadVetting
+from keelmirror.agent.gate.project_caches import may_be_yarns, unlisted, would_be_deleted
+from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
+from keelmirror.errors import Refused
+from keelmirror.toolchains.maven.registry.stopped_poms import without_its_pom
+from keelmirror.toolchains.npm.scan.unpacked import repacked_in
+from keelmirror.toolchains.opened import stated_by, way_out_of
+from keelmirror.toolchains.pypi.scan import wheel_digests
+
+_BESIDE_FILES, _BESIDE_BYTES = 250, 16 << 20  # of the archives that are judged along with one
+_RUN_IN_PLACE = (".jar", ".zip", ".egg")
+
+
+class ArchiveJudge:
+    def __init__(self, verdicts: Verdicts, vetting: DownloadVetting, asker: Asker) -> None:
+        self._verdicts, self._vetting, self._asker = verdicts, vetting, asker
+        self._misses = Counter[Path]()  # archives in each folder that needed a round trip
+
+    async def judge(self, question: Message) -> Message:
+        path = named = Path(question["archive"])
+        try:
+            if not os.path.samefile(path, question["open"]):
+                raise FileNotFoundError
+        except FileNotFoundError:  # it has no name here
+            path = Path(question["open"])
+        except PermissionError:  # the gate's descriptors cannot be seen
+            pass
+        if lacking := without_its_pom(named, lambda: time.time() - Process(question["by"]).age):
+            return {"stops": [told_stop(lacking, Holding(named, ()))], "unchecked": False}
+        is_new = question["new"]
+        if await self._verdicts.is_served(digest := await asyncio.to_thread(digest_of, path)):
+            return {"unchecked": False}
+
+        def read() -> tuple[Pin, ...]:
+            if path.suffix == ".whl":
+                wheel_digests.remember(local_wheels.memory_of(self._verdicts.service), path, is_new)
+            return _pins(
+                path, digest, is_new, _running_in(question["by"]) if path.suffix == ".zip" else None
+            )
+
+        pins = await asyncio.to_thread(read)
+        holding = Holding(named, pins, way_out_of(named))
+        to_install = named.suffix not in _RUN_IN_PLACE and any(it.release for it in pins)
+        beside = [] if is_new or self._verdicts.has_all(pins) else await self._beside(path)
+        try:
+            install = self._asker.install_of(question) if to_install else None
+            stopped, failure = (
+                await self._verdicts.on([*pins, *beside], install, question["since"]),
+                None,
+            )
+        except Refused as error:
+            stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        refusal = first_stop(stopped, holding) or (failure if to_install else None)
+        if not (refusal or failure or is_new):
+            refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])
+        if not (refusal or failure):
+            reader, since = question["by"], question["since"]
+            refusal = await self._vetting.of_archive(
+                named, digest, reader, question["proxy"], since, is_new
+            )
+        if (restores := self._verdicts.service.restores) and not refusal:
+            await restores.opened(path, named.name, pins)
+            if named.suffix == ".zip":  # Yarn's
+                refusal = (await restores.foreign_among([named], ())).get(named)
+        caches = self._verdicts.service.caches if named.suffix == ".jar" else None
+        if refusal and caches and (original := caches.served_as(digest)):  # this may be a copy
+            refusal = refusal._replace(package=str(original.release))
+        if refusal and is_new and refusal.package.startswith("sha256:"):  # a download, most likely
+            stated = await asyncio.to_thread(stated_by, path, False)
+            if release := next((it.release for it in stated if it.release), None):
+                refusal = refusal._replace(reason=f"{refusal.reason}; it calls itself {release}")
+        stops = [told_stop(refusal, self._asker.advised(holding, question))] if refusal else []
+        answer = {"stops": stops, "unchecked": bool(failure), "record": self._verdicts.record}
+        if bool(stops) and await asyncio.to_thread(would_be_deleted, named, pins, question["by"]):
+            return answer | {"ends": True}
+        if may_be_yarns(named) or self._vetting.may_vet(named):
+            return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
+        return answer
+
+    async def _beside(self, path: Path) -> list[Pin]:
+        """From the second archive of a folder on, ever more of the others share its round trip."""
+        if len(self._misses) > _BESIDE_FILES:
+            self._misses.clear()
+        misses, self._misses[path.parent] = self._misses[path.parent], self._misses[path.parent] + 1
+
+        def read() -> Iterator[Pin]:
+            room = _BESIDE_BYTES << min(misses, 4)
+            with suppress(OSError), os.scandir(path.parent) as entries:
+                alike = (Path(it.path) for it in entries if it.name.endswith(path.suffix))
+                for other in islice(alike, _BESIDE_FILES << min(misses, 8)):
+                    with suppress(*READ_ERRORS):
+                        if (size := other.stat().st_size) <= min(room, _BESIDE_BYTES):
+                            pins = _pins(other, digest_of(other), False)
+                            room -= 0 if self._verdicts.has_all(pins) else size
+                            yield from pins
+
+        return await asyncio.to_thread(list, read()) if misses and path.suffix else []
+
+
+def _running_in(pid: int) -> Path | None:
+    """The folder of a process, unless it is an install, which has yet to write its lockfile."""
+    with suppress(OSError):
+        process = Process(pid)
+        is_install = process.installer and process.installer.installs(process.call)
+        return None if is_install else process.call.cwd
+    return Path("/")
+
+
+def _pins(path: Path, digest: bytes, is_new: bool, cwd: Path | None = None) -> tuple[Pin, ...]:
+    stated = stated_by(path, is_new, cwd)
+    stated += tuple(Pin(None, (it,), local=True) for it in repacked_in(path, cwd)) if cwd else ()
+    return stated if any(digest in it.digests for it in stated) else (Pin(None, (digest,)), *stated)

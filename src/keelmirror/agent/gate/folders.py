@@ -1,0 +1,154 @@
+"""Judging the unpacked packages in the folders that a gate asks about."""
+
+import asyncio
+import time
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
+from keelmirror.agent.gate.cached_archives import is_bystander
+from keelmirror.agent.gate.download_vetting import DownloadVetting
+from keelmirror.agent.gate.downloads import taker_of
+from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.errors import Refused, error_lines
+from keelmirror.toolchains.installers.installer import unsafe
+from keelmirror.toolchains.scan.unpacked import (
+    Content,
+    Unpacked,
+    Unreadable,
+    Unsettled,
+    unpacked_in,
+)
+
+
+class FolderJudge:
+    def __init__(self, verdicts: Verdicts, vetting: DownloadVetting, asker: Asker) -> None:
+        self._verdicts, self._vetting, self._asker = verdicts, vetting, asker
+
+    async def judge(self, question: Message) -> Message:
+        """With `left`, only the packages that a command has laid or met count."""
+        since, left = question["since"], question["left"]
+        laid = set(left["laid"]) if left else set()
+        wanted = laid.union(left["met"]) if left else None
+
+        def with_digests(it: Content) -> Content:
+            if not (isinstance(it, Unpacked) and it.holding.path.suffix == ".dist-info"):
+                return it
+            return it._replace(
+                holding=local_wheels.with_digests(self._verdicts.service, it.holding, since)
+            )
+
+        def read() -> list[list[Content]]:
+            for info in (Path(it) for it in laid if it.endswith(".dist-info")):
+                local_wheels.mark(self._verdicts.service, info, since)
+            found = (_read(kind, at, since, wanted) for kind, at in question["folders"])
+            return [[*map(with_digests, it)] for it in found]
+
+        folders = await asyncio.to_thread(read)
+        packages = [it for each in folders for it in each if isinstance(it, Unpacked)]
+        pins = [pin for it in packages for pin in it.holding.pins]
+        new = [it for it in packages if it.installed and str(it.holding.path) in laid]
+        failure = None
+        try:
+            stopped = await self._verdicts.on(
+                pins,
+                self._asker.install_of(question) if new else None,
+                time.time_ns() if left else since,
+            )
+        except Refused as error:
+            stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        unjudged = {it.holding.path: failure for it in new if it.holding.pins}
+        if (restores := self._verdicts.service.restores) and not failure:
+            clear = [
+                it for it in packages if it.holding.pins and not first_stop(stopped, it.holding)
+            ]
+            unjudged |= await restores.foreign_among([it.holding.path for it in clear], laid)
+        for holding in (it.holding for it in new if not failure):
+            if _is_from_own_store(holding, question) and (
+                no := await self._vetting.of_laid(holding)
+            ):
+                unjudged[holding.path] = no
+
+        def told(found: list[Content]) -> Message:
+            refused = [
+                (it, refusal)
+                for it in found
+                if isinstance(it, Unpacked)
+                if (refusal := first_stop(stopped, it.holding) or unjudged.get(it.holding.path))
+            ]
+            places = {it.holding.path for it, _ in refused}
+            stops = [
+                told_stop(refusal, self._asker.advised(it.holding, question))
+                | {"place": str(it.holding.path), "installed": it.installed}
+                | {"files": [*it.files(places)]}
+                for it, refusal in refused
+            ]
+            stops += (_unreadable(it) for it in found if isinstance(it, Unreadable))
+            unsettled = dict(it for it in found if isinstance(it, Unsettled))
+            sole = [it.holding for it in found if len(found) == 1 and isinstance(it, Unpacked)]
+            is_due = any(
+                self._vetting.is_due(it) or _is_from_own_store(it, question) for it in sole
+            )
+            holdings = (it.holding for it in found if isinstance(it, Unpacked))
+            is_due = (is_due and not stops) or any(map(self._vetting.is_due_by_maven, holdings))
+            return {
+                "stops": stops,
+                "unsettled": unsettled,
+                "unchecked": bool(failure),
+                "unvetted": is_due,
+            }
+
+        record = self._verdicts.record if pins else None
+        return {"folders": list(map(told, folders)), "unchecked": bool(failure), "record": record}
+
+    async def vet(self, question: Message) -> Message:
+        """A process is about to use a package that may be a cached download. Most packages that
+        the gate asks about are only the neighbours of one, so they are not vetted before this.
+        """
+        kind, folder = question["using"]
+        wanted, pid = None if kind == "maven" else [folder], question["by"]
+        found = await asyncio.to_thread(list, _read(kind, folder, question["since"], wanted))
+        is_vetted, stops = True, []
+        for holding in (it.holding for it in found if isinstance(it, Unpacked) and it.holding.pins):
+            if kind == "maven":
+                is_vetted, (digest,) = not is_bystander(pid), holding.pins[0].digests
+                is_due = self._vetting.is_due_by_maven(holding)
+                refusal = (
+                    await self._vetting.of_archive(holding.path, digest, pid, question["proxy"], 0)
+                    if is_due
+                    else None
+                )
+            elif _is_from_own_store(holding, question):
+                refusal = await self._vetting.of_laid(holding)
+            else:
+                is_vetted, refusal = await self._vetting.of_unpacked(
+                    holding, pid, question["proxy"]
+                )
+            if refusal:
+                stops.append(
+                    told_stop(refusal, holding) | {"place": str(holding.path), "foreign": True}
+                )
+        return {"stops": stops, "vetted": is_vetted, "unchecked": False}
+
+
+def _is_from_own_store(holding: Holding, question: Message) -> bool:
+    """Whether it was laid during a command that has read a store of pnpm's which is not keel's."""
+    with suppress(OSError):
+        if question.get("own store") and not taker_of(holding.path):
+            return bool(holding.path.stat().st_mtime_ns >= question["since"])
+    return False
+
+
+def _read(kind: str, folder: str, since: int, wanted: Collection[str] | None) -> Iterator[Content]:
+    for it in unpacked_in(kind, folder, since):
+        path = str(it.holding.path) if isinstance(it, Unpacked) else it.path
+        if wanted is None or (path in wanted and not isinstance(it, Unsettled)):
+            yield it
+
+
+def _unreadable(it: Unreadable) -> Message:
+    error = unsafe(it.path, f"keel cannot tell which package it is: {it.cause}", "make it readable")
+    return {"code": int(error.exit_code), "lines": error_lines(error), "place": it.path}

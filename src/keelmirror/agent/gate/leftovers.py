@@ -1,0 +1,86 @@
+"""Judging what a command has left in its projects, once it has ended."""
+
+import asyncio
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.agent.check.judging import Found
+from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate.verdicts import Source
+from keelmirror.agent.state.commands import Command
+from keelmirror.agent.state.service import Service
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding
+from keelmirror.errors import Refused
+from keelmirror.gate.taken_out import keep_copy
+from keelmirror.run.installers import TOOLCHAINS
+from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
+
+
+def destinations_of(service: Source, installer: Installer, call: Invocation) -> list[Destination]:
+    """Where a call installs, if it does. The local wheels of what is there are noted."""
+    if not installer.installs(call) or "--dry-run" in call.arguments:
+        return []
+    places = [it for it in installer.destinations(call) if it.is_whole or os.path.isdir(it.folder)]
+    if installer.ecosystem == "pypi":
+        with suppress(*READ_ERRORS):  # then the installer cannot read them either
+            local_wheels.remember_linked(service, installer, call, places)
+    return places
+
+
+def left_by(command: Command) -> list[Holding]:
+    """What has come into its project. After an install, also what was there before."""
+    if not (call := command.call):
+        return []
+    installer, began, found = command.installer, _began(command), []
+    for name, toolchain in TOOLCHAINS.items():
+        is_whole = installer and installer.ecosystem == name and installer.installs(call)
+        found += toolchain.arrivals(call, (lambda _: 0) if is_whole else (lambda _: began))
+    return [it for it in found if it.pins]
+
+
+def left_anywhere(service: Source, command: Command) -> list[Holding]:
+    """Likewise, and in the destinations that its options and settings name."""
+    found, began = left_by(command), _began(command)
+    if (installer := command.installer) and command.call:
+        places = destinations_of(service, installer, command.call)
+        found += TOOLCHAINS[installer.ecosystem].installed_in(places, began)
+    held = (it for it in dict.fromkeys(found) if it.pins)
+    return [local_wheels.with_digests(service, it, int(began * 1e9)) for it in held]
+
+
+def _began(command: Command) -> float:
+    """No later than the date of any file made since, also if the wall clock has been put back."""
+    return min(command.since, time.time() - (time.monotonic() - command.began))
+
+
+async def require_clear(service: Service, holdings: list[Holding], since: float) -> None:
+    """Raises Refused for the stopped packages, of which it takes out those that came `since`."""
+    await service.client.refresh()
+    found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
+    kept = await asyncio.to_thread(take_out, service.home, found, since)
+    if found:
+        *others, last = dict.fromkeys(it.located for it in found)
+        if kept:
+            where = f"a copy of what was taken out is in {', '.join(kept)}"
+            last = last._replace(next_step="; ".join(filter(None, (last.next_step, where))))
+        raise Refused([*others, last])
+
+
+def take_out(home: Path, found: list[Found], since: float) -> list[str]:
+    """Those that came after that time. Gives the copies that were kept."""
+    kept = list[str]()
+
+    def keep(paths: list[Path]) -> None:
+        if any(map(os.path.lexists, paths)):
+            kept.append(keep_copy(str(home), map(str, paths)))
+
+    for holding in {it.holding.path: it.holding for it in found}.values():
+        stopped = {
+            it.pin.release for it in found if it.holding.path == holding.path and it.pin.release
+        }
+        for name in {it.ecosystem for it in stopped}:
+            with suppress(OSError):  # then it stays, and is refused all the same
+                TOOLCHAINS[name].take_out(holding, stopped, since, keep)
+    return kept

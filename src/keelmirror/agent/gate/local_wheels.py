@@ -1,0 +1,58 @@
+"""Finding the local wheel that an installed package came from, so that its digest counts."""
+
+import re
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from keelmirror.agent.gate.verdicts import Source
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.installers.command_line import Words
+from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
+from keelmirror.toolchains.pypi.scan import wheel_digests
+from keelmirror.toolchains.pypi.scan.requirements import local_path
+from keelmirror.toolchains.scan.settings_files import texts
+
+_OPTIONS = "-f", "--find-links"
+_SETTING = re.compile(r"^[ \t]*+(?:-f|(?:--)?find[-_]links)[\s=:]++(\[[^]]*+|.*)", re.M)
+
+
+def memory_of(service: Source) -> Path:
+    return service.home / "run/wheels"
+
+
+def remember_linked(
+    service: Source, installer: Installer, call: Invocation, places: Iterable[Destination]
+) -> None:
+    """Those in the folders of links that a call names, by its words, variables or files."""
+    words = Words(call.arguments, (*_OPTIONS, "--directory"))
+    cwd = call.cwd / words.value("--directory")
+    named = [(cwd, it) for it in words.values(*_OPTIONS)]
+    lists = [(cwd, call.env.get(it, "")) for it in ("PIP_FIND_LINKS", "UV_FIND_LINKS")]
+    own = (it for it in installer.lists(call) if not it.startswith(("/dev/", "/proc/")))
+    for path, text in texts((*installer.source_files, "pyproject.toml", *own), call.env, cwd):
+        lists += ((path.parent, it) for it in _SETTING.findall(text))
+    named += ((at, it) for at, text in lists for it in re.findall(r"""[^\s,"'\[]+""", text))
+    links = filter(None, (local_path(it, at) for at, it in named))
+    wheel_digests.remember_linked(memory_of(service), links, (it.folder for it in places))
+
+
+def mark(service: Source, info: Path, since: int) -> None:
+    wheel_digests.mark(memory_of(service), info, _earliest(service, since))
+
+
+def with_digests(service: Source, holding: Holding, since: int) -> Holding:
+    """For a .dist-info, or a folder of them."""
+    memory, earliest = memory_of(service), _earliest(service, since)
+    if not (any(it.tags for it in holding.pins) and memory.exists()):
+        return holding
+    is_one = holding.path.suffix == ".dist-info"
+    infos = [holding.path] if is_one else holding.path.glob("*.dist-info")
+    more = (pin for it in infos for pin in wheel_digests.unmarked(memory, it, earliest))
+    return holding._replace(pins=(*holding.pins, *more))
+
+
+def _earliest(service: Source, since: int) -> Callable[[Target], int]:
+    """An earlier command's wheel counts only if the installer cannot have the catalog's instead."""
+    caches = service.caches
+    return lambda it: since if not caches or caches["pypi"].has_served_release(it) else 0

@@ -1,0 +1,232 @@
+"""Judging the images that runtimes have stored: for the hook, and ahead of it at every beat."""
+
+import asyncio
+import json
+import logging
+import marshal
+import random
+import re
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from keelmirror.agent.base.control import Folder
+from keelmirror.client.client import Client
+from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience, sha256_of
+from keelmirror.containers.judging import Answers, Images
+from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
+from keelmirror.ecosystems.linked import BLOB, in_any_compression, links_in, manifests_with_config
+from keelmirror.ecosystems.oci import with_port
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError, Refusal, Refused, inert
+from keelmirror.install.known_stops import known_stops, message
+from keelmirror.toolchains.oci.verdict import image_targets
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import Entry, Leaf
+from keelmirror.verify.records import DOUBT_BYTES
+
+
+class StoredImages:
+    def __init__(self, client: Client, home: Path) -> None:
+        self._client, self._home, self._known = client, home, KnownImages(home)
+        self._images: list[Image] = []  # all that are known
+        self._unanswered_at: Statement | None = None
+
+    async def verdicts(
+        self, images: Sequence[Image], bases: Sequence[Image] = ()
+    ) -> tuple[list[Refusal | None], bool]:
+        """The stop of each, and whether the catalog lists them all. From now on they are watched.
+
+        Raises Refused if it cannot tell.
+        """
+        for image in (*bases, *images):
+            remember(self._home, image)
+        self._images = self._images or self._known.images()
+        answers = await self._judge(known := Images([*self._images, *bases, *images]), images)
+        stops = [known.stop_of(it, answers) for it in images]
+        return stops, all(known.is_listed(it, answers) for it in images)
+
+    async def for_hook(
+        self, images: Sequence[Image], bases: Sequence[Image], store: str, *, strict: bool
+    ) -> dict[str, str | bool]:
+        """In an outage, only the first start waits for an answer that does not come."""
+        remember_store(self._home, store)
+        if (head := self._client.head) and head == self._unanswered_at and not strict:
+            for image in images:
+                remember(self._home, image)
+            return {"trouble": "no mirror has answered since the last beat"}
+        try:
+            async with asyncio.timeout(patience(strict)):
+                stops, are_listed = await self.verdicts(images, bases)
+        except (KeelError, TimeoutError) as error:
+            self._unanswered_at = head
+            why = error.refusals[0].reason if isinstance(error, Refused) else str(error)
+            return {"trouble": inert(why or "no mirror gave fresh metadata in time")}
+        return {
+            "refusal": next((message(it) for it in stops if it), ""),
+            "unlisted": not are_listed,
+        }
+
+    async def _judge(self, known: Images, images: Iterable[Image]) -> Answers:
+        """Ask about all that their verdicts rest on, and save the stops."""
+        related = {it for image in images for it in known.related(image)}
+        answers = await self._ask(related, _names(known.all))
+        answers.of_unpacked = await self._revoked_layers(related)
+        stops = {it.config: known.stop_of_contents(it, answers) for it in related if it.config}
+        keys = {it: Target(digest=bytes.fromhex(it)) for each in related for it in each.digests}
+        stopped = {keys[digest]: it for digest, it in (stops | answers.stops).items() if it}
+        # Without a pause, or an older verdict could overwrite a newer one.
+        if not known_stops(self._home).update(stopped, keys.values()):
+            logging.warning("cannot save the stops that are known, until the disk takes them")
+        listed = {it.config for it in related if known.is_listed(it, answers)}
+        remember_allowed(self._home, {it: it in listed and not no for it, no in stops.items()})
+        return answers
+
+    async def _ask(self, images: Iterable[Image], names: dict[str, set[str]]) -> Answers:
+        questions: dict[Target, tuple[str, bool]] = {}  # its digest, and whether its name is sure
+        for image in images:
+            whole = {it for manifest in image.manifests for it in names[manifest]}
+            # The host may be an agent's or a gateway's, and then is no part of the repository.
+            paths = {it.partition("/")[2] for it in whole}
+            repositories = sorted({*whole, *paths, *map(with_port, paths)})
+            for digest in image.digests:
+                is_named = digest in (image.config, *image.blobs[-1:], *image.manifests)
+                for target in image_targets([bytes.fromhex(digest)], repositories * is_named):
+                    is_blob = target.project and digest not in image.manifests
+                    is_sure = not target.project or target.project in whole
+                    questions[replace(target, filename=BLOB) if is_blob else target] = (
+                        digest,
+                        is_sure,
+                    )
+        answers, users = Answers(), set[Target]()
+        for target, leaves in await self._look_up(questions):
+            (digest, is_sure), verdict = questions[target], target.verdict(leaves)
+            answers.allowed.update([digest] * bool(verdict.files))
+            users.update(it.release for it in manifests_with_config(leaves))
+            counts = target.filename != BLOB and (
+                is_sure or any(type(it) is Entry for it in leaves)
+            )
+            if counts and verdict.stopped and (refusal := refusal_of(target, verdict)):
+                answers.stops.setdefault(digest, refusal)
+        for target, leaves in await self._look_up(users):
+            verdict, parts = target.verdict(leaves), links_in(target, leaves).parts
+            if parts and verdict.stopped and (no := refusal_of(target, verdict)):
+                config, *layers = (it.hex() for it in parts)
+                if config not in answers.allowed:
+                    answers.former.setdefault(config, no)
+                if layers and (no.state == "revoked" or layers[-1] not in answers.allowed):
+                    answers.of_layers.setdefault(frozenset(layers), no)
+        return answers
+
+    async def _revoked_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
+        layers = sha256_of([*{it for image in images for it in image.layers}])
+        asked = {Target(digest=in_any_compression(bytes.fromhex(it))): it for it in layers}
+        stops = {}
+        for target, leaves in await self._look_up(asked):
+            if (verdict := target.verdict(leaves)).stopped and (no := refusal_of(target, verdict)):
+                stops[f"sha256:{asked[target]}"] = no._replace(package=f"sha256:{asked[target]}")
+        return stops
+
+    async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
+        targets = list(asked)
+        found = await self._client.lookup(targets, from_upstream=False) if targets else []
+        return list(zip(targets, found, strict=True))
+
+    async def keep_current(self, max_age: float) -> None:
+        """Until cancelled, so that stops are on disk before an outage.
+
+        What is new or what a beat doubts is judged at once. What a write may have changed without
+        saying so waits for a random while, or each write would have the whole fleet ask.
+        """
+        beat, seen_at, due = asyncio.Event(), b"", 0.0
+        judged, changeable, unsure = set[bytes](), set[bytes](), set[bytes]()  # encoded images
+        self._client.listeners.append(lambda *_: beat.set())
+        while True:
+            await beat.wait()
+            beat.clear()
+            if not (head := self._client.head):
+                continue
+            doubts: set[bytes] | None = set()
+            if head.record != seen_at:
+                doubts, seen_at = self._client.doubts_since(seen_at), head.record
+                unsure |= judged if doubts is None else changeable
+                judged -= {
+                    it.encoded() for it in self._images if doubts and _is_doubted(it, doubts)
+                }
+            await self._note_doubts(doubts or (), ())
+            try:
+                if time.monotonic() >= due:
+                    judged, unsure = judged - unsure, set()
+                    due = time.monotonic() + max_age * random.uniform(0.1, 0.5)
+                    await asyncio.to_thread(self._known.read_stores)
+                self._images = await asyncio.to_thread(self._known.images)
+                images = {it.encoded(): it for it in self._images}
+                new = {it for data, it in images.items() if data not in judged}
+                known = Images(self._images if new else ())
+                asked = [it for it in known.all if not new.isdisjoint(known.related(it))]
+                answers = await self._judge(known, asked)
+            except (KeelError, OSError) as error:
+                logging.warning("cannot look for stops of stored images: %s", error)
+                continue
+            stops = {it.encoded(): known.stop_of(it, answers) for it in asked}
+            changeable = changeable & judged | {
+                data for data, it in stops.items() if it and it.state == "held"
+            }
+            # No beat doubts what the catalog lacks when its repository is held.
+            changeable |= {it.encoded() for it in asked if not known.is_listed(it, answers)}
+            judged = set(images)
+            if known_stops(self._home).update({}):
+                await self._note_doubts(
+                    (), [it for each in self._images for it in (*each.manifests, *each.blobs[:1])]
+                )
+
+    async def _note_doubts(self, doubted: Iterable[bytes], judged: Iterable[str]) -> None:
+        try:
+            await asyncio.to_thread(self._known.note_doubts, doubted, judged)
+        except OSError as error:
+            logging.warning("cannot save which digests are doubted: %s", error)
+
+
+def _is_doubted(image: Image, doubts: set[bytes]) -> bool:
+    digests = image.digests + sha256_of(image.layers)
+    return any(bytes.fromhex(it)[:DOUBT_BYTES] in doubts for it in digests)
+
+
+def _names(images: Iterable[Image]) -> dict[str, set[str]]:
+    """By manifest, and without tags and digests."""
+    names = defaultdict[str, set[str]](set)
+    for image in images:
+        for manifest in image.manifests:
+            names[manifest].update(re.sub("[:@][^/]*$", "", it) for it in image.names)
+    return names
+
+
+async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> None:
+    """Until cancelled."""
+
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        installs.begin()
+        with closing(writer), suppress(*UNREADABLE, EOFError):
+            asked = marshal.loads(await reader.read())
+            images, bases = ([Image(**it) for it in asked.get(k, ())] for k in ("images", "bases"))
+            said = await current().for_hook(images, bases, asked["store"], strict=asked["strict"])
+            writer.write(json.dumps(said).encode())
+
+    loop, talks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+    with folder.listen(SOCKET) as listener:
+        listener.setblocking(False)
+        while True:
+            try:
+                connection, _ = await loop.sock_accept(listener)
+            except OSError:  # out of descriptors
+                await asyncio.sleep(0.1)
+                continue
+            streams = await asyncio.open_unix_connection(sock=connection)
+            talks.add(talk := asyncio.create_task(answer(*streams)))
+            talk.add_done_callback(talks.discard)

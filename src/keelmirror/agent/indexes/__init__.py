@@ -1,0 +1,1 @@
+"""Listings, and answering in the name of another index."""

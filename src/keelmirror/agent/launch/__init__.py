@@ -1,0 +1,1 @@
+"""Starting commands: what `keel run` and `keel install` ask of the agent."""

@@ -1,0 +1,88 @@
+"""`keel install` inside the agent, which has loaded the code and the facts, and is connected."""
+
+import asyncio
+import gc
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from keelmirror.agent.indexes.moves import move_names_of
+from keelmirror.agent.launch.spare_making import spares_in
+from keelmirror.agent.state.service import Service
+from keelmirror.ecosystems.pins import Holding
+from keelmirror.errors import KeelError, Refused, UsageError
+from keelmirror.install import messages, pipeline
+from keelmirror.install.locks import TreeLocks
+from keelmirror.install.planning import request_of
+from keelmirror.install.store.package import StoreChanged
+from keelmirror.install.trees.layout import InstallRequest
+
+Message = dict[str, Any]
+_BEAT_SECONDS = 1
+
+
+async def serve_install(
+    service: Service,
+    request: Message,
+    say: Callable[[Message], None],
+    hear: Callable[[], Awaitable[Message]],
+) -> None:
+    """`hear` gives the command's next message, which is empty once the command has gone."""
+    options, locks, show = request["options"], TreeLocks(request["env"]), None
+    if request["shows_progress"]:
+
+        def show(*figures: int) -> None:
+            say({"progress": figures})
+
+    heard, beating = asyncio.ensure_future(hear()), asyncio.create_task(_keep_beating(say))
+    try:
+        wanted = request_of(options, request["cwd"], request["env"], service.home)
+        work = asyncio.create_task(_install(service, wanted, locks, show))
+        heard.add_done_callback(lambda _: work.cancel())
+        installed = await work
+        await pipeline.in_thread(messages.finish_unless_commands, installed)
+        beating.cancel()
+        if not (report := messages.report_of(installed, wanted, options))["commands"]:
+            locks.release()
+        say(report | {"locks": locks.roots})
+        await heard  # by when the command has the locks too
+        locks.release()
+        await asyncio.to_thread(messages.leave_uses, installed, service.home)
+    except Refused as error:
+        refusals = [tuple(it._replace(cause=int(it.cause))) for it in error.refusals]  # type: ignore[arg-type]
+        say({"refusals": refusals, "version": error.version})
+    except KeelError as error:
+        say({"error": str(error), "usage": isinstance(error, UsageError)})
+    finally:
+        locks.release()
+        heard.cancel()
+        beating.cancel()
+        await service.client.save()
+
+
+async def _keep_beating(say: Callable[[Message], None]) -> None:
+    """So that the command can tell a long install from an agent that is paused."""
+    while True:
+        await asyncio.sleep(_BEAT_SECONDS)
+        say({"progress": ()})
+
+
+async def _install(
+    service: Service, request: InstallRequest, locks: TreeLocks, show: pipeline.ShowProgress | None
+) -> pipeline.Installed:
+    spares = spares_in(service.home)
+    spares.installs += 1
+    gc.disable()  # an install makes little garbage, and many objects to search for it
+
+    async def require_clear(holdings: Sequence[Holding]) -> None:
+        await service.require_clear(await service.as_listed(holdings))
+
+    install = partial(pipeline.install, service.client, request, locks, require_clear, show)
+    try:
+        with suppress(StoreChanged):  # and then it checks every byte, and downloads what is unsound
+            return await install(spares=spares, move_names=move_names_of)
+        return await install(move_names=move_names_of)
+    finally:
+        spares.installs -= 1
+        asyncio.get_running_loop().call_later(0.1, gc.enable)  # once the command has ended

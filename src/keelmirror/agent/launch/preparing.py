@@ -1,0 +1,204 @@
+"""Getting ready for a command: fresh metadata, its caches, and its files ahead of its requests."""
+
+import asyncio
+import shutil
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, TypeVar
+
+from keelmirror.agent.base.callers import ProxyCaller
+from keelmirror.agent.indexes.moves import move_locked_names
+from keelmirror.agent.state.commands import Command
+from keelmirror.agent.state.guard import CacheWatcher
+from keelmirror.agent.state.service import Service
+from keelmirror.client.freshness import installs
+from keelmirror.ecosystems.pins import READ_ERRORS
+from keelmirror.errors import KeelError, Refused
+from keelmirror.run import environment
+from keelmirror.run.installers import TOOLCHAINS
+from keelmirror.toolchains.installers.installer import (
+    AgentAccess,
+    Installer,
+    Invocation,
+    Plan,
+)
+from keelmirror.toolchains.installers.toolchain import Toolchain
+
+T = TypeVar("T")
+
+# How long a command that can do without fresh metadata waits for it: when the agent has only begun
+# to look, and later.
+FIRST_WAIT, LATER_WAIT = 2.5, 0.3
+FIRST_ANSWER, LATER_ANSWER = 5.0, 1.0  # the same, for an answer while its beat seems fresh
+FIRST_LOOK = 10.0  # the same, on a machine that has never had any
+SENDING = 0.01  # seconds, by when a prefetch's first requests are on their way
+_REMEMBERED = 1000
+LEAST_ROOM = 4 << 20  # bytes
+
+
+class Preparer:
+    def __init__(self, access: AgentAccess, guard: CacheWatcher) -> None:
+        self._access, self._guard = access, guard
+        self._background: set[asyncio.Task[Any]] = set()
+        self.idle = asyncio.Event()  # once the first command has its answer, or waits for proofs
+        self._looked_in_vain = 0.0  # when it last did
+        self._met: dict[str, asyncio.Task[None]] = {}  # installers without a launcher
+
+    async def close(self) -> None:
+        for task in self._background:
+            task.cancel()
+        await asyncio.gather(*self._background, return_exceptions=True)
+
+    async def for_other(self, service: Service, command: Command) -> None:
+        """A command that is no installer, and may start any."""
+        with installs.part_of(installs.NO_INSTALL):  # an installer below it asks for itself
+            await service.client.refresh(current=True)
+            await self._check_caches(service, command)
+
+    async def _check_caches(self, service: Service, command: Command) -> None:
+        if not command.resumed:
+            ecosystem = command.installer.ecosystem if command.installer else None
+            await service.check_caches(command.gated, ecosystem)
+        await self._guard.check(service)
+
+    async def for_installer(
+        self, service: Service, installer: Installer, call: Invocation, command: Command
+    ) -> Plan:
+        """Raises Refused if it is to install, and there is no fresh metadata."""
+        caches = self._guard.caches
+        if installer.manages(call):
+            plan = await self._plan(installer, call, caches.empty)
+            plan.env = environment.without_keel(call.env, self._access) | plan.env
+            return plan
+        # Reading and prefetching go on while the round trip for the current index is under way.
+        current = self.start(service.client.refresh(current=True))
+        command.offline = not installer.installs(call) and await self._is_offline(service, current)
+        cache, usual = service.caches[installer.ecosystem], caches.folder_for(command.gated)
+        root = caches.empty if command.offline else _with_room(usual, installer, call, command)
+        if installer.may_start_itself(call) and not command.offline:
+            root = caches.link_for(command.gated)  # which is empty once the metadata is stale
+        evictions, own = cache.evictions, environment.cache_settings(root, installer)
+        call = call._replace(env=environment.changed(call.env, own))
+        command.plan = plan = await self._plan(installer, call, root)
+        plan.env = own | plan.env
+        if command.offline:
+            plan.env |= plan.offline or {}
+            return plan
+        await self._work_ahead(service, installer, call, command, plan)
+        if plan.prepare and not command.resumed:
+            await cache.change(partial(plan.prepare, command.ending))
+        await current
+        if plan.follow:
+            await plan.follow(service)
+        await self._check_caches(service, command)
+        if (cache.evictions, caches.folder_for(command.gated)) != (evictions, usual):
+            await asyncio.to_thread(command.ending.close)
+            return await self.for_installer(service, installer, call, command)
+        return plan
+
+    async def for_caller(self, service: Service, caller: ProxyCaller) -> None:
+        """An installer that was started past its shim is first met at the proxy."""
+        if not (process := caller.process):
+            return
+        if not (meeting := self._met.get(process.identity)):
+            meeting = self._met[process.identity] = self.start(self._meet(service, caller))
+            if len(self._met) > _REMEMBERED:
+                del self._met[next(iter(self._met))]
+        if not meeting.done():
+            await asyncio.wait([meeting])
+
+    async def _meet(self, service: Service, caller: ProxyCaller) -> None:
+        process, commands = caller.process, self._guard.commands
+        if not (process and caller.env and (installer := process.installer)):
+            return
+        if any(it.installer is installer for it in commands.above(process)[:1]):
+            return
+        call = process.call._replace(env=caller.env | process.env)
+        command = Command(process, launcher=False, call=call, installer=installer)
+        plan = await self._plan(installer, call, self._guard.caches.folder_for(command.gated))
+        command.plan = plan = replace(plan, fill=None)  # its cache may be another, and is in use
+        commands.add(command)
+        for each in commands.above(process):
+            each.below.append(command)
+        with service.in_use():
+            await service.check_caches(command.gated, installer.ecosystem)
+            await self._work_ahead(service, installer, call, command, plan)
+
+    async def _plan(self, installer: Installer, call: Invocation, root: Path) -> Plan:
+        try:
+            folder = root / installer.ecosystem
+            return await asyncio.to_thread(installer.plan, call, self._access, folder)
+        except Refused:
+            raise
+        except READ_ERRORS:  # which the installer will report in its own words
+            return Plan()
+
+    async def _work_ahead(
+        self, service: Service, installer: Installer, call: Invocation, command: Command, plan: Plan
+    ) -> None:
+        for holding in plan.locked:
+            service.addresses.learn(holding.pins)
+        end = partial(self._guard.commands.end, command)
+        if not command.resumed:
+            service.indexes.before_installer()
+        service.indexes.learn(command.process, plan, end, installer.skips_indexes)
+        with suppress(KeelError):  # what follows will say why
+            await move_locked_names(service.client, plan.locked, call)
+        # Its proofs travel ahead of the files, and as a rule leave the gate nothing to ask for.
+        self.start(service.judge.stopped(plan.locked, every_digest=False))
+        if plan.fetches_ahead:
+            self.start(_prefetch(service, TOOLCHAINS[installer.ecosystem], plan))
+            asyncio.get_running_loop().call_later(SENDING, self.idle.set)
+
+    async def _is_offline(self, service: Service, current: asyncio.Task[object]) -> bool:
+        client, now = service.client, time.monotonic()
+        again = now - self._looked_in_vain < service.config.max_age
+        if client.head is None and not again:
+            await asyncio.wait([current], timeout=FIRST_LOOK)
+        if client.is_fresh(client.head):  # as a rule `current` brings the answer
+            await asyncio.wait([current], timeout=LATER_WAIT)
+            await client.is_answered(LATER_ANSWER if again else FIRST_ANSWER)
+        if not client.is_fresh(client.head):
+            await asyncio.wait([current], timeout=LATER_WAIT if again else FIRST_WAIT)
+        offline = not (client.is_fresh(client.head) and await client.is_answered(0))
+        self._looked_in_vain = now if offline else 0
+        return offline
+
+    def start(self, work: Coroutine[None, None, T]) -> asyncio.Task[T]:
+        """In the background, until the agent ends."""
+
+        def ended(task: asyncio.Task[T]) -> None:
+            self._background.discard(task)
+            with suppress(asyncio.CancelledError):
+                task.exception()  # nobody need wait for it
+
+        self._background.add(task := asyncio.create_task(work))
+        task.add_done_callback(ended)
+        return task
+
+
+def _with_room(usual: Path, installer: Installer, call: Invocation, command: Command) -> Path:
+    """While the disk of the usual caches is full, an empty folder that ends with the command."""
+    elsewhere = call.cwd / (call.env.get("TMPDIR") or "/tmp")
+    may_move = installer.takes_any_cache and installer.installs(call)
+    with suppress(OSError):
+        if may_move and _is_full(usual) and not _is_full(elsewhere):
+            made = TemporaryDirectory(prefix="keel-", dir=elsewhere, ignore_cleanup_errors=True)
+            ((root := Path(command.ending.enter_context(made))) / installer.ecosystem).mkdir()
+            return root
+    return usual
+
+
+def _is_full(folder: Path) -> bool:
+    return shutil.disk_usage(folder).free < LEAST_ROOM
+
+
+async def _prefetch(service: Service, toolchain: Toolchain, plan: Plan) -> None:
+    """If it fails, the installer's own request will say why."""
+    with service.in_use():
+        await toolchain.prefetch(service, plan)

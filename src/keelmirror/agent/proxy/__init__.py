@@ -1,0 +1,1 @@
+"""The agent as a proxy: which requests it answers, and which it passes on."""

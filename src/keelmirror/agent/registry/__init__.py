@@ -1,0 +1,1 @@
+"""The agent as a registry: serving files, and taking what is published."""

@@ -1,0 +1,1 @@
+"""Where a replica keeps the bytes of files."""

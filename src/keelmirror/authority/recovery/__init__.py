@@ -1,0 +1,1 @@
+"""Backups, restores and repairs, and merging what other nodes still have."""

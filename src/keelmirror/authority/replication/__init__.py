@@ -1,0 +1,1 @@
+"""Running the consensus code: a replica's links, log and signatures."""

@@ -1,0 +1,123 @@
+"""The next delta: what each step of a write changes, or why it may not."""
+
+import msgspec
+
+from keelmirror.authority.rules import logins, marking, migration, publishing, stopping, upstream
+from keelmirror.authority.rules.overlay import Overlay
+from keelmirror.authority.rules.rotation import check_rotation
+from keelmirror.authority.rules.steps import (
+    Add,
+    Edit,
+    Migrate,
+    NoticeStep,
+    Objection,
+    Restate,
+    RevealStep,
+    Rotate,
+    Step,
+    StopStep,
+    Sweep,
+    TagStep,
+)
+from keelmirror.catalog.view import View
+from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
+from keelmirror.ecosystems.targets import Target
+from keelmirror.trust.policy import SIGN_IN_SETTING
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
+from keelmirror.verify.leaves import Setting, setting_key
+from keelmirror.verify.roots import TUF_SETTINGS, Root
+from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
+from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
+
+
+class DeltaPlan(Overlay):
+    """After an Objection, it may hold a part of the step that raised it."""
+
+    def __init__(self, view: View, root: Root, now: int) -> None:
+        super().__init__(view)
+        self._root, self.now = root, now
+        self.events = 0  # lines of the audit log so far
+
+    def fresh(self) -> "DeltaPlan":
+        """From the same version, without this one's changes."""
+        return DeltaPlan(self.view, self._root, self.now)
+
+    def take(self, step: Step, *, trial: bool = False) -> list[Step]:
+        """Returns the steps that finish this one, in later versions.
+
+        Those raise an Objection only in a `trial`, since half a stop helps nobody.
+        """
+        amended = len(self.amended)
+        self.files += 1
+        self.unfinished, self.unreleased, self.oversized, more = [], [], False, False
+        if isinstance(step, Add) and not step.upstream:
+            publishing.publish(self, step, self.now)
+        elif isinstance(step, StopStep):
+            stopping.stop(self, step)
+        elif isinstance(step, RevealStep):
+            upstream.hold_late_variants(self, *step)
+        elif isinstance(step, Sweep):
+            marking.resume(self, step.target)
+        elif isinstance(step, Restate):
+            marking.sweep(self, Target(digest=step.digest))
+        elif isinstance(step, Edit):
+            step.change(self)
+        elif isinstance(step, Migrate):
+            more = migration.advance(self)
+        elif isinstance(step, TagStep):
+            publishing.tag(self, step)
+        elif isinstance(step, NoticeStep):
+            publishing.notice(self, step)
+        elif isinstance(step, Rotate):
+            self._rotate(step)
+        elif isinstance(step, Set):
+            self._set(step.group, step.name, step.value)
+            if (step.group, step.name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
+                logins.sign_out(self, SignOut())  # so that no token outlives the rule that gave it
+        elif isinstance(step, SignIn):
+            logins.sign_in(self, step, self.now)
+        elif isinstance(step, SignOut):
+            logins.sign_out(self, step)
+        else:
+            upstream.take(self, step, self.now)
+        # A stop adds little to a leaf, and must be possible however full that is.
+        if self.oversized and not isinstance(step, StopStep | Sweep | Restate | Migrate | Edit):
+            limit = MAX_LEAF_BYTES >> 20
+            raise Objection("rejected", f"it would make a record of the catalog exceed {limit} MiB")
+        if self.changes and not len(self.view):
+            migration.set_format(self)
+        cause = step.cause if isinstance(step, Sweep) else step
+        if isinstance(cause, StopStep):
+            limited = cause.limited if trial or (cause is step and not cause.rest) else None
+            stopping.count_images(self, cause.op, limited, self.amended[amended:])
+            if self.unreleased:
+                step, more = stopping.rest_of_release(self, cause), True
+        return [*(Sweep(it, cause) for it in dict.fromkeys(self.unfinished)), *[step] * more]
+
+    def left_over(self) -> list[Step]:
+        """What earlier leaders or releases have left to do."""
+        steps: list[Step] = [Migrate()] if migration.has_work(self) else []
+        return [*steps, *(Sweep(target, None) for target in marking.unfinished(self))]
+
+    def _set(self, group: str, name: str, value: bytes) -> None:
+        old = self.setting(group, name) if group == TOKEN_SETTINGS else None
+        if old and not msgspec.json.decode(old, type=Grant).scopes:
+            return  # a withdrawal is final, and an objection would void all of `keel admin resend`
+        if (group, name) == (CLUSTER_SETTINGS, MIRRORS_SETTING):
+            value = relisted(value, read_joined(self.setting(CLUSTER_SETTINGS, JOINED_SETTING)))
+        self.amend(setting_key(group, name), Setting(group, name, value))
+
+    def _rotate(self, step: Rotate) -> None:
+        def saved(version: int, role: str) -> bytes | None:
+            return self.setting(TUF_SETTINGS, f"{version}.{role}.json")
+
+        root = saved(step.version, "root")
+        if root is None:
+            previous = self._root.raw if step.version == 2 else saved(step.version - 1, "root")
+            if previous is None:
+                raise Objection("rejected", f"root {step.version - 1} must be set first")
+            check_rotation(Root(previous), step, self.now)
+        elif (root, saved(step.version, "targets")) != (step.root, step.targets):
+            raise Objection("rejected", f"there is already another root {step.version}")
+        self._set(TUF_SETTINGS, f"{step.version}.root.json", step.root)
+        self._set(TUF_SETTINGS, f"{step.version}.targets.json", step.targets)

@@ -1,0 +1,1 @@
+"""The leader's upkeep of the object stores."""

@@ -1,0 +1,1 @@
+"""Beats and the time: whether what a client knows is fresh."""

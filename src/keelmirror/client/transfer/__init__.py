@@ -1,0 +1,1 @@
+"""Fetching proofs and bytes, and caching them."""

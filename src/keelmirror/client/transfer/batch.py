@@ -1,0 +1,235 @@
+"""One round trip of an install: a beat, proofs, and the small files that they allow."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from http import HTTPStatus
+
+from keelmirror import __version__
+from keelmirror.client.freshness.link import Link
+from keelmirror.client.selection.jobs import Attempt, Job
+from keelmirror.client.transfer.downloads import Downloads, Wanted
+from keelmirror.client.transfer.sources import Sources
+from keelmirror.errors import BadAnswer
+from keelmirror.verify import digests, proofs
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.evidence import Evidence
+from keelmirror.verify.facts import finding
+from keelmirror.verify.leaves import PROJECT_BYTES, Entry
+from keelmirror.verify.proofs import Answer, Proof
+from keelmirror.verify.verdict import allowed_files
+from keelmirror.wire import frames, messages
+from keelmirror.wire.calls import NODE_FAILURES, HttpError
+from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames
+from keelmirror.wire.messages import MAX_BATCH, Ask, decode
+
+KINDS = frames.HEAD, frames.PROOF, frames.BLOB, frames.TIME, frames.END
+LIMITS = {kind: frames.LIMITS[kind] for kind in KINDS}
+FILE_BYTES = 2000  # a low guess, until a proof tells
+SOURCE_CONNECTIONS = 16
+PROOF_BYTES = 500  # about what proving a file again costs
+RELEASE_PROOF_BYTES, PROJECT_PROOF_BYTES = 4 << 10, 1 << 20  # of large ones
+
+
+def record_bytes(evidence: Evidence) -> int:
+    """How much of the records is worth asking for, to save proving its findings again."""
+    return max(messages.PUSHED_RECORD_BYTES, PROOF_BYTES * len(evidence.findings))
+
+
+class Batch(Job):
+    """Adds to the evidence, and to the downloads if the call has any."""
+
+    def __init__(
+        self,
+        link: Link,
+        sources: Sources,
+        evidence: Evidence,
+        downloads: Downloads | None,
+        *,
+        files: Sequence[bytes] = (),
+        prove: Sequence[bytes] = (),
+        blobs: Iterable[Wanted] = (),
+        listings: dict[bytes, Answer] | None = None,
+        on_large: Callable[[list[Entry]], None] | None = None,
+    ) -> None:
+        """`listings` has projects' last answers. `on_large` hears of files once they are proved."""
+        self._link, self._sources = link, sources
+        self._evidence, self._downloads = evidence, downloads
+        self._files, self._prove = list(files), list(prove)
+        self.wanted = {blob.digest: blob for blob in blobs}
+        self._listings, self._on_large = {} if listings is None else listings, on_large
+        self._taken: tuple[object, list[bytes]] = None, []  # the last proof, and the blobs it names
+        self._recheck = False
+        self._overtaken = False
+        self.is_behind = False  # some mirror's proof was sound, and of too old a version
+        projects = sum(len(key) == PROJECT_BYTES for key in prove)
+        proof = PROJECT_PROOF_BYTES * projects + RELEASE_PROOF_BYTES * (len(files) + len(prove))
+        self.step_bytes = INLINE_LIMIT + min(proof, LIMITS[frames.PROOF])
+
+    def done(self) -> bool:
+        if self._files or self._prove:
+            return False
+        return not (self.wanted and self._downloads) or self._downloads.doomed or self._overtaken
+
+    def bytes_left(self) -> int:
+        unproved = (PROOF_BYTES + FILE_BYTES) * len(self._files) + PROOF_BYTES * len(self._prove)
+        return unproved + sum(each.size for each in self.wanted.values())
+
+    async def attempt(self, attempt: Attempt) -> None:
+        try:
+            ask = self._ask_source if attempt.place.ecosystem else self._ask_mirror
+            await self._link.despite_doubt(attempt, partial(ask, attempt))
+        except BadAnswer:
+            # A mirror sends frames as they lie on its disk, so damage can hit a header too.
+            self._recheck |= not attempt.place.ecosystem
+            raise
+        finally:
+            if self._downloads:
+                self._downloads.flush()
+            if self.wanted:
+                # Bytes may be missing because they have been revoked since they were proved.
+                self._overtaken = not self._evidence.stands()
+
+    async def _ask_mirror(self, attempt: Attempt) -> None:
+        """For less at once, if it says so. That holds for this attempt only, since it may lie."""
+        most = len(self._files) + len(self._prove)
+        while True:
+            files = self._files[:most]
+            try:
+                await self._ask(attempt, files, self._prove[: most - len(files)])
+            except HttpError as error:
+                if error.status != HTTPStatus.REQUEST_ENTITY_TOO_LARGE or most <= 1:
+                    raise
+                most = -(-most // 2)
+            if not (self._files or self._prove):
+                return
+
+    async def _ask(self, attempt: Attempt, files: list[bytes], prove: list[bytes]) -> None:
+        link, downloads, blobs = self._link, self._downloads, list(self.wanted)[:MAX_BATCH]
+        earlier = {key: self._listings[key] for key in prove if key in self._listings}
+        head = link.trusted.head
+        ask = Ask(
+            link.known(record_bytes(self._evidence)),
+            files,
+            prove,
+            blobs,
+            have={key: answer.bucket for key, answer in earlier.items()},
+            # After a lagging answer, the next mirror had better wait a moment than lag too.
+            index=head.index if head and self._recheck else 0,
+            recheck=self._recheck,
+            machine=link.machine,
+            software=__version__,
+        )
+        patience = attempt.patience
+        says, proved, expected = None, not (files or prove), set(blobs)
+        with link.nonces.beside(attempt) as nonce:
+            url, body = attempt.place.url, partial(link.with_nonce, ask, nonce)
+            async with link.caller.open(url, messages.FETCH, body, patience=patience) as reply:
+                attempt.others += filter(None, [attempt.stream])
+                attempt.stream = reply.content
+                async for arrived in read_frames(reply.content, patience, LIMITS):
+                    was_done = self.done()
+                    for kind, content in arrived:
+                        if kind == frames.BLOB:
+                            self._take_blob(content, expected)
+                        elif kind == frames.TIME:
+                            link.take_time_frame(content, nonce)
+                        elif kind == frames.HEAD and says is None:
+                            says = link.take_answer(content, reply, nonce)
+                        elif kind == frames.PROOF and says and not proved:
+                            link.metadata_bytes += len(content)
+                            expected.update(self._take_proof(says, files, prove, content, earlier))
+                            proved = True
+                        else:
+                            raise BadAnswer("an answer's frames are out of order")
+                    attempt.has_won |= self.done() and not was_done
+                    if downloads and not downloads.caches:
+                        downloads.flush()
+        if not {*self._files, *self._prove}.isdisjoint([*files, *prove]):
+            self.is_behind |= proved
+            raise BadAnswer("it has no proof at a version that this client can use")
+
+    def _take_proof(
+        self,
+        says: Statement,
+        files: list[bytes],
+        prove: list[bytes],
+        content: memoryview,
+        earlier: dict[bytes, Answer],
+    ) -> list[bytes]:
+        """As a rule a hedge brings the same proof again, which has nothing to add."""
+        told = says.root, files, prove, bytes(content)
+        if told != self._taken[0] or self._files or self._prove:
+            answers = self._verify(says, prefixes := [*files, *prove], content, earlier)
+            self._taken = told, self._take_answers(says, prefixes, answers, len(files))
+        return self._taken[1]
+
+    def _verify(
+        self,
+        says: Statement,
+        prefixes: list[bytes],
+        content: memoryview,
+        earlier: dict[bytes, Answer],
+    ) -> list[Answer]:
+        return proofs.verify(says.root, prefixes, decode(content, Proof), earlier)
+
+    def _take_answers(
+        self, says: Statement, prefixes: list[bytes], answers: list[Answer], with_files: int
+    ) -> list[bytes]:
+        """Keep what is usable. Returns the digests of the blobs that may follow."""
+        downloads, following, new = self._downloads, [], {}
+        waiting, large = {*self._files, *self._prove}, []
+        for position, (prefix, answer) in enumerate(zip(prefixes, answers, strict=True)):
+            found = finding(prefix, answer.leaves, says)
+            if keep := prefix in waiting and self._evidence.usable(found):
+                new[prefix] = found
+                if len(prefix) == PROJECT_BYTES:
+                    self._listings[prefix] = answer
+                if downloads and downloads.all_or_nothing and not found.rolls:
+                    downloads.doomed = True
+            for leaf in allowed_files(found.leaves):
+                if leaf.size > INLINE_LIMIT:
+                    large += [leaf] * keep
+                elif position < with_files:
+                    following.append(leaf.digest)
+                    if keep and downloads and downloads.lacks(leaf):
+                        self.wanted[leaf.digest] = leaf
+        self._evidence.findings.update(new)
+        self._link.facts.learn(self._link.trusted.head or says, new.items())
+        self._files = [prefix for prefix in self._files if prefix not in new]
+        self._prove = [prefix for prefix in self._prove if prefix not in new]
+        self.progress += len(new)
+        if self._on_large and downloads and not downloads.doomed:
+            self._on_large(large)
+        return following
+
+    def _take_blob(self, content: memoryview, expected: set[bytes]) -> None:
+        expected.remove(digest := digests.identify(content, expected))
+        downloads = self._downloads
+        if (wanted := self.wanted.pop(digest, None)) and downloads and downloads.lacks(wanted):
+            downloads.add(wanted, content)
+            downloads.report(1, len(content))
+            self.progress += 1
+
+    async def _ask_source(self, attempt: Attempt) -> None:
+        name = attempt.place.ecosystem
+        queue = [
+            each for each in self.wanted.values() if type(each) is Entry and each.ecosystem == name
+        ]
+
+        async def work() -> None:
+            while queue:
+                entry = queue.pop()
+                with suppress(*NODE_FAILURES):
+                    if entry.digest in self.wanted:
+                        async with self._sources.open(attempt, entry, {}) as reply:
+                            attempt.stream = reply.content
+                            chunks = await read_at_least(
+                                reply.content, entry.size + 1, attempt.patience
+                            )
+                        self._take_blob(memoryview(b"".join(chunks)), {entry.digest})
+
+        async with asyncio.TaskGroup() as group:
+            for _ in queue[:SOURCE_CONNECTIONS]:
+                group.create_task(work())

@@ -1,0 +1,86 @@
+"""The one answer that each install needs, so that nothing is released on this machine's clocks.
+
+A virtual machine that is restored with its memory sees no time pass, and takes its old beat for
+fresh. Only an answer that was asked for afterwards can tell it otherwise. Any request for proofs,
+bytes or the time will do, so a question is sent only for an install that has made none.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.link import BRIEFLY, Link, Until, ends_by, stale
+from keelmirror.client.selection.endpoints import Endpoint, in_order
+from keelmirror.client.selection.jobs import Attempt
+from keelmirror.client.selection.race import Race
+from keelmirror.client.selection.survey import Survey
+from keelmirror.client.transfer.sources import Sources
+from keelmirror.errors import BadAnswer
+from keelmirror.verify.beats import Statement
+
+UNANSWERED = "nobody has confirmed since this install began that the newest beat is still fresh"
+
+
+class Questions:
+    """One is under way at a time. Those who come meanwhile share the next."""
+
+    def __init__(self, link: Link, sources: Sources, third_parties: Sequence[Endpoint]) -> None:
+        self._link, self._sources, self._third_parties = link, sources, third_parties
+        self._asking: asyncio.Task[bool] | None = None
+        self._race: Race | None = None
+        self._record_bytes = 0
+
+    async def close(self) -> None:
+        if self._asking:
+            self._asking.cancel()
+            await asyncio.gather(self._asking, return_exceptions=True)
+
+    async def fresh_head(
+        self, began: int, since: int, deadline: float, record_bytes: int = 0
+    ) -> Statement:
+        """As `Link.fresh_head`, and only once the install that `began` then has its answer."""
+        link = self._link
+        link.reload()
+        if link.answered >= began or link.trusted.staleness(link.trusted.head):
+            head = await link.fresh_head(since, deadline, record_bytes)
+            if link.answered >= began:
+                return head
+        self._record_bytes = max(self._record_bytes, record_bytes)
+        if not await self.answered(began, max(deadline, time.monotonic() + BRIEFLY)):
+            reason = link.trusted.staleness(link.trusted.head) or UNANSWERED
+            trouble = self._race.trouble() if self._race else ""
+            raise stale("; ".join(filter(None, (reason, trouble))))
+        return await link.fresh_head(since, deadline, record_bytes)
+
+    async def answered(self, began: int, deadline: float) -> bool:
+        """Whether that install has its answer by a (monotonic) deadline."""
+        while self._link.answered < began and time.monotonic() < deadline:
+            if self._asking is None or self._asking.done():
+                self._asking = asyncio.create_task(self._ask_anyone())
+            if await ends_by(asking := self._asking, deadline) and not asking.result():
+                break
+        return self._link.answered >= began
+
+    async def _ask_anyone(self) -> bool:
+        """Says whether asking again may help."""
+        link, asked = self._link, installs.moment()
+        record_bytes, self._record_bytes = self._record_bytes, 0
+
+        async def ask(attempt: Attempt) -> None:
+            if attempt.place.ecosystem:
+                await self._sources.ask_date(attempt)
+            else:
+                await link.ask_head(attempt, record_bytes=record_bytes)
+                if not job.done():  # by its date, either that mirror or this machine is wrong
+                    await link.ask_time(attempt, nearby=True)
+            if not job.done():
+                raise BadAnswer("by its date, this machine's newest beat is not fresh")
+
+        job, mirrors = Until(lambda: link.answered >= asked, ask), in_order(link.mirrors)
+        survey = Survey(link.hints, mirrors, lambda _: True, repeated=link.is_resting())
+        places = in_order(mirrors, self._third_parties)
+        race = self._race = Race(
+            job, places, link.timeout, link.hedging, survey, link.nonces.adopt, link.probes
+        )
+        return await link.run_in_full(race, None) or not race.is_turned_away()

@@ -1,0 +1,1 @@
+"""The trees that `keel install` lays out, and the lockfiles that it hands to their installers."""

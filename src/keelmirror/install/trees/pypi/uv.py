@@ -1,0 +1,141 @@
+"""uv.lock, laid out as `uv sync --frozen` does."""
+
+import os
+import re
+from functools import partial
+from hashlib import sha256
+from pathlib import Path
+
+from keelmirror.ecosystems.documents import Table, parse_toml
+from keelmirror.ecosystems.pins import read_bytes
+from keelmirror.ecosystems.pypi.filenames import filename_in
+from keelmirror.ecosystems.targets import Target
+from keelmirror.install.trees.layout import InstallRequest, Layout, LockedArchive
+from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
+from keelmirror.install.trees.pypi.memory import remembered
+from keelmirror.install.trees.pypi.removal import finish_removal
+from keelmirror.install.trees.pypi.tree import PUBLIC_INDEXES, Fallback, PythonLayout, checkable
+from keelmirror.install.trees.pypi.uv_graph import ExtrasAndGroups, Graph
+from keelmirror.install.trees.pypi.uv_project import UvProject
+from keelmirror.install.trees.pypi.wheels import Style
+from keelmirror.toolchains.pypi.scan.uv_files import workspace_root
+
+_PYTHON = re.compile(r'\A[^[]*?^requires-python = "([^"\\]*)"', re.MULTILINE)
+_SOURCE_TREE = re.compile(rb"^source = \{ (?:editable|directory) = ", re.MULTILINE)
+# Each package's file, or None if it is from no registry; those that the project itself names; and
+# the paths of local archives.
+_Plan = tuple[dict[str, Table | None], set[str], list[str]]
+
+
+def plan(request: InstallRequest) -> Layout | None:
+    lockfile = workspace_root(request.folder) / "uv.lock"
+    if not os.path.isfile(lockfile):
+        return None
+    argv = ["uv", "sync", "--frozen"]
+    argv += (f"--extra={it}" for it in request.extras)
+    argv += (f"--group={it}" for it in request.groups)
+    argv += (f"--no-group={it}" for it in request.no_groups)
+    flags = {
+        "--no-dev": "dev" in request.omit,
+        "--all-extras": request.all_extras,
+        "--all-groups": request.all_groups,
+        "--compile-bytecode": request.bytecode,
+        "--no-compile-bytecode": request.bytecode is False,
+        "--no-build": request.ignore_scripts,
+        "--no-install-local": request.ignore_scripts,  # uv builds editable trees all the same
+        f"--python={request.python}": request.python,
+    }
+
+    def unavoidable_build() -> str | None:
+        if (project := UvProject(request, lockfile.parent)).has_setting("no-binary-package"):
+            return "uv's setting no-binary-package outranks --no-build"
+        for path in project.environment_root.glob("lib/*/site-packages/*/direct_url.json"):
+            if b'"dir_info"' in read_bytes(path):
+                return f"uv would either build or uninstall {path.parent.stem}"
+        return None
+
+    def scripted_lockfiles() -> list[Path]:
+        return [lockfile] if _SOURCE_TREE.search(read_bytes(lockfile)) else []
+
+    commands = [(*argv, *filter(flags.get, flags))]
+    fallback = Fallback(commands, scripted_lockfiles=scripted_lockfiles)
+    if request.ignore_scripts:
+        fallback = Fallback(commands, unavoidable_build)
+    with fallback.on_doubt():
+        project = UvProject(request, lockfile.parent)
+        fallback = fallback._replace(root=project.environment_root)
+    with fallback.on_doubt():
+        return UvLayout(request, project, lockfile, fallback)
+
+
+def _select(text: str, asked: ExtrasAndGroups, interpreter: Interpreter) -> _Plan:
+    packages, direct = Graph(parse_toml(text), interpreter.markers).select(asked)
+    if len({it["name"] for it in packages}) < len(packages):
+        raise NeedsInstaller("uv.lock gives two versions of one package")
+    needed = (it for it in packages if "virtual" not in it["source"])
+    paths = [it["source"]["path"] for it in packages if "path" in it["source"]]
+    return {it["name"]: _file(it, interpreter) for it in needed}, direct, paths
+
+
+def _file(package: Table, interpreter: Interpreter) -> Table | None:
+    """The best wheel, or else the sdist."""
+    name, registry = package["name"], package["source"].get("registry", "")
+    if not registry.startswith("http"):
+        return None
+    wheels = {it.get("filename") or filename_in(it["url"]): it for it in package.get("wheels", ())}
+    if filename := interpreter.best_wheel(wheels):
+        file = wheels[filename]
+    elif file := package.get("sdist"):
+        filename = filename_in(file["url"])
+    else:
+        raise NeedsInstaller(f"{name} has no file for this platform")
+    hashes = checkable([file.get("hash", "").partition(":")[::2]])
+    if not hashes and registry.rstrip("/") not in PUBLIC_INDEXES:
+        raise NeedsInstaller(f"{name} is from a private index, and uv.lock has no hash of it")
+    return {
+        "file": (str(package["version"]), filename),
+        "locked": (hashes, str(file["url"]), int(file.get("size", 0))),
+    }
+
+
+class UvLayout(PythonLayout):
+    way_out = "run `uv lock --upgrade-package {name}`"
+
+    def __init__(
+        self, request: InstallRequest, project: UvProject, lockfile: Path, fallback: Fallback
+    ) -> None:
+        content = read_bytes(lockfile)
+        request.lock(project.environment_root)
+        finish_removal(project.environment_root)
+        project.check_settings()
+        text, asked = content.decode("utf-8-sig"), project.selection()
+        python = _PYTHON.search(text)
+        environment = project.environment(
+            python[1] if python else parse_toml(text)["requires-python"]
+        )
+        interpreter, settings = environment.interpreter, environment.settings
+        if settings.get("relocatable") == "true":
+            raise NeedsInstaller("the environment is relocatable")
+        platform = interpreter.markers, interpreter.wheel_tags
+        key = "files and paths", sha256(content).digest(), asked, platform
+        files, self._direct, paths = remembered(
+            request.home, key, partial(_select, text, asked, interpreter)
+        )
+        compiles = (
+            project.is_set("compile-bytecode") if request.bytecode is None else request.bytecode
+        )
+        style = Style("uv", f"{environment.root}/bin/python", environment.site, interpreter.minor)
+        super().__init__(request, lockfile, environment, style, fallback, compiles)
+        self.places = [lockfile.parent / it for it in paths]
+        self.left_to_installer = {name for name, file in files.items() if not file}
+        self.archives = [
+            self.settled(LockedArchive(Target("pypi", name, *file["file"]), *file["locked"]))
+            for name, file in files.items()
+            if file
+        ]
+        self.extraneous = environment.installed.keys() - files.keys()
+        if "uv" not in settings or settings.get("seed") == "true":
+            self.extraneous -= {"pip", "uv", *["setuptools", "wheel"] * (interpreter.minor < 12)}
+
+    def is_requested(self, name: str) -> bool:
+        return name in self._direct

@@ -1,0 +1,1 @@
+"""The registry of crates, as the agent serves it."""

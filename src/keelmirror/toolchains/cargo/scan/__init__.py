@@ -1,0 +1,1 @@
+"""Finding crates in lockfiles, folders and archives."""

@@ -1,0 +1,1 @@
+"""The registry of Go modules, as the agent serves it."""

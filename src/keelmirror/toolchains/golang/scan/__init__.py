@@ -1,0 +1,1 @@
+"""Finding Go modules in lockfiles, folders and archives."""

@@ -1,0 +1,1 @@
+"""Installers under `keel run`: what all ecosystems share."""

@@ -1,0 +1,1 @@
+"""The registry of Maven artifacts, as the agent serves it."""

@@ -1,0 +1,1 @@
+"""Finding Maven artifacts in lockfiles, folders and archives."""

@@ -1,0 +1,1 @@
+"""The registry of npm packages, as the agent serves it."""

@@ -1,0 +1,1 @@
+"""Finding npm packages in lockfiles, folders and archives."""

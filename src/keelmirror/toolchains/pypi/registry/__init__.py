@@ -1,0 +1,1 @@
+"""The registry of Python packages, as the agent serves it."""

@@ -1,0 +1,1 @@
+"""Finding Python packages in lockfiles, folders and archives."""

@@ -1,0 +1,96 @@
+"""Noting which local wheel an installed package came from, so that a stop of its digest finds it.
+
+Installers keep no digest of a wheel from a folder of links, and uv installs it again from its cache
+without opening it. So each local wheel that a command opens is remembered, by its RECORD.
+"""
+
+import csv
+import re
+import time
+import zipfile
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from keelmirror.disk import replace_file
+from keelmirror.ecosystems.manifest import MAX_METADATA
+from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of, read_bytes
+from keelmirror.ecosystems.pypi.filenames import file_target, release_of
+from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.pypi.scan import holdings
+from keelmirror.toolchains.pypi.scan.replaced import recorded
+from keelmirror.toolchains.records import fingerprint, load_record, save_record
+
+_PROJECTS_KEPT, _WHEELS_KEPT = 5000, 8
+_MARK, _BUILT = "keel_sha256", "keel_build"  # as `holdings` reads them
+_PIPS_BUILD = re.compile(r"/wheels(/[0-9a-f]{2}){3}/[0-9a-f]{50}/[^/]+$")
+
+
+class _Wheel(NamedTuple):
+    digest: bytes  # empty for one that pip has built, which counts as its sdist
+    hashes: frozenset[str]  # of its files, but for the scripts that an installer rewrites
+    opened: int
+
+
+def _path(memory: Path, info: str) -> Path | None:
+    if not (named := holdings.INSTALLED.fullmatch(info)):
+        return None
+    return memory / fingerprint(release_of(named["name"], named["version"]).prefix).hex()
+
+
+def remember(memory: Path, wheel: Path, is_new: bool = False) -> None:
+    if not (is_built := _PIPS_BUILD.search(str(wheel))) and is_new:
+        return
+    with suppress(*READ_ERRORS, zipfile.BadZipFile, csv.Error), zipfile.ZipFile(wheel) as archive:
+        tops = (it.partition("/") for it in archive.namelist())
+        info = next((it for it, _, name in tops if name == "RECORD" and ".dist-info" in it), "")
+        with archive.open(f"{info}/RECORD") as record:
+            rows = csv.reader(record.read(MAX_METADATA).decode().splitlines())
+        hashes = frozenset(it[1] for it in rows if it[1:] and ".data/scripts/" not in it[0]) - {""}
+        if hashes and (path := _path(memory, info)):
+            new = _Wheel(b"" if is_built else digest_of(wheel), hashes, time.time_ns())
+            others = [it for it in load_record(path, list[_Wheel]) or () if it.digest != new.digest]
+            save_record(path, [new, *others][:_WHEELS_KEPT], _PROJECTS_KEPT)
+
+
+def _origin(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> _Wheel | None:
+    """The wheel that was opened last counts."""
+    pins, path = holdings.installed(info), _path(memory, info.name)
+    if not (path and pins and pins[0].tags and pins[0].release) or any(it.digests for it in pins):
+        return None
+    if not (wheels := load_record(path, list[_Wheel])):
+        return None
+    hashes, since = {digest for _, digest in recorded(info)}, opened_since(pins[0].release)
+    return next((it for it in wheels if it.opened >= since and it.hashes <= hashes), None)
+
+
+def unmarked(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> tuple[Pin, ...]:
+    """What a .dist-info counts as besides while it has no mark."""
+    with suppress(*READ_ERRORS):
+        if (wheel := _origin(memory, info, opened_since)) and wheel.digest:
+            return (holdings.installed(info)[0]._replace(digests=(wheel.digest,)),)
+    return ()
+
+
+def remember_linked(memory: Path, links: Iterable[Path], folders: Iterable[Path]) -> None:
+    """An install that finds a release in place does not open its wheel in a folder of links."""
+    if wheels := [it for at in links for it in holdings.archives_under(at) if it.suffix == ".whl"]:
+        sites = (site for it in folders for site in holdings.sites_of(it))
+        pins = (pin for it in sites for pin in holdings.environment(it).pins)
+        installed = {it.release.prefix for it in pins if it.release}
+        for wheel in wheels:
+            if (file := file_target(wheel.name)) and file.release.prefix in installed:
+                remember(memory, wheel)
+
+
+def mark(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> None:
+    """For a .dist-info that has just been installed."""
+    with suppress(*READ_ERRORS):
+        if wheel := _origin(memory, info, opened_since):
+            mode = (record := info / "RECORD").stat().st_mode & 0o777
+            name = _MARK if wheel.digest else _BUILT
+            # In that order, an uninstall never leaves it behind. The RECORD may be a cache's too.
+            lines = read_bytes(record).rstrip(b"\r\n") + f"\n{info.name}/{name},,\n".encode()
+            replace_file(record, lines, sync=False, mode=mode)
+            replace_file(info / name, wheel.digest.hex().encode(), sync=False, mode=mode)

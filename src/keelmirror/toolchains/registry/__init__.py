@@ -1,0 +1,1 @@
+"""What all registry protocols share."""

@@ -1,0 +1,1 @@
+"""Finding packages on a machine: what all ecosystems share."""
