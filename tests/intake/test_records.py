@@ -180,7 +180,7 @@ def test_a_proxy_that_is_down_keeps_no_record_waiting(site, team):
 
 def test_the_projects_of_an_upstream_that_is_no_longer_named_are_not_spared(site, team):
     stealer, later = add_proxied(site, team)
-    site.keel("up", "--dir", site.cluster.folder, f"--upstream=npm={site.upstream.url}/npm")
+    site.keel("up", "--dir", site.cluster.folder, "--remove-upstream=npm:team")
     site.upstream.advisories += [advisory("MAL-2", "npm", "later", events=OPEN)]
     site.becomes(later, "held")
     assert site.state(stealer) == "held"

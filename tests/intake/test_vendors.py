@@ -226,7 +226,7 @@ def test_an_upstream_is_asked_about_its_names_alone_and_no_other_is(make_site, t
     for bad in ("pypi:other=a", "pypi=a", "pypi:vendor=a*b", "pypi:vendor"):
         said = site.keel("up", "--dir", folder, f"--upstream-names={bad}", code=2).output
         assert "upstream-names" in said
-    site.keel("up", "--dir", folder, f"--upstream=pypi={public.url}/simple")
+    site.keel("up", "--dir", folder, "--remove-upstream=pypi:vendor")
     assert not site.cluster.node_config("intake-0").intake.upstream_names
 
 

@@ -6,9 +6,9 @@ from pathlib import Path
 from typing import Any
 
 import click
-from msgspec.structs import replace
 
 from keelmirror.cli.deploy import note_missing_signers
+from keelmirror.cli.intake_options import changed, losses
 from keelmirror.cli.options import FILE, Seconds, dir_option, was_given
 from keelmirror.cli.report import count, note, say, table
 from keelmirror.cluster.deployment import Deployment
@@ -22,16 +22,7 @@ from keelmirror.cluster.local import (
 )
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import MAX_SIGNERS, Node, Topology, read_stores, signers_for
-from keelmirror.config import (
-    LOCAL_FILE,
-    UPSTREAM_ECOSYSTEMS,
-    IntakeConfig,
-    config_path,
-    parse_upstream,
-    passed_over,
-)
-from keelmirror.ecosystems.reserving import check_reserved, check_upstream_names, upstream_names
-from keelmirror.errors import KeelError, UsageError
+from keelmirror.config import LOCAL_FILE, UPSTREAM_ECOSYSTEMS, config_path, passed_over
 
 
 @click.command(context_settings={"show_default": True})
@@ -84,6 +75,16 @@ from keelmirror.errors import KeelError, UsageError
     metavar="ECOSYSTEM/PREFIX",
     help="Never take names that start so from upstream.",
 )
+@click.option(
+    "--remove-upstream",
+    multiple=True,
+    metavar="ECOSYSTEM[:NAME]",
+    help="Take nothing more from this upstream.",
+)
+@click.option("--remove-feed", multiple=True, metavar="URL", help="Stop following this feed.")
+@click.option(
+    "--remove-reserve", multiple=True, metavar="ECOSYSTEM/PREFIX", help="Undo this --reserve."
+)
 @click.option("--min-age", type=Seconds(0), help="Keep younger files of an upstream out.")
 @click.option(
     "--refresh", type=Seconds(1), help="How often listings are renewed. [default: max-age]"
@@ -120,16 +121,12 @@ def up(
     """Start a cluster on this machine, each node as a detached process.
 
     On an existing folder, this starts the same cluster with its data: only the nodes that are not
-    running. Options for intake replace their earlier values.
+    running. Options for intake add to its settings.
     """
     given = {name: value for name, value in intake_options.items() if value not in (None, ())}
-    if "upstreams" in given:
-        given["upstreams"] = _upstreams(given["upstreams"])
-    if "upstream_names" in given:
-        given["upstream_names"] = _upstream_names(given["upstream_names"])
     stores = read_stores(stores_file) if stores_file else None
     existed = Deployment.exists(folder)
-    intake = _intake(None, given) if given and not existed else None
+    intake = changed(None, given) if given and not existed else None
     each = signers_for(authorities) if signers is None else signers
     deployment = Deployment.open_or_create(
         folder,
@@ -171,51 +168,13 @@ def _say_how_to_use(deployment: Deployment) -> None:
     say(f"To use this cluster, set KEEL_CONFIG={deployment.admin_file}")
 
 
-def _upstreams(texts: Sequence[str]) -> dict[str, str]:
-    try:
-        upstreams = dict(parse_upstream(text, "--upstream") for text in texts)
-    except KeelError as error:
-        raise UsageError(str(error)) from None
-    if len(upstreams) < len(texts):
-        raise UsageError(
-            "--upstream: give all but one of an ecosystem's a name, as in pypi:team=URL"
-        )
-    return upstreams
-
-
-def _upstream_names(texts: Sequence[str]) -> dict[str, tuple[str, ...]]:
-    names: dict[str, tuple[str, ...]] = {}
-    for text in texts:
-        key, equals, patterns = text.lower().partition("=")
-        if not equals:
-            raise UsageError(f"--upstream-names: {text!r} is not ECOSYSTEM:NAME=NAMES")
-        names[key.strip()] = (*names.get(key.strip(), ()), *patterns.replace(",", " ").split())
-    return names
-
-
-def _intake(old: IntakeConfig | None, given: dict[str, Any]) -> IntakeConfig:
-    old = old or IntakeConfig()
-    staying = given.get("upstreams", old.upstreams)
-    names = {key: it for key, it in old.upstream_names.items() if key in staying}
-    try:
-        config = replace(old, **{"upstream_names": names} | given).checked()
-        upstream_names(config)
-        check_upstream_names(given.get("upstream_names", {}))
-        check_reserved(given.get("reserved", ()))
-    except KeelError as error:
-        raise UsageError(str(error)) from None
-    if not (config.upstreams or config.feeds):
-        raise UsageError("--reserve, --min-age and --refresh need an --upstream or a --feed")
-    return config
-
-
 def _change_intake(cluster: LocalCluster, given: dict[str, Any], timeout: float) -> None:
     """Store new options, and stop the nodes that must start again to know of them."""
     deployment = cluster.deployment
     if not (nodes := deployment.topology.of("intake")):
         from keelmirror.cluster.operations import operating
 
-        config, url = _intake(None, given), local_url(free_ports(1)[0], deployment.topology.tls)
+        config, url = changed(None, given), local_url(free_ports(1)[0], deployment.topology.tls)
         cluster.up(timeout=timeout)
         with operating(deployment.folder, None, timeout) as operator:
             node = Node("intake", "intake-0", url, "region-0", dir=local_data("intake-0"))
@@ -226,7 +185,9 @@ def _change_intake(cluster: LocalCluster, given: dict[str, Any], timeout: float)
         )
     for node in nodes:
         old = deployment.node_config(node.name).intake
-        if (config := _intake(old, given)) != old:
+        if (config := changed(old, given)) != old:
+            for loss in losses(old, config) if old else ():
+                note(f"keel: {loss}")
             deployment.set_intake(node.name, config)
             cluster.down([node.name])
 

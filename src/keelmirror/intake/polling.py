@@ -76,7 +76,8 @@ class FeedPoller:
             for feed, failure in self._awaited.items():
                 if failure:
                     first = f"nothing is admitted until the feed {shown(feed.url)} has been read"
-                    raise Trouble(f"{first}: {failure}")
+                    step = "if its address is wrong, give that to `keel up --remove-feed`"
+                    raise Trouble(f"{first}: {failure}; {step}")
             await self._changed.wait()
         await self._adviser.settle()
 
