@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import zipfile
 from contextlib import contextmanager
 
 import pytest
@@ -230,3 +231,49 @@ def test_a_tool_may_add_a_file_with_an_old_date(trial, installer, gate):
     for _ in range(3):
         trial.run(*js.execute, js.name)
     assert not [*trial.home.glob("run/caches/*/npm/evicted")]
+
+
+BACKEND = """import os, shutil
+def build_wheel(folder, *_, **__):
+    return os.path.basename(shutil.copy({!r}, folder))
+"""
+
+
+def vendored(folder, inner):
+    """A release's files below that folder of another wheel, as setuptools has zipp."""
+    with zipfile.ZipFile(inner) as archive:
+        files = {f"{folder}/{it}": archive.read(it) for it in archive.namelist()}
+    info = next(it for it in files if it.endswith("/RECORD")).rpartition("/")[0]
+    return files | {f"{info}/INSTALLER": "uv"}
+
+
+def test_what_a_build_backend_vendors_is_not_taken_for_restored(trial):
+    py, backend = Python(trial, "uv"), f"{trial.name}backend"
+    tree = py.source_tree(py.name)
+    built = next((trial.folder / "built").iterdir())
+    files = vendored(f"{backend}/_vendor", inner := wheel(trial.dist, f"{py.name}inner"))
+    files[f"{backend}/__init__.py"] = BACKEND.format(str(built))
+    files[f"{backend}/static/node_modules/pad/package.json"] = '{"name":"pad","version":"1.0.0"}'
+    files[f"{backend}/static/node_modules/pad/index.js"] = ""
+    files[f"{backend}/static/node_modules/.package-lock.json"] = "{}"
+    trial.publish(inner, wheel(trial.dist, backend, files=files))
+    (tree / "pyproject.toml").write_text(
+        f'[build-system]\nrequires = ["{backend}"]\nbuild-backend = "{backend}"\n'
+    )
+    for _ in range(2):
+        py.reset()
+        trial.run(*py.install, tree)
+        assert py.has() and is_warm(trial, "pypi")
+
+
+@pytest.mark.parametrize("installer", ["bun", "yarn1"])
+def test_nor_are_the_test_data_of_an_npm_package(trial, installer):
+    js = javascript(trial, installer)
+    files = vendored("python", wheel(trial.dist, "inner"))
+    files["test/node_modules/pad/package.json"] = '{"name":"pad","version":"1.0.0"}'
+    files["test/node_modules/pad/index.js"] = files["test/node_modules/.package-lock.json"] = "{}"
+    js.publish(files=files)
+    for _ in range(2):
+        trial.run(*js.add, js.name)
+        js.clean()
+    assert is_warm(trial, "npm")

@@ -13,7 +13,7 @@ import stat
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from io import BytesIO
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -57,7 +57,7 @@ def copies_in(folder: str) -> Iterator[str]:
             yield from infos
             return
         for entry in entries:
-            if entry.is_symlink() or (entry.name == "src" and "/sdists-v" in folder):
+            if entry.is_symlink() or _is_source(folder, entry.name):
                 continue
             if is_copy(entry.path):
                 yield entry.path
@@ -66,7 +66,38 @@ def copies_in(folder: str) -> Iterator[str]:
                 yield from copies_in(entry.path) if "@@@" not in entry.name else ()
 
 
-def is_passed_over(path: str) -> bool:
+def copies_among(top: str, paths: Iterable[str]) -> Iterator[str]:
+    """Those that `copies_in` would give. What a package vendors, or has as data, is only some of
+    its files, and is compared with them.
+    """
+
+    @cache
+    def has_wheels(folder: str) -> bool:
+        with suppress(OSError):
+            return top.endswith("/pypi") and any(
+                it.endswith(".dist-info") for it in os.listdir(folder)
+            )
+        return False
+
+    def is_reached(path: str) -> bool:
+        folder = top
+        for name in path.removeprefix(f"{top}/").split("/"):
+            if has_wheels(folder):
+                return f"{folder}/{name}" == path and name.endswith(".dist-info")
+            if (is_copy(folder) and name != marks.MODULES) or _is_source(folder, name):
+                return False
+            folder += f"/{name}"
+        return True
+
+    below = (it for it in paths if it.startswith(f"{top}/") and is_copy(it))
+    return (it for it in below if not _is_passed_over(it.removeprefix(top)) and is_reached(it))
+
+
+def _is_source(folder: str, name: str) -> bool:
+    return name == "src" and "/sdists-v" in folder
+
+
+def _is_passed_over(path: str) -> bool:
     return any(map(_PASSED_OVER.fullmatch, path.partition(f"/{marks.MODULES}/")[0].split("/")))
 
 

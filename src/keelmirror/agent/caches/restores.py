@@ -66,12 +66,7 @@ class Restores:
         """
         top, refusals = os.path.realpath(self._caches.vetted), dict[Path, Refusal]()
         for name in ECOSYSTEMS:
-            cached = [
-                it
-                for it in map(str, packages)
-                if it.startswith(f"{top}/{name}/") and copies.is_copy(it)
-                if not copies.is_passed_over(it.removeprefix(top))
-            ]
+            cached = [*copies.copies_among(f"{top}/{name}", map(str, packages))]
             new = [
                 it
                 for it in packages
