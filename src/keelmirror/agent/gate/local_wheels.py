@@ -11,7 +11,7 @@ from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
 from keelmirror.toolchains.pypi.scan import wheel_digests
 from keelmirror.toolchains.pypi.scan.requirements import local_path
-from keelmirror.toolchains.scan.settings_files import texts
+from keelmirror.toolchains.scan.settings_files import is_stream, texts
 
 _OPTIONS = "-f", "--find-links"
 _SETTING = re.compile(r"^[ \t]*+(?:-f|(?:--)?find[-_]links)[\s=:]++(\[[^]]*+|.*)", re.M)
@@ -29,7 +29,7 @@ def remember_linked(
     cwd = call.cwd / words.value("--directory")
     named = [(cwd, it) for it in words.values(*_OPTIONS)]
     lists = [(cwd, call.env.get(it, "")) for it in ("PIP_FIND_LINKS", "UV_FIND_LINKS")]
-    own = (it for it in installer.lists(call) if not it.startswith(("/dev/", "/proc/")))
+    own = (it for it in installer.lists(call) if not is_stream(cwd / it))
     for path, text in texts((*installer.source_files, "pyproject.toml", *own), call.env, cwd):
         lists += ((path.parent, it) for it in _SETTING.findall(text))
     named += ((at, it) for at, text in lists for it in re.findall(r"""[^\s,"'\[]+""", text))

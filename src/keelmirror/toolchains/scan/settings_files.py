@@ -9,6 +9,8 @@ from pathlib import Path
 from keelmirror.config import user_folder, user_home
 from keelmirror.ecosystems.pins import READ_ERRORS, as_node_decodes, read_bytes
 
+_MOST_LINKS = 40  # as many as the kernel follows
+
 
 def configured(
     files: Iterable[str], keys: str, env: Mapping[str, str], cwd: Path
@@ -48,3 +50,17 @@ def _paths(pattern: str, env: Mapping[str, str], home: str, cwd: Path) -> Iterab
         moved = user_folder(env, "XDG_CONFIG_HOME", ".config").glob(rest.removeprefix(".config/"))
         return [*Path(home).glob(rest), *moved]
     return Path(home).glob(rest) if first == "~" else [it / pattern for it in (cwd, *cwd.parents)]
+
+
+def is_stream(path: Path) -> bool:
+    """Whether only the program that is given this path can read it: a pipe, a terminal, or one of
+    its own descriptors, however the path leads there.
+    """
+    with suppress(OSError):  # nobody can read it
+        for _ in range(_MOST_LINKS):
+            if Path(os.path.realpath(path.parent)).is_relative_to(os.path.realpath("/proc/self")):
+                return True
+            if not path.is_symlink():
+                return not (path.is_file() or path.is_dir() or path.samefile(os.devnull))
+            path = path.parent / path.readlink()
+    return False

@@ -17,7 +17,7 @@ from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Destination, Invocation, Plan
 from keelmirror.toolchains.pypi.scan.holdings import environment, sites_of
 from keelmirror.toolchains.pypi.scan.requirements import CONSTRAINTS, INCLUDES, WantedPackages
-from keelmirror.toolchains.scan.settings_files import texts
+from keelmirror.toolchains.scan.settings_files import is_stream, texts
 
 _LISTS = (*INCLUDES, *CONSTRAINTS)
 _UNUSED = re.compile(r"(?<!\S)(#.*|(-i|--(extra-)?index-url)[ =]*\S+)")  # with --no-index
@@ -36,11 +36,7 @@ def asked_for(words: Sequence[str], call: Invocation) -> WantedPackages:
     for before, word in pairwise(["", *words]):
         with suppress(*READ_ERRORS):
             is_list = before in INCLUDES or (before[:1] != "-" and word.endswith((".txt", ".toml")))
-            if (
-                is_list
-                and not word.startswith(("/dev/stdin", "/dev/fd/"))
-                and os.path.isfile(call.cwd / word)
-            ):
+            if is_list and not is_stream(call.cwd / word) and os.path.isfile(call.cwd / word):
                 wanted.add_file(call.cwd / word, call.cwd, call.env)
             elif not (is_list or word.startswith("-")) and (
                 before[:1] != "-" or before in _FLAGS or "==" in word
@@ -57,7 +53,9 @@ def likely_environment(call: Invocation) -> Path:
 
 
 def has_no_index(call: Invocation, settings_files: Iterable[str]) -> bool:
-    """And no address of a file or of a page of links, which that option leaves in use."""
+    """And no address of a file or of a page of links, which that option leaves in use.
+    A list that keel cannot read beforehand may have one.
+    """
     if "--no-index" not in call.arguments or any("://" in it for it in call.arguments):
         return False
     said = [call.env.get(f"{it}_FIND_LINKS", "") for it in ("PIP", "UV")]
@@ -66,7 +64,9 @@ def has_no_index(call: Invocation, settings_files: Iterable[str]) -> bool:
         said += _FIND_LINKS.findall(_UNUSED.sub("", text))
     lists, seen = [call.cwd / it for it in named_lists(call)], set[str]()
     for path in lists:
-        if str(path).startswith("/dev/") or (real := os.path.realpath(path)) in seen:
+        if is_stream(path):
+            return False
+        if (real := os.path.realpath(path)) in seen:
             continue
         seen.add(real)
         with suppress(*READ_ERRORS):  # which the installer will report in its own words
