@@ -9,7 +9,7 @@ import pytest
 from tests.support.agent import RunningAgent
 from tests.support.cluster import running_cluster
 from tests.support.golang import module_zip
-from tests.support.images import image
+from tests.support.images import image, layer
 from tests.support.packages import npm_tarball
 
 pytestmark = pytest.mark.xdist_group("page-references")
@@ -96,3 +96,46 @@ def test_a_modules_url_in_lower_case_leads_to_the_module(agent, tmp_path):
     assert ask(cluster, "project", target=lower)["spellings"] == {real: "revoked"}
     review = cluster.keel("review", lower, code=None).output
     assert f"{real}: revoked" in review and "no revocation" not in review
+
+
+def test_a_plain_files_address_opens_its_own_project_and_version(agent, tmp_path):
+    for number, release in enumerate(("acme/net@10", "acme/net@3", "net@3", "acme/other@3")):
+        (file := tmp_path / "net.bin").write_text(str(number))
+        agent.cluster.keel("publish", file, "--as", f"pkg:generic/{release}")
+    agent.cluster.keel("hold", held := "pkg:generic/acme/net@3?file_name=net.bin", "--reason=why")
+    for start in ("", agent.url, "https://gateway.example/keel"):
+        assert search(agent.cluster, f"{start}/generic/acme/net/3/net.bin") == [(held, "held")]
+    (missing,) = search(agent.cluster, "/generic/acme/net/4/net.bin")
+    assert missing == ("pkg:generic/acme/net@4?file_name=net.bin", "not in the catalog")
+
+
+def test_a_pasted_refusal_leads_to_its_revocation(agent, repository, tmp_path):
+    cluster, bad, package = agent.cluster, image(), "pkg:npm/@acme/pasted@1.0.0"
+    cluster.publish(*(npm_tarball(tmp_path, "@acme/pasted", it) for it in ("1.0.0", "2.0.0")))
+    repository.push(bad, "v1")
+    agent.revoke(package, bad.digest, reason="use pkg:npm/@acme/pasted@2.0.0")
+    fetched = cluster.keel("fetch", package, "--to", tmp_path, code=3).stderr
+    texts = [fetched, f"{package}:", f"({package}).", f"npm error 403 refused {package}: revoked"]
+    texts += [repository.refusal(it.path) for it in (bad, *bad.within)]
+    texts += [repository.get(bad.path).body.decode(), f"keel: refused {bad.digest}: revoked"]
+    texts += [f"Error: keel: refused {repository.name}:v1: held (it has the layers of"]
+    for text in texts:
+        assert [state for _, state in search(cluster, text)][:1] == ["revoked"], text
+
+
+def test_what_went_with_a_revoked_image_is_not_called_unknown(agent, repository):
+    cluster, bad = agent.cluster, repository.push(image(layer(), shared := layer()))
+    repository.push(image(shared))
+    agent.revoke(bad.digest, reason="mines coins")
+    config, own, _ = bad.within
+    for it in (config, own):
+        for text in (it.digest, it.digest[7:19], f"{repository}@{it.digest}"):
+            ((target, state),) = search(cluster, text)
+            stops = ask(cluster, "project", target=target)["stops"]
+            assert state == "revoked" and "mines coins" in str(stops), text
+        for target in (it.digest, f"{repository}@{it.digest}"):
+            said = cluster.keel("review", target, code=None).output
+            assert "mines coins" in said and "no revocation" not in said
+    assert search(cluster, shared.digest) == [(shared.digest, "allowed")]
+    repository.push(image(own))
+    assert search(cluster, own.digest) == [(own.digest, "allowed")]

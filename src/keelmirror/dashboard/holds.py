@@ -1,21 +1,28 @@
 """Placing and ending a person's hold, as a write with the viewer's own token."""
 
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Literal
 
 import msgspec
 
 from keelmirror.catalog.view import View
+from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
+from keelmirror.client.writer.stopping import SavedStops, save_stops
+from keelmirror.client.writer.tags import images_meant
 from keelmirror.config import ClientConfig
-from keelmirror.ecosystems.linked import is_tag, tagged
+from keelmirror.ecosystems.linked import is_linked, is_tag, tagged
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.incident.results import DONE, RESULTS, results
 from keelmirror.node.series import project_leaves
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.spellings import other_spellings
+from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.beats import Count
 from keelmirror.verify.leaves import own_key
+from keelmirror.verify.records import decode_delta
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import Reason, Stop
@@ -50,13 +57,15 @@ async def save_hold(
         if target.is_series:
             leaves = await project_leaves(await _current_view(writer, signed_catalog), target)
             targets = target.with_builds(leaves, stopping=asked.action == "hold")
-        elif is_tag(target):
-            leaves = (await _current_view(writer, signed_catalog)).at(
-                own_key(target.release.prefix)
-            )
-            targets = [tagged(target, leaves) or target]
-        ops = _stops(signed_catalog.view(), asked, targets)
-        outcome = await writer.write(ops, partial=True)
+        if is_linked(target) or target.digest:
+            ops, saved = await _save_for_image(config, writer, signed_catalog, asked)
+        else:
+            ops = _stops(signed_catalog.view(), asked, targets)
+            saved = SavedStops(await writer.write(ops, partial=True), {})
+    if why := saved.unasked.get(0):
+        said = f"held, but its platforms may not be: {why}. Hold it again once upstream answers"
+        return {"done": False, "result": said}
+    outcome = saved.outcome
     result = min(results(ops, outcome), key=_SHOWN_FIRST.index)
     if result == "blocked" and asked.action == "release" and len(outcome.unheld) < len(ops):
         return {"done": True, "result": f"its hold has ended, but it is {RESULTS[result]}"}
@@ -65,6 +74,35 @@ async def save_hold(
         names = " or ".join(map(str, others))
         return {"done": False, "result": f"{said}. This does not hold {names}"}
     return {"done": result in _DONE, "result": said}
+
+
+async def _save_for_image(
+    config: ClientConfig, writer: Writer, signed_catalog: SignedCatalog, asked: HoldRequest
+) -> tuple[list[Stop], SavedStops]:
+    """As `keel hold` does, which has intake read what an upstream's image is made of."""
+    target = parse_target(asked.target)
+    with TemporaryDirectory(dir=signed_catalog.config.dir) as home:
+        if is_tag(target):
+            view = await _current_view(writer, signed_catalog)
+            if image := tagged(target, view.at(own_key(target.release.prefix))):
+                await _refuse_if_moved(view, target, asked.seen)
+                target = image
+            else:
+                async with Client(config, Path(home), timeout=WRITE_SECONDS) as client:
+                    (target,) = await images_meant(client, [target], asked.action == "hold")
+        ops = _stops(signed_catalog.view(), asked, [target])
+        return ops, await save_stops(writer, config, Path(home), ops, preview=False)
+
+
+async def _refuse_if_moved(view: View, tag: Target, seen: int) -> None:
+    """The page names a tag only if it had no image to show."""
+    key, pace, version = own_key(tag.release.prefix), TimeSlicer(), view.version
+    while 0 < seen < version and (delta := view.delta(version)):
+        if any(changed == key for changed, _ in decode_delta(delta)):
+            raise UsageError(f"nothing was changed: {tag} has moved since it was shown. Look again")
+        version -= 1
+        if pace.due():
+            await pace.rest()
 
 
 async def _current_view(writer: Writer, signed_catalog: SignedCatalog) -> View:

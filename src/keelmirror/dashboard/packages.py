@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.dashboard.ordering import in_order, target_order
+from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.series import and_builds
@@ -52,6 +53,7 @@ async def describe_package(view: View, store: BlobStore, target: Target) -> Fiel
     return {
         "target": str(target),
         "project": str(target.whole) if target.project else "",
+        "image": next((str(it) for it in parts if is_tag(target) and it != target), ""),
         "version": view.version,
         "state": summary.text,
         "bundles": summary.bundled and {"target": summary.bundled, "reason": summary.reason},

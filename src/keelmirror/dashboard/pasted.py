@@ -20,6 +20,17 @@ _PAGE = re.compile(rf"/({'|'.join(_PAGES)})/(.+)")
 _NPM_REGISTRY = re.compile(r"^registry\.(npmjs\.(org|com)|yarnpkg\.com)/")
 _IMPORT = re.compile(r"(?:pkg\.go\.dev/)?([\w-]++\.[^\s@]++)(?:@(v[^/\s]++).*)?")
 MAX_DEPTH = 10  # of a module's path
+_REFUSED = re.compile(r"\brefused (\S+): (?:revoked|held|stale|unlisted|unavailable)\b")
+_TARGET = re.compile(r"""\bpkg:[a-z]+/[^\s"'`<>]+|(?<![\w@])sha256:[0-9a-f]{64}""")
+
+
+def subject_of(text: str) -> str:
+    """What a refusal or a sentence is about, without the punctuation after it. Or else the text."""
+    if refused := _REFUSED.search(text):
+        return refused[1]
+    if (named := _TARGET.search(text)) and (named.start() or named[0][-1] in ":;,.)]"):
+        return named[0].rstrip(":;,.)]")
+    return text
 
 
 def other_meanings(text: str) -> Iterator[str]:

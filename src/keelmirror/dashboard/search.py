@@ -9,8 +9,13 @@ from urllib.parse import unquote
 
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
-from keelmirror.dashboard.artifacts import image_references, images_by_short_digest, plain_files
-from keelmirror.dashboard.pasted import other_meanings
+from keelmirror.dashboard.artifacts import (
+    image_references,
+    images_by_short_digest,
+    plain_file_at,
+    plain_files,
+)
+from keelmirror.dashboard.pasted import other_meanings, subject_of
 from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
@@ -45,7 +50,7 @@ class _Reading(NamedTuple):
 
 async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
     """What the text names exactly, then names that start with it, then those that contain it."""
-    text = text.encode(errors="replace").decode().strip()
+    text = subject_of(text.encode(errors="replace").decode().strip())
     found = await find_targets(view, text.strip("\"'`"))
     for meaning in () if found else other_meanings(unquote(text)):
         if found := _named(view, _all_readings(meaning.strip())):
@@ -60,6 +65,8 @@ async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
 async def find_targets(view: View, typed: str) -> list[Target]:
     if images := await images_by_short_digest(view, typed):
         return images
+    if files := plain_file_at(view, unquote(typed)):
+        return files
     if _DIGEST.fullmatch(typed) or typed.lower().startswith("sha256:"):
         return [parse_target("sha256:" + typed.rpartition(":")[2])]
     if typed.lower().startswith("pkg:"):

@@ -42,6 +42,7 @@ from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 
 PAGE_SECONDS = 1
 PAGE_ITEMS = 10_000  # findings and the versions in them. One key's findings are never split
+MAX_IMAGES = 20  # that are shown for one layer
 _MILDEST_FIRST = State.ALLOWED, State.SEEN, State.HELD, State.REVOKED, State.UNLISTED
 
 
@@ -77,6 +78,8 @@ async def read_stops(
     if target and target.digest and not start:
         for leaf in filter(target.concerns, view.at(target.prefix)):
             page.findings[:0] = await reader.findings(leaf, target)
+    for image in await _went_with(view, target) if target and not start else ():
+        page.findings += await reader.findings(image, Target.of(image))
     return page
 
 
@@ -127,11 +130,35 @@ async def summarize(view: View, target: Target) -> Summary:
     verdict = target.verdict([*files.values(), *own])
     if verdict.state is State.UNLISTED:  # upstream may have more, but these are all that is here
         verdict = target.verdict([*files.values()])
+    if not (files or verdict.stopped) and (images := await _went_with(view, target)):
+        reason = f"with its image {Target.of(images[0]).release}: {images[0].reason}"
+        return Summary(State.REVOKED, reason, False)
     stopped = [is_stopped(file) for file in files.values()] or [verdict.stopped]
     partly = not all(stopped) and (any(stopped) or (stopped_within and not target.version))
     if target.project and not target.version and any(stopped) and not target.ruling(own).stopped:
         partly = True  # its next release would install
     return Summary(verdict.state, verdict.reason, partly)
+
+
+async def _went_with(view: View, blob: Target) -> list[Entry]:
+    """Some of the manifests that have a layer or a config, if all of them are revoked.
+
+    The blob then has no entry and no stop of its own, since a fixed image may bring it again.
+    """
+    digest = digest_in(blob.version) if is_linked(blob) else blob.digest
+    if not digest or any(type(it) is Entry for _, it in _within(view, blob)):
+        return []
+    found, pace = list[Entry](), TimeSlicer()
+    for _, leaf in view.indexed(digest):
+        has_it = type(leaf) is Release and leaf.links and digest in leaf.links.parts
+        if has_it and type(leaf) is Release and (blob.digest or blob.whole.includes(leaf)):
+            file = replace(Target.of(leaf), filename=MANIFEST)
+            found += (it for it in view.at(file.prefix) if type(it) is Entry and file.names(it))
+            if found and found[-1].state is not State.REVOKED:
+                return []
+        if pace.due():
+            await pace.rest()
+    return found[:MAX_IMAGES]
 
 
 async def _stops_of_series(view: View, target: Target) -> list[Release]:
