@@ -82,11 +82,14 @@ def python_fallback(trial, installer, chain):
 
 
 @matrix([*INSTALLERS, "pip", "uv", "poetry"], [js_fallback])
-def test_proxies_supply_valid_files_and_no_revoked_one(play, chain, installer, path, mode):
+def test_proxies_supply_valid_files_and_no_revoked_one(play, chain, installer, paths, mode):
+    def begin(path, trial):
+        return path(trial, installer, chain)
+
     if installer in INSTALLERS:
-        play("npm", js_column(installer), js_fallback, mode, installer, chain)
+        play("npm", js_column(installer), paths, mode, begin)
     else:
-        play("pypi", python_column(installer), python_fallback, mode, installer, chain)
+        play("pypi", python_column(installer), [python_fallback], mode, begin)
 
 
 @pytest.mark.parametrize("place", [0, 1], ids=["nginx", "devpi-or-verdaccio"])

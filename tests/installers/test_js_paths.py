@@ -5,7 +5,6 @@ import json
 import shlex
 import shutil
 import subprocess
-from functools import wraps
 
 from tests.support.cluster import Result
 from tests.support.nodes import INSTALLERS, NATIVE, NPMS, PNPMS, YARNS, Js, column
@@ -491,9 +490,5 @@ def running_script(js):
 
 
 @matrix([*INSTALLERS, "bun"], PATHS)
-def test_no_path_brings_in_a_revoked_file(play, installer, path, mode):
-    @wraps(path)
-    def with_installer(trial):
-        return path(Js(trial, installer))
-
-    play("npm", column(installer), with_installer, mode)
+def test_no_path_brings_in_a_revoked_file(play, installer, paths, mode):
+    play("npm", column(installer), paths, mode, lambda path, trial: path(Js(trial, installer)))

@@ -3,7 +3,6 @@
 import re
 import shlex
 import shutil
-from functools import wraps
 
 from tests.support.packages import sdist, wheel
 from tests.support.paths import matrix, only
@@ -483,9 +482,5 @@ def own_proxy(py):
 
 
 @matrix(["pip", "uv", "poetry"], PATHS)
-def test_no_path_brings_in_a_revoked_file(play, installer, path, mode):
-    @wraps(path)
-    def with_installer(trial):
-        return path(Python(trial, installer))
-
-    play("pypi", column(installer), with_installer, mode)
+def test_no_path_brings_in_a_revoked_file(play, installer, paths, mode):
+    play("pypi", column(installer), paths, mode, lambda path, trial: path(Python(trial, installer)))

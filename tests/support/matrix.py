@@ -34,7 +34,8 @@ def table(cells):
 def main():
     with tempfile.TemporaryDirectory() as folder:
         tests = sorted(map(str, Path("tests/installers").glob("test_*_paths.py")))
-        command = [sys.executable, "-m", "pytest", "-q", "-n", "auto", *(sys.argv[1:] or tests)]
+        command = [sys.executable, "-m", "pytest", "-q", "-n", "auto", "--controls"]
+        command += sys.argv[1:] or tests
         code = subprocess.call(command, env=os.environ | {"MATRIX_RESULTS": folder})
         cells = [json.loads(path.read_text()) for path in Path(folder).iterdir()]
     text = PAGE.read_text()

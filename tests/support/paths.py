@@ -4,16 +4,18 @@ A path is a function of a Trial. It publishes `trial.name`, installs it, and ret
 get it again. The harness plays each path three times:
 
 - control: without `keel run`, after a revocation. The attempt must get the package, which shows
-  that the test can see a leak. Its registry is the agent or a local server.
+  that the test can see a leak. Its registry is the agent or a local server. Only `make matrix`
+  plays these, since they depend on the installer and the path, and not on keel.
 - revoked: under `keel run`. It must not get the package, and must say which one and why.
 - stale: under `keel run`, with nothing revoked and no fresh metadata. It must refuse, unless it
-  only runs what is installed.
+  only runs what is installed. Several paths share an outage, each on a machine of its own.
 
 Before the last two, the attempt must work while the package is allowed.
 """
 
 import inspect
 import json
+import math
 import os
 import re
 import shutil
@@ -37,6 +39,7 @@ from tests.support.cluster import eventually, run, running_cluster
 MODES = ("control", "revoked", "stale")
 REASON = "steals credentials"
 MAX_AGE = 10
+PATHS_PER_OUTAGE = 10
 _STEERING = re.compile(r"(XDG|PYTHON).*|.*_PROXY|VIRTUAL_ENV|CONDA_PREFIX", re.I)
 
 
@@ -137,8 +140,10 @@ class Trial:
 
     def go_stale(self):
         """Stop the authority, and wait until the newest beat has expired."""
-        self.cluster.kill(*self.cluster.names("authority"))
-        time.sleep(MAX_AGE)
+        _begin_outage(self.cluster)
+        self.wait_until_stale()
+
+    def wait_until_stale(self):
         eventually(lambda: self.keel("run", "--", "true", code=None).returncode == 4)
 
     def refuse_while_stale(self, runs):
@@ -151,22 +156,29 @@ class Trial:
         self.cluster.start(*self.cluster.names("authority"))
 
 
+def _begin_outage(cluster):
+    cluster.kill(*cluster.names("authority"))
+    time.sleep(MAX_AGE)
+
+
 def matrix(installers, paths):
-    """Parameters `installer, path, mode` for a test that calls the `play` fixture.
+    """Parameters `installer, paths, mode` for a test that calls the `play` fixture.
 
     A path's first docstring line names its row. It may list the only installers that it applies
     to in an attribute `only`.
     """
-    return pytest.mark.parametrize(
-        ("installer", "path", "mode"),
-        [
-            pytest.param(installer, path, mode, id=f"{installer}-{path.__name__}-{mode}")
-            for path in paths
-            for installer in installers
-            if installer in getattr(path, "only", installers)
-            for mode in MODES
-        ],
-    )
+    cases = []
+    for installer in installers:
+        own = [path for path in paths if installer in getattr(path, "only", installers)]
+        for mode, marks in (("control", [pytest.mark.control]), ("revoked", [])):
+            for path in own:
+                name = f"{installer}-{path.__name__}-{mode}"
+                cases.append(pytest.param(installer, [path], mode, id=name, marks=marks))
+        outages = math.ceil(len(own) / PATHS_PER_OUTAGE)
+        for n in range(outages):
+            name = f"{installer}-outage{n}-stale"
+            cases.append(pytest.param(installer, own[n::outages], "stale", id=name))
+    return pytest.mark.parametrize(("installer", "paths", "mode"), cases)
 
 
 def only(*installers):
@@ -179,21 +191,49 @@ def only(*installers):
 
 @pytest.fixture
 def play(request, tmp_path):
-    """Plays one cell of the matrix: play(ecosystem, "pip 26.3", path, mode, *path's arguments)."""
+    """Plays cells of one column: play("pypi", "pip 26.3", paths, mode, begin).
+
+    `begin(path, trial)` calls a path, and gives its Attempt.
+    """
     with ExitStack() as stack:
 
-        def play(ecosystem, column, path, mode, *arguments):
+        def play(ecosystem, column, paths, mode, begin):
             if mode == "stale":
                 own = running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE)
                 cluster = stack.enter_context(own)
             else:
                 cluster = request.getfixturevalue("shared_cluster")
-            trial = Trial(cluster, tmp_path, ecosystem, mode)
-            stack.enter_context(trial.stack)
-            outcome = _judge(trial, path(trial, *arguments))
-            record(ecosystem, column, path, {mode: outcome})
+
+            def prepare(path, folder):
+                trial = Trial(cluster, folder, ecosystem, mode)
+                stack.enter_context(trial.stack)
+                with _naming(path):
+                    _try_while_allowed(trial, attempt := begin(path, trial))
+                return path, trial, attempt
+
+            def judge(path, trial, attempt):
+                with _naming(path):
+                    trial.wait_until_stale() if mode == "stale" else trial.revoke()
+                    record(ecosystem, column, path, {mode: _judge(trial, attempt)})
+
+            cells = [prepare(path, tmp_path / str(n)) for n, path in enumerate(paths)]
+            if mode == "stale":
+                _begin_outage(cluster)
+            with ThreadPoolExecutor(len(cells)) as threads:  # each waits in vain for a while
+                verdicts = [threads.submit(judge, *cell) for cell in cells]
+            if errors := [error for it in verdicts if (error := it.exception())]:
+                raise errors[0] if len(errors) == 1 else BaseExceptionGroup(column, errors)
 
         yield play
+
+
+@contextmanager
+def _naming(path):
+    try:
+        yield
+    except Exception as error:
+        error.add_note(f"in the path {path.__name__}")
+        raise
 
 
 def record(ecosystem, column, path, outcomes):
@@ -205,20 +245,19 @@ def record(ecosystem, column, path, outcomes):
         (Path(folder) / f"{os.urandom(8).hex()}.json").write_text(json.dumps(cell))
 
 
-def _judge(trial, attempt):
-    if trial.control:
-        attempt.reset()
-        trial.revoke()
-        result = attempt.run()
-        assert attempt.got(result), f"the control did not leak:\n{result.output}"
-        return "leaks"
-    if not attempt.refused_anyway:
+def _try_while_allowed(trial, attempt):
+    if not trial.control and not attempt.refused_anyway:
         attempt.reset()
         result = attempt.run()
         assert result.returncode == 0 and attempt.got(result), f"valid work:\n{result.output}"
     attempt.reset()
-    trial.go_stale() if trial.mode == "stale" else trial.revoke()
+
+
+def _judge(trial, attempt):
     result = attempt.run()
+    if trial.control:
+        assert attempt.got(result), f"the control did not leak:\n{result.output}"
+        return "leaks"
     if trial.mode == "stale" and attempt.installed:
         assert result.returncode == 0 and attempt.got(result), result.output
         return "runs"
