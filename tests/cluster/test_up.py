@@ -1,6 +1,7 @@
 """`keel up` and `keel down`."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -150,3 +151,14 @@ def test_ports_are_never_ephemeral_nor_handed_out_twice():
         ports = [port for some in pool.map(free_ports, [20] * 20) for port in some]
     assert len(set(ports)) == 400
     assert not any(first <= port <= last for port in ports)
+
+
+def test_jobs_with_temporary_folders_of_their_own_take_ports_in_turn(tmp_path):
+    """With a counter each, one job's cluster took the ports of another's stopped nodes."""
+    code = "from keelmirror.cluster.ports import free_ports; print(*free_ports(20))"
+    ours = free_ports(20)
+    copy = Path("/tmp", f"keel-ports-{os.getuid()}").read_bytes()
+    (tmp_path / f"keel-ports-{os.getuid()}").write_bytes(copy)  # as if it stood at the same place
+    ours += free_ports(200)
+    theirs = run([sys.executable, "-c", code], env=clean_environment() | {"TMPDIR": str(tmp_path)})
+    assert not {*ours} & {*map(int, theirs.stdout.split())}

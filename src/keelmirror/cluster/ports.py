@@ -34,7 +34,7 @@ def free_ports(wanted: int) -> list[int]:
 
 
 def _counter() -> int:
-    path = Path(tempfile.gettempdir(), f"keel-ports-{os.getuid()}")
+    path = f"/tmp/keel-ports-{os.getuid()}"  # not in TMPDIR: all jobs have the same ports
     try:
         return os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     except OSError:  # someone else has the name, so start at random
