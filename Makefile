@@ -113,9 +113,8 @@ lint: .venv/installed
 	$(BIN)/lint-imports
 
 # The tests start thousands of processes, which PYTHONDONTWRITEBYTECODE would make compile everything.
-# Most run a whole cluster, so on a large machine each worker needs more than a core.
 test: setup
-	env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest -n auto --maxprocesses 22 --dist loadgroup
+	env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest -n auto --maxprocesses 32 --dist loadgroup --durations 30
 
 # Each open bug's test, expected to fail, or BUG=name for one. They mostly wait, so they run side by side.
 known-bugs: setup

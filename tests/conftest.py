@@ -12,6 +12,8 @@ from tests.options.marker import marked, requiring
 from tests.support.cluster import running_cluster
 from tests.support.liar import lying_mirror
 from tests.support.packages import npm_tarball
+from tests.support.public_cas import replace_public_cas
+from tests.support.scheduling import ByFile, FileTimes
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -26,14 +28,28 @@ def pytest_xdist_auto_num_workers():
     return max(cores, 4)
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "control: shows a leak without keel; `make matrix` runs it")
+    config.pluginmanager.register(FileTimes())
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_make_scheduler(config, log):
+    return ByFile(config, log) if config.getoption("dist") == "loadgroup" else None
+
+
 def pytest_addoption(parser):
     parser.addoption("--known-bugs", action="store_true", help="run only the open bugs' tests")
+    parser.addoption("--controls", action="store_true", help="also run the matrix's controls")
+    parser.addoption("--save-durations", action="store_true", help="renew tests/durations.json")
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
     wanted = config.getoption("--known-bugs")
     items[:] = [item for item in items if bool(item.get_closest_marker("known_bug")) == wanted]
+    if not config.getoption("--controls"):
+        items[:] = [item for item in items if not item.get_closest_marker("control")]
     for item in items:
         if "small_disk" in item.fixturenames:
             item.add_marker("mounts")
@@ -50,6 +66,11 @@ def pytest_runtest_call(item):
 def _own_options():
     """Some tests start another pytest, which would erase a --basetemp given in this variable."""
     os.environ.pop("PYTEST_ADDOPTS", None)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _own_cas():
+    replace_public_cas()
 
 
 @pytest.fixture

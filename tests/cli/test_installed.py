@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.cluster import clean_environment, run, running_cluster
 from tests.support.packages import wheel
+from tests.support.public_cas import with_public_cas
 
 CHECKOUT = Path(__file__).parents[2]
 UV = [sys.executable, "-m", "uv", "--quiet"]
@@ -39,7 +40,8 @@ def test_an_installed_keel_does_the_whole_job(requirement, source, tmp_path):
     run([*UV, "venv", "--python", sys.executable, venv])
     locked = ["--constraints", CHECKOUT / "requirements" / "dev.txt"]
     install = [*UV, "pip", "install", "--compile-bytecode", "--python", venv]
-    run([*install, *locked, requirement(source)], env=clean_environment(), timeout=500)
+    env = with_public_cas(clean_environment())
+    run([*install, *locked, requirement(source)], env=env, timeout=500)
     shutil.rmtree(source)
 
     with running_cluster(tmp_path / "work", program=[venv / "bin" / "keel"]) as cluster:

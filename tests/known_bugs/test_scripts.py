@@ -1,5 +1,6 @@
 """The open bugs that a script in `scripts` shows. Each script has its bug's name."""
 
+import os
 import re
 import subprocess
 import sys
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.known_bugs import expect_fixed
+from tests.support.public_cas import with_public_cas
 
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("scripts/*.py"))
@@ -19,9 +21,8 @@ NO_VERDICT = re.compile("cannot judge|the check broke|the check's own|stopped be
     "script", [pytest.param(it, id=it.stem, marks=pytest.mark.known_bug(it.stem)) for it in SCRIPTS]
 )
 def test_its_script_passes(script):
-    result = subprocess.run(
-        [sys.executable, "-B", script], cwd=HERE.parents[1], capture_output=True, text=True
-    )
+    command, env = [sys.executable, "-B", script], with_public_cas(os.environ)
+    result = subprocess.run(command, cwd=HERE.parents[1], env=env, capture_output=True, text=True)
     output, verdict = result.stdout + result.stderr, result.stdout.strip().rpartition("\n")[2]
     assert verdict and not NO_VERDICT.search(verdict), output
     expect_fixed(result.returncode == 0, output)
