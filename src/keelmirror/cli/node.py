@@ -1,5 +1,6 @@
 """The commands that run one node in the foreground."""
 
+import gc
 from importlib import import_module
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -12,12 +13,16 @@ from keelmirror.errors import UsageError
 
 
 def _run(role: str, peers: str, path: Path) -> None:
+    gc.disable()  # as for a command's own imports
     from keelmirror.node.server import run_node
 
+    main = import_module(f"keelmirror.{role}.main").main
+    gc.freeze()
+    gc.enable()
     config = load_node_config(path)
     if config.name not in [peer.name for peer in getattr(config, peers)]:
         raise UsageError(f"{path} is for {config.name}, which is not among its {peers}")
-    run_node(config, import_module(f"keelmirror.{role}.main").main)
+    run_node(config, main)
 
 
 def _command(role: str, peers: str, summary: str) -> click.Command:

@@ -29,7 +29,7 @@ class NodeProcess(NamedTuple):
     def of(cls, pid: int) -> "NodeProcess | None":
         """The process with this pid, unless it has ended."""
         try:
-            fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+            fields = _read(pid, "stat").rpartition(b")")[2].split()
         except OSError:
             return None
         # A zombie whose other threads are still on their way out still holds its ports and locks.
@@ -71,7 +71,7 @@ def find(configs: Collection[Path], *, guards: bool = False) -> dict[Path, list[
 def _config_of(pid: int, guards: bool) -> Path | None:
     """The configuration of a process whose arguments end in `ROLE --config PATH`."""
     try:
-        words = os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes()).split("\0")[:-1]
+        words = os.fsdecode(_read(pid, "cmdline")).split("\0")[:-1]
         if words and words[-1].startswith("--config="):
             words[-1:] = words[-1].split("=", 1)
         if len(words) < 4 or words[-2] != "--config" or words[-3] not in ROLES:
@@ -82,6 +82,12 @@ def _config_of(pid: int, guards: bool) -> Path | None:
         return (path if path.is_absolute() else os.readlink(f"/proc/{pid}/cwd") / path).resolve()
     except OSError:
         return None
+
+
+def _read(pid: int, name: str) -> bytes:
+    """Without a Path or a buffer, which take most of the time of a search of all processes."""
+    with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+        return file.readall()
 
 
 def stop(processes: Iterable[NodeProcess], *, gently: bool = True) -> None:
