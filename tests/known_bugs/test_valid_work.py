@@ -1,0 +1,137 @@
+"""Open bugs in which work fails although nothing is stopped, on a cluster with an upstream."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.intake.conftest import make_site
+from tests.support.known_bugs import expect_fixed
+from tests.support.nodes import Js
+from tests.support.packages import npm_tarball, wheel
+from tests.support.paths import Trial, file_server
+from tests.support.pythons import BIN, Python
+
+__all__ = ["make_site"]
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(mirrors=1)
+
+
+@pytest.fixture
+def machine(site, tmp_path_factory):
+    """Makes one whose installers use the upstream too. Gives its Python, or else its Js."""
+    trials = []
+
+    def machine(installer):
+        trials.append(trial := Trial(site.cluster, tmp_path_factory.mktemp("machine")))
+        if installer == "uv":
+            (py := Python(trial, "uv")).use_index(f"{site.upstream.url}/simple")
+            return py
+        (js := Js(trial, installer)).configure(f"{site.upstream.url}/npm/")
+        return js
+
+    yield machine
+    for trial in trials:
+        trial.stack.close()
+
+
+def expect_to_install(machine, installer, name, script):
+    """As it does on a machine without keel."""
+
+    def has(it):
+        return it.has(name) if installer == "uv" else it.versions(name)
+
+    (control := machine(installer)).trial.plain("sh", "-c", script)
+    assert has(control)
+    result = (it := machine(installer)).trial.run("sh", "-c", script, code=None)
+    expect_fixed(has(it), result.output)
+
+
+@pytest.mark.known_bug("run-documented-refusals")
+def test_a_uv_that_a_script_starts_by_its_path_may_have_its_own_cache(site, machine):
+    site.upstream.add_python("valid")
+    expect_to_install(
+        machine, "uv", "valid", f"UV_CACHE_DIR=$PWD/.cache {BIN}/uv pip install valid"
+    )
+
+
+@pytest.mark.known_bug("run-documented-refusals")
+@pytest.mark.parametrize(
+    ("installer", "build", "install"),
+    [("uv", wheel, "uv pip install"), ("npm", npm_tarball, "npm install --allow-remote=all")],
+    ids=["wheel", "tarball"],
+)
+def test_a_file_on_a_projects_own_release_page_installs(
+    machine, tmp_path, installer, build, install
+):
+    file = build(tmp_path / "downloads", "released")
+    with file_server(tmp_path) as page:
+        expect_to_install(machine, installer, "released", f"{install} {page}/downloads/{file.name}")
+
+
+@pytest.mark.known_bug("run-documented-refusals")
+def test_the_package_latest_installs_from_a_registry_under_the_path_npm(site, machine):
+    """See journal/passing-on-what-upstream-said.md."""
+    site.upstream.add_npm("latest")
+    site.upstream.add_npm("npm", "9.0.0")
+    expect_to_install(machine, "npm", "latest", "npm install --fetch-retries=0 latest")
+
+
+@pytest.mark.known_bug("run-worker-that-drops-root-is-denied")
+def test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file(machine):
+    """As `gunicorn --user` does in Docker. The gate denies a hidden Python every file."""
+    trial, without = machine("uv").trial, ("setpriv", "--bounding-set=-sys_ptrace")
+    trial.plain(*without, "setpriv", "--reuid=65534", "true", cwd="/")  # which needs root
+    python = *without, *trial.cluster.program, "run", "--", Path(sys.executable).resolve(), "-c"
+    trial.plain(*python, read := "open('/etc/passwd').close()")
+    result = trial.plain(*python, f"import os; os.setuid(65534); {read}", code=None)
+    expect_fixed(not result.returncode, result.output)
+
+
+@pytest.mark.known_bug("check-other-list-fails-clean-environment")
+@pytest.mark.parametrize("unused", ["requirements-gpu.txt", "docs/requirements.txt"])
+def test_a_clean_environment_passes_beside_an_unused_list_with_another_index(site, machine, unused):
+    """The check is incomplete, since it counts the indexes of all lists for every package."""
+
+    def check(name, *lists):
+        site.upstream.add_python(name)
+        (py := machine("uv")).write("requirements.txt", f"{name}==1.0\n")
+        for each in lists:
+            py.write(each, f"--extra-index-url {py.index()}\n")
+        py.trial.plain("sh", "-ec", "uv venv --clear; uv pip install -r requirements.txt")
+        return py.trial.keel("check", ".venv", code=None)
+
+    assert not (control := check("alpha")).returncode, control.output
+    result = check("beta", unused)
+    expect_fixed(not result.returncode, result.output)
+
+
+@pytest.mark.known_bug("install-pnpm-other-places-name-keels-store")
+@pytest.mark.parametrize(
+    ("settings", "member"),
+    [
+        pytest.param("packages: [a]\nsharedWorkspaceLockfile: false", "a", id="own-lockfiles"),
+        pytest.param("modulesDir: mods", ".", id="modules-dir"),
+        pytest.param("enableGlobalVirtualStore: true", ".", id="global-virtual-store"),
+        pytest.param("nodeLinker: hoisted\nstoreDir: ${HOME}/store", ".", id="store-dir"),
+    ],
+)
+def test_pnpm_adds_to_a_tree_of_keel_install(site, machine, settings, member):
+    """Only the global virtual store is still open: `keel run` turns it off."""
+    site.upstream.add_npm("lib")
+    site.upstream.add_npm("more")
+
+    def add_after(*install):
+        (js := machine("pnpm")).manifest({"lib": "1.0.0"}, private=True)
+        js.write("a/package.json", {"name": "a", "dependencies": {"lib": "1.0.0"}})
+        js.write("pnpm-workspace.yaml", f"{settings}\n")
+        for command in (("pnpm", "install", "--lockfile-only"), install):
+            js.trial.plain(*command, cwd=js.project / member)
+        return js.trial.plain("pnpm", "add", "more@1.0.0", cwd=js.project / member, code=None)
+
+    assert not (control := add_after("pnpm", "install")).returncode, control.output
+    result = add_after(*site.cluster.program, "install")
+    expect_fixed(not result.returncode, result.output)
