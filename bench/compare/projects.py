@@ -4,24 +4,16 @@ npm and pip download the packages from the user's own registries, once. The othe
 lock against that copy, so that all of them install the same versions.
 """
 
-import base64
 import json
 import os
 import shutil
 import sys
-import tarfile
-from collections import defaultdict
-from contextlib import AbstractContextManager
 from hashlib import sha256
 from pathlib import Path
-from typing import Any
 
 import click
 
-from bench.compare.servers import NGINX_TUNING
-from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.npm import tarball_name
-from tests.support import proxies
+from bench.compare.static_registry import FILES, INDEX, NPM, StaticRegistry, npm_packages
 from tests.support.cluster import run
 from tests.support.tools import PROGRAMS, VENV, js_path
 
@@ -45,100 +37,66 @@ WHEELS = {
     "astro+streamlit": "streamlit==1.41.1",
 }
 QUIET = ("--ignore-scripts", "--no-audit", "--no-fund", "--no-update-notifier", "--loglevel=error")
-NPM, INDEX, FILES = (
-    "https://registry.npmjs.org",
-    "https://pypi.org",
-    "https://files.pythonhosted.org",
-)
 # pnpm would otherwise ask the registry for every package's date, even with a lockfile.
 _PNPM_SETTINGS = "minimumReleaseAge: 0\ntrustLockfile: true\nupdateNotifier: false\n"
-_ROUTES = """
-    location /simple/ {{ root "{0}"; default_type text/html; try_files $uri/index.html =404; }}
-    location ~ "^/(?!simple/)(@[^/]+/)?[^/]+$" {{
-        root "{0}"; default_type application/json; try_files $uri/index.json =404;
-    }}"""
+_LOCKFILES = "package-lock.json", "pnpm-lock.yaml", "bun.lock", "uv.lock"
 
 
 class Projects:
     """`folder/INSTALLER` has a project for each installer, with the public addresses."""
 
-    def __init__(self, data: Path, size: str) -> None:
-        self.folder = data / f"install-{size}"
-        self.root = self.folder / "registry"
+    def __init__(self, data: Path, name: str) -> None:
+        self.name, self.folder = name, data / f"install-{name}"
+        self.registry = StaticRegistry(self.folder / "registry")
         if not (done := self.folder / "done").exists():
             click.echo(f"building {self.folder}", err=True)
             shutil.rmtree(self.folder, ignore_errors=True)
-            self._build(NPM_PACKAGES[size].split(), WHEELS[size].split())
+            (work := self.folder / "work").mkdir(parents=True)
+            self._build(work)
+            shutil.rmtree(work)
             done.touch()
-
-    def archives(self, suffix: str) -> list[Path]:
-        return sorted(self.root.rglob(f"*{suffix}"))
 
     def copy(self, installer: str, to: Path, registry: str = "") -> None:
         """With that registry's addresses in place of the public ones."""
-        to.mkdir(parents=True)
-        for path in (self.folder / installer).iterdir():
-            text = path.read_text()
-            for public in (NPM, INDEX, FILES) if registry else ():
-                text = text.replace(public, registry)
-            (to / path.name).write_text(text)
+        shutil.copytree(self.folder / installer, to, symlinks=True)
+        for lockfile in (to / name for name in _LOCKFILES):
+            if registry and lockfile.exists():
+                text = lockfile.read_text()
+                for public in (NPM, INDEX, FILES):
+                    text = text.replace(public, registry)
+                lockfile.write_text(text)
 
-    def nginx(self, folder: Path, extra: str = "", **options: Any) -> AbstractContextManager[Any]:
-        extra += NGINX_TUNING + _ROUTES.format(self.root)
-        server: AbstractContextManager[Any]
-        server = proxies.nginx(folder, root=self.root, extra=extra, **options)
-        return server
+    def _build(self, work: Path) -> None:
+        raise NotImplementedError
 
-    def _build(self, packages: list[str], wheels: list[str]) -> None:
-        work = self.folder / "work"
-        for name in ("npm", "pnpm", "bun", "uv", "pip", "work"):
-            (self.folder / name).mkdir(parents=True)
+
+class ComposedProjects(Projects):
+    """The same packages for every installer, with no scripts or sources of a project's own."""
+
+    def _build(self, work: Path) -> None:
+        packages, wheels = NPM_PACKAGES[self.name].split(), WHEELS[self.name].split()
+        for name in ("npm", "pnpm", "bun", "uv", "pip"):
+            (self.folder / name).mkdir()
         env = {"PATH": js_path(work / "bin", "pnpm"), "HOME": str(work)}
-        with self.nginx(work / "nginx") as nginx:
+        with self.registry.nginx(work / "nginx") as nginx:
             self._download_npm(packages, work, os.environ | {"PATH": env["PATH"]}, nginx.url)
             self._download_wheels(wheels)
             self._lock(wheels, env, nginx.url)
-        shutil.rmtree(work)
 
     def _download_npm(self, packages: list[str], work: Path, env: dict[str, str], url: str) -> None:
         project = self.folder / "npm"
         (project / "package.json").write_text('{"name": "project", "version": "1.0.0"}')
         run(["npm", "install", "-E", *QUIET, "--cache", work, *packages], cwd=project, env=env)
         shutil.rmtree(project / "node_modules")
-        lock = json.loads((project / "package-lock.json").read_text())
-        versions: dict[str, dict[str, object]] = defaultdict(dict)
-        for place, locked in lock["packages"].items():
-            if "integrity" not in locked:
-                continue
-            name, version = (
-                locked.get("name", place.rpartition("node_modules/")[2]),
-                locked["version"],
-            )
-            path = f"{name}/-/{tarball_name(name, version)}"
-            locked["resolved"] = f"{NPM}/{path}"
-            algorithm, _, encoded = locked["integrity"].partition("-")
-            key = base64.b64decode(encoded).hex()
-            cached = work / f"_cacache/content-v2/{algorithm}/{key[:2]}/{key[2:4]}/{key[4:]}"
-            if cached.exists():  # unless it is for another platform
-                (self.root / path).parent.mkdir(parents=True, exist_ok=True)
-                shutil.copyfile(cached, self.root / path)
-                dist = {"tarball": f"{url}/{path}", "integrity": locked["integrity"]}
-                versions[name][version] = _package_json(cached) | {"dist": dist}
-        (project / "package-lock.json").write_text(json.dumps(lock, indent=2))
-        for name, each in versions.items():
-            times = dict.fromkeys(each, "2020-01-01T00:00:00Z")
-            page = {"name": name, "versions": each, "dist-tags": {}, "time": times}
-            (self.root / name / "index.json").write_text(json.dumps(page))
+        self.registry.add_tarballs(npm_packages(project / "package-lock.json"), work, url)
 
     def _download_wheels(self, wanted: list[str]) -> None:
-        files, pins = self.root / "packages", []
+        files, pins = self.registry.root / "packages", []
         run([VENV / "bin/pip", "download", "-q", "--only-binary=:all:", "-d", files, *wanted])
+        self.registry.list_python_files()
         for wheel in sorted(files.iterdir()):
             name, version = wheel.name.split("-")[:2]
             digest = sha256(wheel.read_bytes()).hexdigest()
-            (page := self.root / "simple" / ecosystem("pypi").normalize(name)).mkdir(parents=True)
-            link = f'<a href="/packages/{wheel.name}#sha256={digest}">{wheel.name}</a>'
-            (page / "index.html").write_text(link)
             pins.append(f"{name}=={version} --hash=sha256:{digest}\n")
         (self.folder / "pip/requirements.txt").write_text("".join(pins))
 
@@ -165,11 +123,3 @@ class Projects:
             text = text.replace(f"{url}/packages/", f"{FILES}/packages/")
             lockfile.write_text(text.replace(url, NPM))
         shutil.rmtree(pnpm / "node_modules", ignore_errors=True)
-
-
-def _package_json(tarball: Path) -> dict[str, object]:
-    with tarfile.open(tarball) as archive:
-        member = next(it for it in archive if it.name.split("/")[1:] == ["package.json"])
-        file = archive.extractfile(member)
-        assert file
-        return dict(json.load(file))

@@ -1,6 +1,7 @@
 """`bench compare install` runs from start to end, and takes no wrong tree for a right one."""
 
 import os
+import re
 import sys
 from pathlib import Path
 
@@ -9,8 +10,9 @@ from tests.support.samples import list_samples
 from tests.support.upstream import running_upstream
 
 OF_SAMPLES = """
-from bench.compare import installing, projects
+from bench.compare import installing, projects, real_projects
 projects.NPM_PACKAGES["small"], projects.WHEELS["small"] = "express@5.1.0", "flask"
+real_projects.SOURCES["furo"] = real_projects.Source("npm", "app@1.0.0", locked_on="2026-01-01")
 installing.install()
 """
 
@@ -23,10 +25,14 @@ def test_installs_are_compared_only_while_every_tree_is_right(tmp_path):
 
     with running_upstream(tmp_path / "upstream") as upstream:
         list_samples(upstream)
+        upstream.add_npm("app", dependencies={"express": "5.1.0"})
         env = {name: it for name, it in clean_environment().items() if not name.startswith("PIP_")}
         env |= {"npm_config_registry": f"{upstream.url}/npm/", "HOME": str(tmp_path)}
         env |= {"PIP_INDEX_URL": f"{upstream.url}/simple", "PIP_CONFIG_FILE": os.devnull}
         rows = compare("--against=npm", "--against=uv").stdout.splitlines()[-4:]
+        last_line = compare("--real=furo", "--wrapped").stdout.splitlines()[-1]
+    shares = r"[\d.]+ cold [\d.]+ warm"
+    assert re.fullmatch(f"tuning: keel install {shares}, keel run {shares}", last_line)
     ways = [[cell.strip() for cell in row.split("|")[1:3]] for row in rows]
     assert ways == [["npm", "npm"], ["npm", "keel install"], ["uv", "uv"], ["uv", "keel install"]]
     other = tmp_path / "other"
@@ -34,3 +40,5 @@ def test_installs_are_compared_only_while_every_tree_is_right(tmp_path):
     other.write_text(f"#!/bin/sh\n{install} && rm node_modules/express/index.js\n")
     other.chmod(0o755)
     assert "express/index.js" in compare("--against=npm", "--other", other, code=1).stderr
+    failed = compare("--real=furo", "--other", other, code=1)
+    assert failed.stdout.splitlines()[-1] == "tuning: FAILED furo"
