@@ -13,7 +13,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from itertools import cycle
+from pathlib import Path
+from typing import NamedTuple
 
 KEEL = (sys.executable, "-m", "keelmirror")
 INSTALLS = {
@@ -25,8 +28,16 @@ INSTALLS = {
 }
 
 
-def install(name: str) -> dict[str, object]:
-    with tempfile.TemporaryDirectory() as home, tempfile.TemporaryDirectory() as project:
+class Install(NamedTuple):
+    installer: str
+    at: float
+    seconds: float
+    error: str
+
+
+def install(name: str, parent: Path | None = None) -> Install:
+    folder = partial(tempfile.TemporaryDirectory, dir=parent)
+    with folder() as home, folder() as project:
         variables = os.environ | {"KEEL_HOME": home}
 
         def run(*words: str) -> subprocess.CompletedProcess[str]:
@@ -45,11 +56,11 @@ def install(name: str) -> dict[str, object]:
         seconds = time.time() - began
         result = result if result.returncode else run(*check)
         run(*KEEL, "agent", "--stop")
-    error = result.stderr[-500:] or "failed" if result.returncode else ""
-    return {"installer": name, "at": round(began, 2), "seconds": round(seconds, 2), "error": error}
+    error = result.stderr[-2000:] or "failed" if result.returncode else ""
+    return Install(name, round(began, 3), round(seconds, 3), error)
 
 
 if __name__ == "__main__":
     end, names = time.time() + float(sys.argv[1]), cycle(sys.argv[2:] or INSTALLS)
     while time.time() < end:
-        print(json.dumps(install(next(names))), flush=True)
+        print(json.dumps(install(next(names))._asdict()), flush=True)

@@ -4,7 +4,7 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import fields, replace
 from pathlib import Path
@@ -22,13 +22,14 @@ from bench.judge import promises
 from bench.judge.merge import Outside, merge
 from bench.judge.plot import plot
 from bench.judge.promises import Judge, Violation
-from bench.judge.report import NEVER, report, saturation
+from bench.judge.report import NEVER, lateness, report, saturation
 from bench.replay import layout as layouts
+from bench.replay import prebuilt, real_installs
 from bench.replay.layout import Hosts, Layout
 from bench.replay.machine import Job, Machine
 from bench.replay.network import Network, address, regions
-from bench.replay.processes import guard
-from bench.replay.run import Options, Runner, stop_all
+from bench.replay.processes import guard, leave_working_folder
+from bench.replay.run import AGENTS_SHARE, Options, Runner, stop_all
 from bench.targets.commands import target
 from bench.workload import REGIONS, Workload, read_json, read_lines, write_json
 from keelmirror.errors import KeelError
@@ -70,6 +71,13 @@ setup_options = _all_of(
         metavar="N",
         help="Before time 0, fill the mirrors with the files that N or more installs name.",
     ),
+)
+real_option = click.option(
+    "--real",
+    type=PATH,
+    multiple=True,
+    metavar="PROJECT",
+    help="Time whole installs of it beside the load: a folder that `compare install` has made.",
 )
 processes_option = click.option(
     "--processes", type=click.IntRange(0), default=0, help="Load processes on this machine."
@@ -122,10 +130,10 @@ def plot_command(folder: Path, run: Path, picture: Path) -> None:
     plot(Workload(folder), Run(run), run / "report.json", picture)
 
 
-def _verdict(violations: list[Violation]) -> None:
+def _verdict(violations: list[Violation], late: str = "") -> None:
     for violation in violations[:SHOWN]:
         click.echo(str(violation))
-    click.echo(f"{len(violations)} violations")
+    click.echo(f"{len(violations)} violations{late}")
     sys.exit(1 if violations else 0)
 
 
@@ -152,7 +160,7 @@ def _conclude(
     click.echo(saturation(figures))
     for name in (name for name, node in figures["nodes"].items() if node["deaths"]):
         click.echo(f"{name} died without a fault: see its log.")
-    _verdict(violations)
+    _verdict(violations, lateness(figures["harness"]["late"]))
 
 
 @contextmanager
@@ -160,6 +168,22 @@ def _scratch(parent: Path) -> Iterator[Path]:
     parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="data-", dir=parent) as folder:
         yield Path(folder)
+
+
+def _prepare(
+    workload: Workload,
+    site: Path,
+    hosts: Hosts,
+    setup: Setup,
+    real: Sequence[Path],
+    port: int = 0,
+    kept_ports: Sequence[int] = (),
+) -> Layout:
+    layout = layouts.prepare(
+        workload, site, hosts, setup, port, [it.name for it in real], kept_ports
+    )
+    real_installs.copy_projects(real, site)
+    return layout
 
 
 def _replay(
@@ -177,7 +201,14 @@ def _replay(
 @click.option("--homes", type=PATH, help="Another place for the clients' data, such as /dev/shm.")
 @setup_options
 @click.option("--distance", is_flag=True, help="Put the regions 30 to 200 ms apart.")
+@real_option
 @processes_option
+@click.option(
+    "--agent-share",
+    type=click.FloatRange(0, 1),
+    default=AGENTS_SHARE,
+    help="Of the clients' cores, for their agents alone.",
+)
 @click.option("--restart", is_flag=True, help="Restart nodes that die without a fault.")
 @click.option("--probe/--no-probe", default=True, help="Ask the mirrors for revoked files.")
 @click.option("--layout", type=PATH, help="On several machines: the file that `prepare` wrote.")
@@ -192,16 +223,18 @@ def replay(
     layout: Path | None,
     machine: str | None,
     start: float | None,
+    real: Sequence[Path],
     **rest: Any,
 ) -> None:
     """Start a cluster, replay a workload, stop the cluster and check the history."""
+    leave_working_folder()
     options = Options(**{each.name: rest.pop(each.name) for each in fields(Options)})
     if layout or machine or start:
         if not (layout and machine and start and data):
             raise click.UsageError("--layout, --machine, --start and --data go together")
         if rest["distance"] or homes:
             raise click.UsageError("--distance and --homes are for a run on one machine")
-        if Setup(**rest) != Setup():
+        if real or Setup(**rest) != Setup():
             raise click.UsageError("with --layout, the cluster's options belong to `prepare`")
         since = max(0, time.time() - start)
         _replay(Job(str(layout), machine, str(data), str(out), str(folder), since), options, start)
@@ -214,7 +247,7 @@ def replay(
     with ExitStack() as stack:
         scratch, network = stack.enter_context(_scratch(data or out)), None
         homes = stack.enter_context(_scratch(homes)) if homes else scratch
-        prepared = layouts.prepare(workload, scratch, Hosts(), Setup(**rest))
+        prepared = _prepare(workload, scratch, Hosts(), Setup(**rest), real)
         if prepared.setup.distance:
             hosts = *map(address, range(REGIONS)), *prepared.hosts.values()
             network = stack.enter_context(regions(hosts, prepared.slow_links, scratch))
@@ -249,13 +282,29 @@ def _hosts_option(name: str) -> Callable[[F], F]:
 )
 @click.option("--port", type=click.IntRange(0, 60000), default=0, help="The first port to use.")
 @setup_options
-def prepare(folder: Path, out: Path, port: int, **rest: Any) -> None:
+@real_option
+@click.option("--build-catalog", is_flag=True, help="Import it here and now, and not in `stage`.")
+@click.option("--catalog-of", type=PATH, metavar="SITE", help="Use the one that was built for it.")
+def prepare(
+    folder: Path,
+    out: Path,
+    port: int,
+    real: Sequence[Path],
+    build_catalog: bool,
+    catalog_of: Path | None,
+    **rest: Any,
+) -> None:
     """Lay a workload out on several machines, with keys and certificates.
 
     HOSTS are separated by commas or spaces. Repeat an option to give each region its own hosts.
     """
     hosts = Hosts(**{each.name: rest.pop(each.name) for each in fields(Hosts)})
-    layouts.prepare(Workload(folder), out, hosts, Setup(**rest), port)
+    places = read_json(catalog_of / layouts.FILE, Layout).places if catalog_of else []
+    _prepare(Workload(folder), out, hosts, Setup(**rest), real, port, [it.port for it in places])
+    if catalog_of:
+        prebuilt.reuse(catalog_of, out)
+    elif build_catalog:
+        prebuilt.build(folder, out)
     click.echo(out / layouts.FILE)
 
 
@@ -268,6 +317,7 @@ def prepare(folder: Path, out: Path, port: int, **rest: Any) -> None:
 @processes_option
 def stage(folder: Path, out: Path, data: Path, layout: Path, machine: str, processes: int) -> None:
     """Start this machine's nodes, fill them, and leave them running for `replay`."""
+    leave_working_folder()
     job = Job(str(layout), machine, str(data), str(out), str(folder))
     runner = Runner(Machine(job), Options(processes))
     runner.run(runner.stage(), keep_nodes=True)

@@ -30,6 +30,7 @@ class Line(msgspec.Struct, omit_defaults=True, gc=False):
     cpu_wait: float | None = None  # how long an install's own process had work and no core
     metadata_bytes: int | None = None  # of a cold install
     detail: str | None = None
+    traceback: str | None = None  # of an error
 
 
 class Served(msgspec.Struct, tag=True):

@@ -1,6 +1,8 @@
 """What one machine records as it goes: its lines of the history, and notes beside them."""
 
 import gzip
+import os
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +14,7 @@ from bench.history import Final, Line, Served
 from bench.workload import Fault
 
 T = TypeVar("T")
-LINES, NOTES = "lines.jsonl", "notes.jsonl"
+LINES, NOTES, ERRORS = "lines.jsonl", "notes.jsonl", "errors.log"
 
 
 class Began(msgspec.Struct, tag=True):
@@ -41,18 +43,36 @@ class NodeUsage(msgspec.Struct, tag=True):
 
 
 class LoadUsage(msgspec.Struct, tag=True):
-    """What one load process used, and when its clients came to hold each version."""
+    """What one load process used, or the process of its agents."""
 
     machine: str
     seconds: float
     cpu_seconds: float
     own_cpu_seconds: float  # the part of that spent hashing deliveries and deleting homes
-    # From a version, to a version, and a time in milliseconds for each client that took this
-    # step, each counted from the one before it. A step to 0 is a client leaving.
-    steps: list[tuple[int, int, list[int]]]
     install_cpu_seconds: float = 0  # of the processes that it started, apart from the figures above
     own_install_cpu_seconds: float = 0
     descriptor_share: float = 0  # of its limit, at the most
+    agents: bool = False
+
+
+class Heard(msgspec.Struct, tag=True):
+    """When one process's agents came to hold each version, since its last such note."""
+
+    machine: str
+    part: int
+    # From a version, to a version, and a time in milliseconds for each client that took this
+    # step, each counted from the one before it. A step to 0 is a client leaving.
+    steps: list[tuple[int, int, list[int]]]
+
+
+class RealInstall(msgspec.Struct, tag=True):
+    """A whole `keel install` of a real project, beside the load."""
+
+    project: str
+    region: int
+    at: float
+    seconds: float
+    error: str
 
 
 class MachineUsage(msgspec.Struct, tag=True):
@@ -85,7 +105,7 @@ class Imported(msgspec.Struct, tag=True):
 
 
 Usage = NodeUsage | LoadUsage | MachineUsage | Routed
-Note = Began | Led | Stalled | Usage | Probed | Imported | Served | Final
+Note = Began | Led | Stalled | Usage | Probed | Imported | Heard | RealInstall | Served | Final
 
 
 class Recorder:
@@ -95,25 +115,49 @@ class Recorder:
         self.folder = folder
         folder.mkdir(parents=True, exist_ok=True)
 
-    def add(self, record: Line | Note) -> None:
-        path = self.folder / (LINES if isinstance(record, Line) else NOTES)
-        with open(path, "ab", buffering=0) as file:
+    def _append(self, name: str, data: bytes) -> None:
+        with open(self.folder / name, "ab", buffering=0) as file:
             # The newline comes first, so that a record torn by a power cut spoils no other.
-            file.write(b"\n" + msgspec.json.encode(record))
+            file.write(b"\n" + data)
+
+    def add(self, record: Line | Note) -> None:
+        self._append(LINES if isinstance(record, Line) else NOTES, msgspec.json.encode(record))
+
+    def log(self, what: str, traceback: str) -> None:
+        """A failure that belongs to no event."""
+        print(text := f"{what} failed:\n{traceback}", file=sys.stderr)
+        self._append(ERRORS, text.encode())
+
+    def sync(self) -> None:
+        """Put what every process has recorded beyond the reach of a power cut."""
+        for name in (LINES, NOTES, ERRORS, f"{LINES}.gz", f"{NOTES}.gz", ""):
+            with suppress(FileNotFoundError):
+                descriptor = os.open(self.folder / name, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
 
     def compress(self) -> None:
         for name in (LINES, NOTES):
             if (path := self.folder / name).exists():
                 with gzip.open(f"{path}.gz", "ab") as packed:
                     packed.write(path.read_bytes())
+                self.sync()
                 path.unlink()
 
 
 def read_records(folders: list[Path], name: str, decoder: msgspec.json.Decoder[T]) -> Iterator[T]:
-    """The whole records in all files of this name under the folders."""
+    """The whole records in all files of this name under the folders.
+
+    Each comes once, so copies that were taken during the run may lie beside the last.
+    """
+    seen = set()
     for folder in folders:
-        for path in sorted(folder.rglob(f"{name}*")):
+        for path in sorted(folder.rglob(f"{name}*"), key=lambda it: (it.suffix == ".gz", it)):
             data = path.read_bytes()
             for line in (gzip.decompress(data) if path.suffix == ".gz" else data).split(b"\n"):
-                with suppress(msgspec.DecodeError):
-                    yield decoder.decode(line.rstrip(b"\0"))
+                if (line := line.rstrip(b"\0")) not in seen:
+                    seen.add(line)
+                    with suppress(msgspec.DecodeError):
+                        yield decoder.decode(line)

@@ -18,14 +18,20 @@ Kind = Literal["kill", "pause", "partition", "wipe", "restore-old", "clock-skew"
 REGIONS = 6
 
 
-class Link(msgspec.Struct, frozen=True):
-    """For a while, a node sends at most so much: to one other node, or in all."""
+class Link(msgspec.Struct, frozen=True, omit_defaults=True):
+    """For a while, a node sends at most so much: to one other node, or in all.
+
+    With `connections`, the limit is for each of that share of the connections that the node accepts
+    meanwhile, once it has carried `after_bytes`. All else passes, datagrams too.
+    """
 
     at: Seconds
     seconds: Seconds
     node: str
     bytes_per_s: Count
     peer: str = ""
+    connections: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0
+    after_bytes: Count = 0
 
 
 class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -34,6 +40,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     clients: Annotated[int, msgspec.Meta(ge=1)]
     mirrors: Annotated[int, msgspec.Meta(ge=1)]
     slow_links: tuple[Link, ...] = ()
+    mirror_sync_seconds: Seconds = 0  # that each `os.fsync` of a mirror takes longer, in the load
+    one_address: bool = False  # each client knows only one mirror
 
     def region_of(self, client: int) -> int:
         return client % self.mirrors % REGIONS

@@ -8,11 +8,11 @@ import gc
 import os
 import threading
 import time
-import traceback
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from traceback import format_exception
 
 import msgspec
 import tomli_w
@@ -55,16 +55,24 @@ class Result:
     digests: list[bytes] = field(default_factory=list)  # as computed here, from the bytes
     refusals: list[Refusal] = field(default_factory=list)
     error: str = ""
+    traceback: str = ""
     metadata_bytes: int = 0
     own_cpu: float = 0  # seconds of the benchmark's own hashing
     cpu: float = 0  # of its process, if it had its own
     cpu_wait: float = 0  # seconds for which that had work and no core
     inspected: object = None
 
+    @classmethod
+    def of_error(cls, began: float, error: Exception) -> "Result":
+        return cls(
+            began, time.time(), error=repr(error), traceback="".join(format_exception(error))
+        )
+
     def served(self, digests: Iterable[bytes]) -> bool:
         """False if it was refused. Wrong bytes and errors end the benchmark."""
         if self.error or not (self.refusals or self.digests == [*digests]):
-            raise KeelError(f"an install failed: {self.error or 'it got wrong bytes'}")
+            cause = self.traceback or self.error or "it got wrong bytes"
+            raise KeelError(f"an install failed: {cause}")
         return not self.refusals
 
 
@@ -131,8 +139,7 @@ def run(command: Command) -> Result:
                 thread.join(READING_SECONDS)
         result = run_with_client(work, command.timeout)
     except Exception as error:
-        traceback.print_exc()
-        result = Result(began, time.time(), error=repr(error))
+        result = Result.of_error(began, error)
     result.began, result.cpu = began, time.process_time() - cpu
     result.cpu_wait = max(0, result.cpu_wait - waited)
     return result

@@ -57,6 +57,7 @@ class Launcher:
                 [sys.executable, "-m", "bench.client.launcher", *imports],
                 stdin=theirs.fileno(),
                 stdout=sys.__stderr__,
+                cwd="/",
                 env=os.environ | {"PYTHONPATH": python_path()},
                 start_new_session=True,
             )

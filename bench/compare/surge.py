@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
 from random import Random
+from statistics import mean
 from typing import NamedTuple
 
 import click
@@ -29,13 +30,20 @@ from keelmirror.verify.leaves import Entry
 from keelmirror.wire.writes import Stop
 from tests.support.cluster import Cluster
 
-NORMAL = 0.3  # of capacity
+RATE = 16  # installs a second that saturate two mirrors beside eight busy loops, as of 0.5.0
+NORMAL = 0.3  # of that
 CALM_SECONDS = 5
 RECOVERY_SECONDS = 5
-AT_ONCE = 6
 MOST_FILES = 1000
-GOODPUT = "delivered in the surge, % of capacity"
+GOODPUT = "delivered in the surge, % of the rate"
 LATENESS, CPU_WAIT = "the load's own lateness, p99", "its wait for a core, p99"
+
+rate_option = click.option(
+    "--rate",
+    type=click.FloatRange(1),
+    default=RATE,
+    help="Installs a second that saturate the mirrors. Keep it the same for runs that you compare.",
+)
 
 
 class Install(NamedTuple):
@@ -56,12 +64,6 @@ class Crowd(NamedTuple):
         wanted = self.rng.choice(self.lockfiles)
         result = await self.launcher.cold(self.config, [*map(Target.of, wanted)], due)
         return Install(due, len(wanted) * result.served(it.digest for it in wanted), result)
-
-    async def in_turn(self, until: float) -> list[Install]:
-        done = []
-        while (now := time.time()) < until:
-            done.append(await self.install(now))
-        return done
 
 
 async def _revoking(cluster: Cluster, home: Path, start: float, until: float) -> list[float]:
@@ -103,17 +105,8 @@ def _waits(installs: list[Install], start: float, stop: float) -> list[float]:
 
 
 async def _turn(
-    cluster: Cluster, crowd: Crowd, at_once: int, times: float, seconds: float
+    cluster: Cluster, crowd: Crowd, rate: float, times: float, seconds: float
 ) -> dict[str, float]:
-    start = time.time()
-    done = [
-        *chain(
-            *await asyncio.gather(*(crowd.in_turn(start + CALM_SECONDS) for _ in range(at_once)))
-        )
-    ]
-    took = max(it.result.ended for it in done) - start
-    rate, capacity = len(done) / took, sum(it.files for it in done) / took
-
     began = time.time() + 1 + CALM_SECONDS
     over, moments, at = began + seconds, [], began - CALM_SECONDS
     while at < over + RECOVERY_SECONDS + CALM_SECONDS:
@@ -125,11 +118,13 @@ async def _turn(
         _revoking(cluster, home, began, over), asyncio.gather(*map(crowd.install, moments))
     )
     delivered = sum(it.files for it in installs if began <= it.result.ended < over) / seconds
+    delivered /= mean(map(len, crowd.lockfiles))
     before, after = _waits(installs, 0, began - 1), _waits(installs, over + RECOVERY_SECONDS, at)
     late = [it.result.began - it.due for it in installs]
     return {
-        "capacity, installs a second": rate,
-        GOODPUT: 100 * delivered / capacity,
+        "offered in the surge, installs a second": rate * times,
+        "delivered, installs of the mean size a second": delivered,
+        GOODPUT: 100 * delivered / rate,
         "slowest revocation, from saved to held, ms": 1000 * max(delays),
         "installs refused, %": 100 * sum(not it.files for it in installs) / len(installs),
         "median wait before, ms": before[0],
@@ -142,10 +137,10 @@ async def _turn(
 
 
 def measure(
-    rounds: int, mirrors: int, rivals: int, times: float, seconds: float, at_once: int
+    rounds: int, mirrors: int, rivals: int, times: float, seconds: float, rate: float
 ) -> list[dict[str, float]]:
     catalog = Catalog(Shape(versions=20_000, lockfiles=100, size_scale=0.02, max_size=1 << 16), 0)
-    files, rng = list(catalog.files(frozenset(chain(*catalog.lockfiles)))), Random()
+    files, rng = list(catalog.files(frozenset(chain(*catalog.lockfiles)))), Random(0)
     uploads = {line: upload_of(files[line]) for line in set(chain(*catalog.lockfiles))}
     lockfiles = [[uploads[line].entry for line in each[:MOST_FILES]] for each in catalog.lockfiles]
     *others, core = sorted(os.sched_getaffinity(0))
@@ -170,22 +165,20 @@ def measure(
             stack.callback(rival.kill)
         crowd = Crowd(launcher, write_config(cluster.client_config, config), lockfiles, rng)
         runner = stack.enter_context(asyncio.Runner(loop_factory=uvloop.new_event_loop))
-        return [runner.run(_turn(cluster, crowd, at_once, times, seconds)) for _ in range(rounds)]
+        return [runner.run(_turn(cluster, crowd, rate, times, seconds)) for _ in range(rounds)]
 
 
 @click.command()
 @rounds_option
 @click.option("--mirrors", type=click.IntRange(1), default=2, help="They share one core.")
 @click.option("--rivals", type=click.IntRange(0), default=8, help="Busy loops on that core.")
-@click.option("--times", type=click.FloatRange(1), default=3, help="Their capacity.")
+@click.option("--times", type=click.FloatRange(1), default=3, help="The rate, in the surge.")
 @click.option("--seconds", type=click.FloatRange(1), default=20, help="Of the surge.")
-@click.option(
-    "--processes", type=click.IntRange(1), default=AT_ONCE, help="That find the capacity."
-)
+@rate_option
 def surge(
-    rounds: int, mirrors: int, rivals: int, times: float, seconds: float, processes: int
+    rounds: int, mirrors: int, rivals: int, times: float, seconds: float, rate: float
 ) -> None:
-    """Cold installs over TLS. Capacity is what is served with one under way in each process."""
-    turns = measure(rounds, mirrors, rivals, times, seconds, processes)
+    """Cold installs over TLS, at fixed rates."""
+    turns = measure(rounds, mirrors, rivals, times, seconds, rate)
     for name in turns[0]:
         row(name, spread((turn[name] for turn in turns), 0))

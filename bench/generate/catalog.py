@@ -118,15 +118,15 @@ class Catalog:
             (self.pypi if rng.random() < shape.pypi_share else self.npm).lockfile(rng)
             for _ in range(shape.lockfiles)
         ]
-        self._extra: list[tuple[bool, int | None]] = []
+        self._extra: list[tuple[bool, int | None, int]] = []
 
-    def add(self, *, late: bool, twin_of: int | None = None) -> int:
+    def add(self, *, late: bool, twin_of: int | None = None, size: int = 0) -> int:
         """The line of a new file, which may have the bytes of an earlier line."""
-        self._extra.append((late, twin_of))
+        self._extra.append((late, twin_of, size))
         return self.pypi.starts[-1] + len(self._extra) - 1
 
     def files(self, named: Set[int]) -> Iterator[File]:
-        twins = {line for _, line in self._extra}
+        twins = {line for _, line, _ in self._extra}
         originals: dict[int | None, File] = {}
         for projects in (self.npm, self.pypi):
             files = projects.files(named, self.seed, self._rng)
@@ -134,10 +134,11 @@ class Catalog:
                 if line in twins:
                     originals[line] = file
                 yield file
-        for number, (late, twin_of) in enumerate(self._extra):
+        for number, (late, twin_of, given) in enumerate(self._extra):
             name, version = f"new{number % 50}", f"1.{number}.0"
             size = int(NPM.size[0] * self._rng.lognormvariate(0, 1) * self.shape.size_scale)
-            size, seed = max(MIN_SIZE, min(size, self.shape.max_size)), f"{self.seed}.new{number}"
+            size = given or max(MIN_SIZE, min(size, self.shape.max_size))
+            seed = f"{self.seed}.new{number}"
             if twin := originals.get(twin_of):
                 size, seed = twin.size, twin.seed
             yield File("npm", name, version, f"{name}-{version}.tgz", size, seed, late)

@@ -1,7 +1,7 @@
 """The events of a workload: installs that arrive in an open loop, writes, and probes of them."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import asdict
 from itertools import accumulate, chain
 from pathlib import Path
@@ -15,7 +15,6 @@ from bench.workload import (
     Event,
     Fault,
     Install,
-    Link,
     Publish,
     Revoke,
     write_json,
@@ -138,9 +137,8 @@ def generate(name: str, shape: Shape, seed: int, folder: Path) -> None:
     write(name, catalog, events, folder)
 
 
-def write(
-    name: str, catalog: Catalog, events: list[Event], folder: Path, slow_links: Sequence[Link] = ()
-) -> None:
+def write(name: str, catalog: Catalog, events: list[Event], folder: Path, **more: object) -> None:
+    """`more` has further keys of the manifest, which are left out where they are empty."""
     shape = catalog.shape
     for event in events:
         event.at = round(event.at, 4)
@@ -151,6 +149,4 @@ def write(
     write_lines(folder / "catalog.jsonl", catalog.files(set().union(*lists.values())))
     write_lines(folder / "events.jsonl", events)
     manifest = {"format": 1, "name": name, "seed": catalog.seed, **asdict(shape)}
-    write_json(
-        folder / "manifest.json", manifest | ({"slow_links": slow_links} if slow_links else {})
-    )
+    write_json(folder / "manifest.json", manifest | {key: it for key, it in more.items() if it})

@@ -7,10 +7,12 @@ from typing import Literal
 import msgspec
 
 from bench.history import Final, Line, Served
-from bench.notes import LINES, NOTES, Began, LoadUsage, Note, Stalled, read_records
+from bench.notes import LINES, NOTES, Began, Heard, Note, Stalled, read_records
 from bench.replay.layout import Layout
 from bench.workload import Event, Fault, Install, Seconds, Workload, write_json, write_lines
 from keelmirror.errors import KeelError
+
+UNRECORDED = "its machine left no record of it"
 
 
 class Outside(msgspec.Struct, forbid_unknown_fields=True):
@@ -35,7 +37,7 @@ def _expand(outside: Outside, layout: Layout, began: list[Began]) -> Iterator[Fa
 
 
 def _unrecorded(number: int, event: Event, end: float) -> Line:
-    detail = "its machine left no record of it"
+    detail = UNRECORDED
     if isinstance(event, Fault):
         return Line(number, "fault", event.at, event.ends, outcome="missed", detail=detail)
     line = Line(number, event.op, event.at, max(end, event.at), detail=detail)
@@ -71,6 +73,6 @@ def merge(
 
     struck = {machine for each in outside for machine in each.machines}
     for note in notes:
-        if isinstance(note, LoadUsage) and note.machine in struck:
+        if isinstance(note, Heard) and note.machine in struck:
             note.steps = []  # its clients were not connected throughout
     return notes

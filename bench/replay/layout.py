@@ -23,6 +23,7 @@ from keelmirror.wire.calls import is_loopback
 
 FILE = "layout.json"
 CLUSTER = "cluster"
+CATALOG = "catalog"  # each replica's data, if it was built beforehand
 LOOPBACK = "127.0.0.1"
 FIRST_PORT = 10000
 OVERTIME = 30  # seconds for which a fault may outlast the load
@@ -61,6 +62,8 @@ class Layout(msgspec.Struct, kw_only=True):
     machines: dict[str, Share]
     places: list[Place]
     faults: dict[int, Fault]  # by event, with their indexes wrapped
+    real: list[str] = []  # the projects whose whole installs are timed beside the load
+    prebuilt: bool = False
 
     @property
     def calm(self) -> float:
@@ -88,7 +91,11 @@ class Layout(msgspec.Struct, kw_only=True):
         return self.machines[machine]
 
     def schedule(self, machine: str) -> Schedule:
-        return Schedule(list(self.faults.values()), self.places, self.share(machine).relay_port)
+        port, syncs = (
+            self.share(machine).relay_port,
+            (self.manifest.mirror_sync_seconds, self.horizon),
+        )
+        return Schedule(list(self.faults.values()), self.places, port, syncs)
 
 
 def node_name(who: tuple[str, int]) -> str:
@@ -100,7 +107,15 @@ def _deal(groups: Groups, regions: Sequence[int]) -> Iterator[str]:
     return (next(turns[region % REGIONS % len(turns)]) for region in regions)
 
 
-def prepare(workload: Workload, folder: Path, hosts: Hosts, setup: Setup, port: int = 0) -> Layout:
+def prepare(
+    workload: Workload,
+    folder: Path,
+    hosts: Hosts,
+    setup: Setup,
+    port: int = 0,
+    real: Sequence[str] = (),
+    kept_ports: Sequence[int] = (),
+) -> Layout:
     """Write the layout, the cluster's keys and configurations, and the plan."""
     manifest = workload.manifest
     groups = (*hosts.authorities, *hosts.mirrors, *hosts.load)
@@ -122,6 +137,7 @@ def prepare(workload: Workload, folder: Path, hosts: Hosts, setup: Setup, port: 
     wanted = setup.replicas + manifest.mirrors + len(signers) + (len(machines) if local else 1)
     first = port or FIRST_PORT
     ports = free_ports(wanted) if local and not port else list(range(first, first + wanted))
+    ports[: len(kept_ports)] = kept_ports  # the nodes' of an earlier layout
     nodes, places, scheme = [], [], "https" if setup.tls else "http"
     roles: list[tuple[Role, int, Groups]] = [
         ("authority", setup.replicas, hosts.authorities),
@@ -166,6 +182,7 @@ def prepare(workload: Workload, folder: Path, hosts: Hosts, setup: Setup, port: 
         machines=machines,
         places=places,
         faults=faults,
+        real=list(real),
     )
     Deployment.create(folder / CLUSTER, Topology(tuple(nodes), manifest.deadline_seconds))
     shutil.rmtree(folder / CLUSTER / "offline")  # a run needs neither the root keys nor the CA's

@@ -2,84 +2,31 @@
 
 import asyncio
 import shutil
-import traceback
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-from bench.client.agent import Agent, running_agent
-from bench.client.install import Command, Result, install
+from bench.client.install import Command, Result
 from bench.client.launcher import Launcher
+from bench.replay.agents import AgentHost, Close, Start, StopListening
+from bench.replay.schedule import RunClock
 from bench.workload import Fault
-from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.clock import Clock
+
+CommandOf = Callable[[Path, Sequence[Target], float], Command]  # a home, files and a start
 
 
 class Host(Protocol):
     """What the load process lends to a client."""
 
     launcher: Launcher
+    agents: AgentHost
+    clock: RunClock
 
     def new_home(self) -> Path: ...
     async def remove(self, home: Path) -> None: ...
     def spawn(self, work: Awaitable[None]) -> None: ...
-    async def until(self, at: float) -> None: ...
-
-
-@dataclass(frozen=True)
-class Settings:
-    """A client's, for its agent and for its commands."""
-
-    config: ClientConfig
-    clock: Clock
-    command: Callable[[Path, Sequence[Target], float], Command]  # of a home, files and a start
-
-
-class Session:
-    """An agent, from its start on a home until it is closed or crashes."""
-
-    def __init__(self, life: "Life") -> None:
-        self.agent: asyncio.Future[Agent] = asyncio.get_running_loop().create_future()
-        self.crashed = False
-        self._listens = True
-        self._over = asyncio.Event()
-        life.owner.host.spawn(self._run(life.owner, life.home, life.calls))
-
-    async def _run(self, owner: "Actor", home: Path, calls: set[asyncio.Future[Result]]) -> None:
-        def heard(version: int) -> None:
-            if not self.crashed:
-                owner.heard(version)
-
-        settings = owner.settings
-        try:
-            async with running_agent(settings.config, home, heard, settings.clock) as agent:
-                agent.listen(self._listens)
-                self.agent.set_result(agent)
-                await self._over.wait()
-                await asyncio.gather(*calls, return_exceptions=True)
-        except Exception as error:  # one client's failure belongs in the history
-            if self.agent.done():
-                traceback.print_exc()
-            else:
-                self.agent.set_exception(error)
-        await owner.host.remove(home)
-
-    async def install(self, targets: Sequence[Target]) -> Result:
-        agent = await asyncio.shield(self.agent)
-        return await install(agent.client, agent.home, targets)
-
-    def stop_listening(self) -> None:
-        self._listens = False
-        if self.agent.done() and not self.agent.exception():
-            self.agent.result().listen(False)
-
-    def close(self, *, crash: bool = False) -> None:
-        self.crashed = crash
-        self.stop_listening()
-        self._over.set()
 
 
 class Life:
@@ -87,19 +34,19 @@ class Life:
 
     def __init__(self, owner: "Actor") -> None:
         self.owner, self.home = owner, owner.host.new_home()
-        self.session: Session | None = None
+        self.has_agent = False
         self.calls: set[asyncio.Future[Result]] = set()
         self.users = 0
 
-    async def install(self, targets: Sequence[Target], at: float) -> Result:
+    async def install(self, event: int, targets: Sequence[Target], at: float) -> Result:
         """One that a crash interrupts starts again after the restart, as a build would."""
         owner = self.owner
         while True:
             await owner.running.wait()
             call: asyncio.Future[Result] = asyncio.ensure_future(
-                self.session.install(targets)
-                if self.session
-                else owner.host.launcher.run(owner.settings.command(self.home, targets, at))
+                owner.host.agents.call(self.home, event)
+                if self.has_agent
+                else owner.host.launcher.run(owner.command(self.home, targets, at))
             )
             (calls := self.calls).add(call)
             try:
@@ -114,7 +61,8 @@ class Life:
         """The home as it is on disk. The client stands still meanwhile."""
         copy, launcher = self.owner.host.new_home(), self.owner.host.launcher
         launcher.pause(self.home, True)
-        with suppress(shutil.Error, FileNotFoundError):  # a temporary file may have gone
+        # A temporary file may have gone.
+        with self.owner.host.agents.frozen(), suppress(shutil.Error, FileNotFoundError):
             shutil.copytree(self.home, copy, dirs_exist_ok=True)
         launcher.pause(self.home, not self.owner.running.is_set())
         return copy
@@ -122,13 +70,13 @@ class Life:
     def crash(self, home: Path) -> None:
         """Go on in another home, so that nothing which closing would save is kept."""
         self.end(crash=True)
-        self.home, self.session, self.calls = home, None, set()
+        self.home, self.has_agent, self.calls = home, False, set()
 
     def end(self, *, crash: bool = False) -> None:
         for call in self.calls:
             call.cancel()
-        if self.session:
-            self.session.close(crash=crash)
+        if self.has_agent:
+            self.owner.host.agents.send(Close(self.home, crash))
         else:
             self.owner.host.spawn(self.owner.host.remove(self.home))
 
@@ -136,18 +84,20 @@ class Life:
 class Actor:
     """The newest life that has finished an install has its agent listen, so one always does."""
 
-    def __init__(self, host: Host, settings: Settings, heard: Callable[[int], None]) -> None:
-        self.host, self.settings, self.heard = host, settings, heard
+    def __init__(self, host: Host, client: int, command: CommandOf) -> None:
+        self.host, self._client, self.command = host, client, command
         self.running = asyncio.Event()
         self.running.set()
         self._stops = 0
         self._listener = Life(self)
         self._lives = [self._listener]  # oldest first
 
-    def listen(self) -> Session:
+    def listen(self) -> Life:
         life = self._listener
-        life.session = life.session or Session(life)
-        return life.session
+        if not life.has_agent:
+            life.has_agent = True
+            self.host.agents.send(Start(life.home, self._client))
+        return life
 
     def enter(self, cold: bool) -> Life:
         if cold:
@@ -158,8 +108,8 @@ class Actor:
     def leave(self, life: Life) -> None:
         life.users -= 1
         if self._lives.index(life) > self._lives.index(self._listener):
-            if self._listener.session:
-                self._listener.session.stop_listening()
+            if self._listener.has_agent:
+                self.host.agents.send(StopListening(self._listener.home))
             self._listener = life
             if self.running.is_set():
                 self.listen()
@@ -173,13 +123,16 @@ class Actor:
         for life in self._lives:
             self.host.launcher.pause(life.home, frozen)
 
-    async def suffer(self, fault: Fault) -> None:
-        """Partitions and skews need nothing here: the relay and the clock follow the schedule."""
-        old = None
+    async def suffer(self, fault: Fault) -> float:
+        """Gives the time at which it began.
+
+        Partitions and skews need nothing here: the relay and the clock follow the schedule.
+        """
+        old, clock = None, self.host.clock
         if fault.kind == "restore-old":
-            await self.host.until(fault.at - fault.seconds)
+            await clock.until(fault.at - fault.seconds)
             old = self._lives[-1].copy()
-        await self.host.until(fault.at)
+        await clock.until(fault.at)
         if fault.kind in ("kill", "wipe", "restore-old"):
             for life in self._lives:
                 if old and life is self._lives[-1]:
@@ -190,11 +143,13 @@ class Actor:
         self._stops += stops
         if stops:
             self._freeze(True)
-        await self.host.until(fault.ends)
+        began = clock.now() if stops else fault.at
+        await clock.until(fault.ends)
         self._stops -= stops
         if not self._stops:
             self._freeze(False)
             self.listen()
+        return began
 
     def close(self) -> None:
         for life in self._lives:

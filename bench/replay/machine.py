@@ -28,6 +28,9 @@ class Job(msgspec.Struct, frozen=True):
     part: int = 0
     parts: int = 1
     homes: str = ""  # where clients keep their data, if not in `data`
+    cores: tuple[int, ...] = ()  # if not those that it starts with
+    agent_cores: tuple[int, ...] = ()  # for the process that a load process starts
+    line: int = -1  # that process's descriptor for its orders
 
 
 class Machine:
@@ -63,6 +66,8 @@ class Machine:
 
     def settings_of(self, client: int) -> ClientConfig:
         """Where regions lie apart, a client has to find its own, as with the default settings."""
+        if self.layout.manifest.one_address:
+            return self.client_config(client, only=True)
         return self._client_config if self.layout.setup.distance else self.client_config(client)
 
     @property

@@ -19,6 +19,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import count
 from pathlib import Path
+from random import Random
 from typing import Any
 
 from bench.notes import Routed
@@ -34,6 +35,8 @@ _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
 _TUN_FLAGS = 0x0001 | 0x1000 | 0x4000  # IFF_TUN, IFF_NO_PI and IFF_VNET_HDR
 _OFFLOADS = 0x01 | 0x02  # of checksums and segmenting, so that one read takes up to 64 kB
 _DESTINATION = slice(10 + 16, 10 + 20)  # in the IPv4 header, which follows virtio's
+_PROTOCOL, _FLAGS, _SYN_ACK = 10 + 9, 10 + 20 + 13, 0x12
+_CONNECTION = slice(10 + 16, 10 + 24)  # the destination, and TCP's two ports
 _SET_UP = """link set lo up
 address del 127.0.0.1/8 dev lo
 address add 127.0.0.1/32 dev lo
@@ -86,13 +89,48 @@ def _enter_new(host: str) -> tuple[int, int]:
     return os.open("/proc/thread-self/ns/net", os.O_RDONLY), link
 
 
+class Limiter:
+    """When each packet that one address sends leaves it, under the limits of its links."""
+
+    def __init__(self, limits: Sequence[Link], rng: Random) -> None:
+        self._limits, self._rng, self._free_at = limits, rng, dict[bytes, float]()
+        self._carried: dict[bytes, int] = {}  # by each limited connection
+
+    def leaves(self, packet: bytes, peer: str, at: float, now: float) -> float | None:
+        """None if it is dropped. `at` is the run's time, and `now` that of the answer."""
+        sent = now
+        for it in self._limits:
+            if it.at <= at < it.at + it.seconds and it.peer in ("", peer):
+                queue = self._connection(packet, it) if it.connections else b""
+                if queue is not None:
+                    free_at = self._free_at.get(queue, 0)
+                    if not it.bytes_per_s or free_at > now + QUEUE_SECONDS:
+                        return None
+                    sent = self._free_at[queue] = max(free_at, now) + len(packet) / it.bytes_per_s
+        return sent
+
+    def _connection(self, packet: bytes, limit: Link) -> bytes | None:
+        """The packet's, if the limit has begun for it."""
+        if packet[_PROTOCOL] != socket.IPPROTO_TCP:
+            return None
+        key = packet[_CONNECTION]
+        if packet[_FLAGS] & _SYN_ACK == _SYN_ACK:
+            self._carried.pop(key, None)
+            if self._rng.random() < limit.connections:
+                self._carried[key] = 0
+        if key not in self._carried:
+            return None
+        self._carried[key] += len(packet)
+        return key if self._carried[key] > limit.after_bytes else None
+
+
 def _route(
     host: str, links: Mapping[str, int], limits: Sequence[Link], data: Path, counts: Any
 ) -> None:
     """Carry what one address sends. The `limits` name their peers by address."""
     die_with_parent()
     os.setsid()
-    clock, own, order, free_at = RunClock(data), links[host], count(), 0.0
+    clock, own, order, limiter = RunClock(data), links[host], count(), Limiter(limits, Random(host))
     ways = {
         socket.inet_aton(other): (link, round_trip(_region(host), _region(other)) / 2, other)
         for other, link in links.items()
@@ -101,16 +139,9 @@ def _route(
     while True:
         wait = max(0, travelling[0][0] - time.monotonic()) if travelling else None
         packet = os.read(own, 1 << 17) if select.select([own], [], [], wait)[0] else b""
-        sent = now = time.monotonic()
-        at = clock.now()
-        if way := ways.get(packet[_DESTINATION]):
-            for it in limits:
-                if it.at <= at < it.at + it.seconds and it.peer in ("", way[2]):
-                    if not it.bytes_per_s or free_at > now + QUEUE_SECONDS:
-                        break
-                    sent = free_at = max(free_at, now) + len(packet) / it.bytes_per_s
-            else:
-                heapq.heappush(travelling, (sent + way[1], next(order), way[0], packet))
+        now, at, way = time.monotonic(), clock.now(), ways.get(packet[_DESTINATION])
+        if way and (sent := limiter.leaves(packet, way[2], at, now)):
+            heapq.heappush(travelling, (sent + way[1], next(order), way[0], packet))
         while travelling and travelling[0][0] <= now:
             due, _, link, packet = heapq.heappop(travelling)
             with suppress(OSError):  # as good as lost

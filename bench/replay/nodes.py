@@ -74,6 +74,7 @@ class Nodes:
         self._down: Counter[str] = Counter()
         self._paused: Counter[str] = Counter()
         self.dead: set[str] = set()
+        self._seen: dict[str, list[NodeProcess]] = {}  # at the last sample
         self._usage = {name: NodeUsage(name, os.getpid(), 0, 0, 0) for name in self.names}
         self._cpu: dict[tuple[int, int], float] = {}
         self._measuring = False
@@ -121,6 +122,13 @@ class Nodes:
             if fault.kind == "restore-old" and fault.at <= fault.seconds:
                 await self._back_up(number, fault)
 
+    def _strike(self, fault: Fault, name: str) -> bool:
+        """Signal the processes that are known. A search for them takes long on a busy machine."""
+        known = [process for process in self._seen.get(name, []) if process.is_running()]
+        for process in known:
+            process.send(signal.SIGSTOP if fault.kind == "pause" else signal.SIGKILL)
+        return bool(known)
+
     def _begin(self, number: int, fault: Fault, name: str) -> None:
         if fault.kind == "pause":
             self._paused[name] += 1
@@ -159,8 +167,9 @@ class Nodes:
             await self._clock.until(fault.ends)
         else:
             async with self._locks[name]:
-                began = self._clock.now()
+                struck, began = self._strike(fault, name), self._clock.now()
                 await asyncio.to_thread(self._begin, number, fault, name)
+                began = began if struck else self._clock.now()
             await self._clock.until(fault.ends)
             async with self._locks[name]:
                 await asyncio.to_thread(self._end, fault, name)
@@ -170,7 +179,7 @@ class Nodes:
         await asyncio.gather(*(self._suffer(*each) for each in self._faults.items()))
 
     async def _sample(self) -> None:
-        running = await asyncio.to_thread(self.cluster.running, self.names)
+        self._seen = running = await asyncio.to_thread(self.cluster.running, self.names)
         now, (busy, ticks) = time.monotonic(), _ticks()
         seconds, (busy_before, before) = now - self._sampled, self._ticks
         self._sampled, self._ticks = now, (busy, ticks)
@@ -207,12 +216,13 @@ class Nodes:
         for usage in self._usage.values():
             self.machine.recorder.add(usage)
 
-    async def supervise(self) -> None:
+    async def supervise(self, log_bytes: int) -> None:
         while True:
             for _ in range(NOTE_SECONDS // SAMPLE_SECONDS):
                 await asyncio.sleep(SAMPLE_SECONDS)
                 await self._sample()
             self.note()
+            await asyncio.to_thread(self.save_logs, log_bytes)
 
     def save_logs(self, most: int) -> None:
         for name in self.names:

@@ -25,6 +25,12 @@ def python_path() -> str:
     return os.pathsep.join(os.path.abspath(path) for path in paths if path)
 
 
+def leave_working_folder() -> None:
+    """For this process and all that it starts, since that folder may be deleted during a run."""
+    os.environ["PYTHONPATH"] = python_path()
+    os.chdir("/")
+
+
 def allow_many_files() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable, Sequence
@@ -15,13 +16,14 @@ from itertools import cycle
 from pathlib import Path
 from typing import Any
 
-import msgspec
+from msgspec.structs import replace
 
+from bench.compare import static_registry
 from bench.notes import Began, Imported, Led
-from bench.replay import importer, schedule
+from bench.replay import importer, real_installs, schedule
 from bench.replay.audit import Auditor
-from bench.replay.layout import CLUSTER
-from bench.replay.machine import Machine
+from bench.replay.layout import CATALOG, CLUSTER, node_name
+from bench.replay.machine import Job, Machine
 from bench.replay.network import Network, address
 from bench.replay.nodes import Nodes
 from bench.replay.plan import hash_file
@@ -40,6 +42,8 @@ CLIENTS_PER_PROCESS = 50
 DESCRIPTORS_PER_CLIENT = 64  # with an old agent beside its new one, and an install in each
 WARMED_AT_ONCE = 12
 NODES_SHARE = 3 / 8  # of the cores, among simulated regions. The clients have the rest
+AGENTS_SHARE = 0.4  # of the clients' cores
+SYNC_SECONDS = 2
 LOG_BYTES, SHARED_LOG_BYTES = 16 << 20, 24 << 10
 
 
@@ -48,6 +52,7 @@ class Options:
     processes: int = 0  # of load, or of the import; 0 chooses
     restart: bool = False  # nodes that die without a fault
     probe: bool = True
+    agent_share: float = AGENTS_SHARE
     linger: float = 60  # how long nodes stay after the last fault, for the other machines' sake
 
 
@@ -75,14 +80,23 @@ class Runner:
         self._copy_cluster()
         self.nodes = Nodes(machine, self._prefix, restart=options.restart)
 
-    def _prefix(self, host: str, *, node: bool = True) -> list[str]:
+    def _cores(self, *, node: bool) -> list[int]:
         """The kernel would often wake a client on the core of the mirror that has just answered."""
+        cores = sorted(os.sched_getaffinity(0))
+        first = round(len(cores) * NODES_SHARE) if self.network else 0
+        return (cores[:first] if node else cores[first:]) or cores
+
+    def _prefix(self, host: str, *, node: bool = True) -> list[str]:
         if not self.network:
             return []
-        cores = sorted(os.sched_getaffinity(0))
-        first = round(len(cores) * NODES_SHARE)
-        own = (cores[:first] if node else cores[first:]) or cores
-        return ["taskset", "-c", ",".join(map(str, own)), *self.network.prefix(host)]
+        cores = ",".join(map(str, self._cores(node=node)))
+        return ["taskset", "-c", cores, *self.network.prefix(host)]
+
+    def _split_clients_cores(self) -> Job:
+        """Where there is only one core, or the share is 0, agents and installs share them."""
+        cores = tuple(self._cores(node=False))
+        agents = min(math.ceil(len(cores) * self.options.agent_share), len(cores) - 1)
+        return replace(self.job, cores=cores[agents:], agent_cores=cores[:agents] or cores)
 
     def _copy_cluster(self) -> None:
         prepared, copy = Path(self.job.layout).with_name(CLUSTER), self.machine.data / CLUSTER
@@ -92,6 +106,19 @@ class Runner:
                 os.sync()  # or a power cut would take the configurations
         elif Deployment(copy).record.root != Deployment(prepared).record.root:
             raise KeelError(f"{self.machine.data} has the data of another layout: use a new folder")
+
+    def _copy_catalog(self) -> None:
+        """Each replica's, unless it has had a start here."""
+        for who in self.machine.share.nodes if self.layout.prebuilt else ():
+            name = node_name(who)
+            if who[0] == "authority" and not self.nodes.cluster.log_file(name).exists():
+                if not (built := Path(self.job.layout).with_name(CATALOG) / name).is_dir():
+                    raise KeelError(f"{built} is missing: copy it to this machine")
+                say(f"copying the catalog of {name}")
+                folder = Path(self.machine.deployment.node_config(name).dir)
+                folder.parent.mkdir(parents=True, exist_ok=True)
+                subprocess.run(["cp", "-aT", "--sparse=always", built, folder], check=True)
+                os.sync()
 
     def run(self, work: Coroutine[Any, Any, None], *, keep_nodes: bool) -> None:
         """A failure stops the nodes in any case. So does a signal, which never cuts that short."""
@@ -119,20 +146,35 @@ class Runner:
         if self.machine.schedule.needs_relay():
             for host in self.network.namespaces if self.network else [""]:
                 DetachedRelay(self.machine.data, f"relay{host}").start(self._prefix(host))
+        self._copy_catalog()
         self.nodes.start()
-        supervising = asyncio.create_task(self.nodes.supervise())
+        log_bytes = LOG_BYTES if self.alone else SHARED_LOG_BYTES
+        chores = [
+            *map(asyncio.create_task, (self.nodes.supervise(log_bytes), self._keep_syncing()))
+        ]
         try:
             async with aclosing(Auditor(self.machine)) as auditor:
                 yield auditor
         finally:
-            supervising.cancel()
+            for chore in chores:
+                chore.cancel()
             self.nodes.note()
-            self.nodes.save_logs(LOG_BYTES if self.alone else SHARED_LOG_BYTES)
+            self.nodes.save_logs(log_bytes)
+
+    async def _keep_syncing(self) -> None:
+        while True:
+            await asyncio.sleep(SYNC_SECONDS)
+            await asyncio.to_thread(self.machine.recorder.sync)
 
     async def _children(
-        self, stack: AsyncExitStack, name: str, count: int, regions: Sequence[int] = (0,)
+        self,
+        stack: AsyncExitStack,
+        name: str,
+        count: int,
+        regions: Sequence[int] = (0,),
+        job: Job | None = None,
     ) -> list[Child]:
-        jobs = (msgspec.structs.replace(self.job, part=n, parts=count) for n in range(count))
+        jobs = (replace(job or self.job, part=n, parts=count) for n in range(count))
         return [
             await stack.enter_async_context(
                 child(name, job, self._prefix(address(region), node=False))
@@ -157,6 +199,10 @@ class Runner:
         catalog = Path(self.job.workload, "catalog.jsonl")
         if not catalog.exists() or hash_file(catalog) != contents.sha256:
             raise KeelError(f"{catalog} is not the catalog that the layout was prepared for")
+        for name in self.layout.real:
+            folder = Path(self.job.layout).with_name(real_installs.FOLDER) / name / "registry"
+            admin = self.machine.deployment.client_config(admin=True)
+            await static_registry.publish(admin, static_registry.StaticRegistry(folder).archives())
         say(f"importing {contents.files:,} files")
         async with AsyncExitStack() as stack:
             count = min(4, self._processes(contents.files / 10_000))
@@ -175,8 +221,8 @@ class Runner:
             await asyncio.sleep(0.2)
         if staged.exists():
             return
-        writer = self.job.machine == self.layout.writer
-        if writer and not await auditor.imported(STAGE_SECONDS, wait=False):
+        imports = self.job.machine == self.layout.writer and not self.layout.prebuilt
+        if imports and not await auditor.imported(STAGE_SECONDS, wait=False):
             await self._import()
         if mine:
             await auditor.imported(STAGE_SECONDS, wait=True)
@@ -228,7 +274,10 @@ class Runner:
         if self.network:
             led = int((await auditor.leader(AUDIT_SECONDS)).rpartition("-")[2]) % REGIONS
             self.machine.recorder.add(Led(led))
-        load = await self._children(stack, "load", self._load_processes(), self.machine.regions)
+        job, regions = self._split_clients_cores(), self.machine.regions
+        load = await self._children(stack, "load", self._load_processes(), regions, job)
+        timed = real_installs.timed_clients(self.machine)
+        load += await self._children(stack, "real_installs", len(timed), timed, job)
         writes = int(self.job.machine == self.layout.writer)
         load += await self._children(stack, "writes", writes, [led])
         probe = self.options.probe and any(role == "mirror" for role, _ in share.nodes)

@@ -1,6 +1,8 @@
 """The entry point of the harness's child processes."""
 
+import os
 import sys
+import traceback
 from importlib import import_module
 
 import msgspec
@@ -12,7 +14,14 @@ from keelmirror.errors import KeelError
 
 
 async def _work(name: str, job: Job) -> None:
-    await import_module(f"bench.replay.{name}").main(Machine(job))
+    if job.cores:
+        os.sched_setaffinity(0, job.cores)
+    machine = Machine(job)
+    try:
+        await import_module(f"bench.replay.{name}").main(machine)
+    except Exception:
+        machine.recorder.log(f"{name} process {job.part}", traceback.format_exc())
+        sys.exit(1)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -52,7 +53,13 @@ def _shown(milliseconds: float | None) -> str:
 
 
 def _measure(
-    name: str, scenario: Scenario, seed: int, warm: int, out: Path | None, **numbers: Any
+    name: str,
+    scenario: Scenario,
+    seed: int,
+    warm: int,
+    out: Path | None,
+    real: Sequence[Path],
+    **numbers: Any,
 ) -> None:
     """A refusal of a valid install is an infinite wait. Any other broken promise is a failure."""
     fleet = NAMED["fleet"]
@@ -71,6 +78,7 @@ def _measure(
             "--no-probe",
             "--warm",
             warm,
+            *(f"--real={it}" for it in real),
         )
         command = [sys.executable, "-m", "bench", "replay", *map(str, (folder, *options))]
         env = os.environ | {"PYTHONPATH": python_path()}
@@ -78,7 +86,7 @@ def _measure(
         figures = json.loads(path.read_text()) if (path := run / "report.json").exists() else {}
         if not figures or figures["violations_by_promise"].keys() - {"P5"}:
             raise KeelError(f"the replay failed, so it gives no figure:\n{done.stdout[-2000:]}")
-        if scenario.figure == "cold":
+        if scenario.figure in ("cold", "slowest"):
             waits = cold_waits(Workload(folder), Run(run), script.timed_from)
         else:
             waits = figures[f"{scenario.figure}_ms"]
@@ -88,9 +96,12 @@ def _measure(
     click.echo(f"The cores were {cores['mean']:.0%} busy, and {cores['peak']:.0%} at the most.")
     click.echo(report.saturation(figures))
     click.echo(f"The leader began in region {figures['leader_region']}.")
-    keys = ("p50", "max") if scenario.figure == "write" else ("p50", "max", "p99")
+    if real:
+        click.echo(f"Real installs beside the load: {json.dumps(figures['real_installs'])}")
+    keys = ("p50", "max") if scenario.figure in ("write", "slowest") else ("p50", "max", "p99")
     shown = ", ".join(f"{key} {_shown(waits[key])} ms" for key in keys)
-    click.echo(f"{name}: {waits['count']} waits, {figures['violations']} violations of P5, {shown}")
+    counts = f"{waits['count']} waits, {figures['violations']} violations of P5"
+    click.echo(f"{name}: {counts}{report.lateness(harness['late'])}, {shown}")
     sys.exit(done.returncode)
 
 
@@ -99,11 +110,17 @@ for _name, _it in SCENARIOS.items():
         click.Option(["--seed"], default=0),
         click.Option(["--seconds"], type=click.FloatRange(2 * BEGINS + 1), default=_it.seconds),
         click.Option(["--clients"], type=click.IntRange(8), default=_it.clients),
-        click.Option(["--mirrors"], type=click.IntRange(REGIONS), default=12),
+        click.Option(["--mirrors"], type=click.IntRange(REGIONS), default=_it.mirrors),
         click.Option(["--files-per-s"], type=click.FloatRange(1), default=_it.files_per_s),
         click.Option(["--versions"], type=click.IntRange(500), default=20_000),
         click.Option(["--lockfiles"], type=click.IntRange(1), default=500),
         click.Option(["--warm"], type=click.IntRange(0), default=_it.warm, help="As in `replay`."),
+        click.Option(
+            ["--real"],
+            type=click.Path(path_type=Path, resolve_path=True),
+            multiple=True,
+            help="As in `replay`.",
+        ),
         click.Option(
             ["--out"],
             type=click.Path(path_type=Path, resolve_path=True),
@@ -116,22 +133,25 @@ for _name, _it in SCENARIOS.items():
 
 
 @target.command()
-@click.option("--times", type=click.FloatRange(1), default=3, help="The mirrors' capacity.")
+@click.option("--times", type=click.FloatRange(1), default=3, help="That rate, in the surge.")
+@surge.rate_option
 @click.option("--seconds", type=click.FloatRange(1), default=10, help="Of the surge.")
 @click.option("--rivals", type=click.IntRange(0), default=8, help="Busy loops on their core.")
-def overload(times: float, seconds: float, rivals: int) -> None:
+def overload(times: float, rate: float, seconds: float, rivals: int) -> None:
     """Goodput of two mirrors on one core in a surge, and the waits 5 s after it.
 
     Clients that wait keep dialling, so only slowed mirrors leave this machine the cores for them.
     """
-    (figures,) = surge.measure(1, 2, rivals, times, seconds, surge.AT_ONCE)
+    (figures,) = surge.measure(1, 2, rivals, times, seconds, rate)
     for name, value in figures.items():
         row(name, f"{value:,.0f}")
     waited = max(figures[name] for name in (surge.LATENESS, surge.CPU_WAIT))
     click.echo("The harness " + ("was saturated." if waited > report.LATE_MS else "had room."))
     after, before = figures["p99 then"], figures["p99 before"]
+    late = [f"installs by {figures[surge.LATENESS] / 1000:.2f} s"]
     click.echo(
-        f"overload: p99 {before:.0f} ms before and {after:.0f} ms after, "
+        f"overload: p99 {before:.0f} ms before and {after:.0f} ms after"
+        f"{report.lateness(late * (figures[surge.LATENESS] > report.LATE_MS))}, "
         f"goodput {figures[surge.GOODPUT]:.0f} %"
     )
 

@@ -17,6 +17,11 @@ MOST_FILES = 1000
 BEGINS = 3  # seconds of calm before the trouble
 BURST, BURST_SECONDS = 500, 5
 SLOW_BYTES_PER_S = 1_000_000
+FLAP_SECONDS = 1
+LARGE_BYTES, STALL_BYTES, TRICKLE_BYTES_PER_S = 2_500_000, 100_000, 50_000
+HANDSHAKE_BYTES = 4000
+SYNC_SECONDS = 2
+FULL_REGIONS = 20 * REGIONS  # mirrors
 REPLICAS = 5
 WRITE_SECONDS = 0.25
 
@@ -32,6 +37,7 @@ class Script:
         ]
         self._traffic, self._links = Traffic(catalog, self._rng), list[Link]()
         self.timed_from: float = 0
+        self._settings: dict[str, object] = {}
 
     def _revoke(self, moments: Iterable[float]) -> None:
         """Each is a write of its own."""
@@ -60,7 +66,7 @@ class Script:
         self._traffic.events += (Fault(BEGINS, kind, "mirror", it, seconds) for it in mirrors)
         self.timed_from = BEGINS
 
-    def tenth(self, how: Literal["kill", "pause", "slow"]) -> None:
+    def tenth(self, how: Literal["kill", "pause", "slow", "flap"]) -> None:
         self.burst(BURST_SECONDS)
         self.rush()
         if how == "slow":
@@ -69,11 +75,38 @@ class Script:
                 self.shape.seconds - BEGINS,
             )
             self._links += (Link(BEGINS, seconds, name, SLOW_BYTES_PER_S) for name in names)
+        elif how == "flap":
+            turns = range(BEGINS, int(self.shape.seconds), 2 * FLAP_SECONDS)
+            self._traffic.events += (
+                Fault(at, "pause", "mirror", it, FLAP_SECONDS)
+                for at in turns
+                for it in self._share(0.1)
+            )
         else:
             self._strike(how, self._share(0.1))
 
     def lose_busiest_region(self) -> None:
         self._strike("kill", range(0, self.shape.mirrors, REGIONS))
+
+    def _limit_connections(self, mirrors: range, share: float, after: int, rate: int) -> None:
+        seconds, self.timed_from = self.shape.seconds - BEGINS, BEGINS
+        self._links += (
+            Link(BEGINS, seconds, f"mirror-{it}", rate, "", share, after) for it in mirrors
+        )
+
+    def slow_busiest_region(self, after: int, rate: int) -> None:
+        """Its mirrors still answer hints, and every lockfile has one large file."""
+        large = self._catalog.add(late=False, size=LARGE_BYTES)
+        self._catalog.lockfiles = [[*it[: MOST_FILES - 1], large] for it in self._catalog.lockfiles]
+        self._limit_connections(range(0, self.shape.mirrors, REGIONS), 1, after, rate)
+
+    def slow_disks(self) -> None:
+        self._settings["mirror_sync_seconds"] = SYNC_SECONDS
+
+    def dead_connections(self) -> None:
+        """As behind a load balancer that gives a tenth of them to a frozen mirror."""
+        self._settings["one_address"] = True
+        self._limit_connections(range(self.shape.mirrors), 0.1, HANDSHAKE_BYTES, 0)
 
     def burst_while_frozen(self) -> None:
         self.burst(0)
@@ -97,18 +130,20 @@ class Script:
 
     def save(self, name: str, folder: Path) -> None:
         self._traffic.installs()
-        write(name, self._catalog, self._traffic.events, folder, self._links)
+        events = self._traffic.events
+        write(name, self._catalog, events, folder, slow_links=self._links, **self._settings)
 
 
 @dataclass(frozen=True)
 class Scenario:
     about: str
     script: Callable[[Script], None] = lambda _: None
-    figure: Literal["cold", "revocation", "write"] = "cold"
+    figure: Literal["cold", "slowest", "revocation", "write"] = "cold"
     seconds: float = 15
     clients: int = 120
     files_per_s: float = 25_000
     warm: int = 1
+    mirrors: int = 12
 
 
 SCENARIOS = {
@@ -126,8 +161,40 @@ SCENARIOS = {
         lambda script: script.tenth("slow"),
         seconds=12,
     ),
+    "flapping": Scenario(
+        "As `dead`, with those mirrors frozen in every other second.",
+        lambda script: script.tenth("flap"),
+        seconds=12,
+        mirrors=FULL_REGIONS,
+    ),
     "region": Scenario(
         "Cold installs, as the busiest region's mirrors are killed.", Script.lose_busiest_region
+    ),
+    "region-stalled": Scenario(
+        "Cold installs with a large file, as the busiest region's answers stop after 100 kB.",
+        lambda script: script.slow_busiest_region(STALL_BYTES, 0),
+        seconds=25,
+        mirrors=FULL_REGIONS,
+    ),
+    "region-slow": Scenario(
+        "As `region-stalled`, with each connection carrying 50 kB/s.",
+        lambda script: script.slow_busiest_region(0, TRICKLE_BYTES_PER_S),
+        seconds=25,
+        mirrors=FULL_REGIONS,
+    ),
+    "slow-disks": Scenario(
+        "The slowest cold install, from empty caches on disks that take 2 s to sync.",
+        Script.slow_disks,
+        "slowest",
+        seconds=25,
+        warm=0,
+        mirrors=FULL_REGIONS,
+    ),
+    "dead-connection": Scenario(
+        "The slowest cold install behind one address, where a tenth of the connections die.",
+        Script.dead_connections,
+        "slowest",
+        seconds=25,
     ),
     "empty": Scenario("Cold installs, from mirrors with empty caches.", warm=0),
     "reach": Scenario(

@@ -7,7 +7,7 @@ import msgspec
 
 from bench.history import Line
 from bench.judge.report import revocation_times, spread
-from bench.notes import LINES, LoadUsage, Recorder, read_records
+from bench.notes import LINES, Heard, Recorder, read_records
 
 
 def test_a_failure_is_an_infinite_wait_in_valid_json():
@@ -27,7 +27,7 @@ def test_a_revocation_is_timed_for_every_client_until_it_holds_that_version():
         (4, 0, [60_000]),  # one leaves without it
         (7, 0, [60_000, 0, 0]),
     ]
-    figures = revocation_times([revoke], [LoadUsage("m", 60, 1, 0, steps)])
+    figures = revocation_times([revoke], [Heard("m", 0, steps)])
     assert figures["revocation_ms"] == {"count": 4, "p50": 300, "p99": 1e308, "max": 1e308}
     assert figures["revocation_after_saved_ms"]["p50"] == 200
 

@@ -2,15 +2,17 @@
 
 import json
 import re
+from random import Random
 
 import pytest
 
 from bench.generate.shapes import Shape
 from bench.history import Line, Run
 from bench.judge.report import NEVER
+from bench.replay.network import Limiter
 from bench.targets.commands import cold_waits
 from bench.targets.scenarios import BURST, MOST_FILES, SCENARIOS, Script
-from bench.workload import Fault, Install, Revoke, Workload, write_lines
+from bench.workload import Fault, Install, Link, Revoke, Workload, write_lines
 from tests.support import workloads as w
 
 SMALL = "--mirrors 6 --clients 8 --files-per-s 500 --versions 500 --lockfiles 5 --seconds 7"
@@ -25,6 +27,10 @@ CATALOG = [w.file("small"), w.file("bad"), w.file("large", size=300_000)]
         ("frozen", [("pause", 0), ("pause", 1)], 0, BURST),
         ("slow", [], 2, BURST),
         ("region", [("kill", 0), ("kill", 6)], 0, 0),
+        ("flapping", [("pause", 0), ("pause", 1)] * 5, 0, BURST),
+        ("region-stalled", [], 2, 0),
+        ("region-slow", [], 2, 0),
+        ("dead-connection", [], 12, 0),
         ("reach", [], 0, BURST),
         ("reach-frozen", [("pause", 0), ("pause", 1)], 0, BURST),
         ("split", [], 30, 48),
@@ -39,6 +45,17 @@ def test_a_target_has_the_trouble_that_it_names(tmp_path, name, faults, links, r
     assert len(workload.manifest.slow_links) == links
     assert len(workload.of_type(Revoke)) == revocations
     assert max(len(it.files) for it in workload.of_type(Install).values()) == MOST_FILES
+
+
+def test_a_limit_on_connections_spares_datagrams_and_older_connections():
+    def leaves(port, size=0, flags=0x10, protocol=6):
+        header = bytes(19) + bytes([protocol]) + bytes(12) + port.to_bytes(2) + bytes(9)
+        return limiter.leaves(header + bytes([flags]) + bytes(size), "", at=1, now=5)
+
+    stall = Link(0, 9, "mirror-0", 0, connections=1, after_bytes=1000)
+    limiter = Limiter([stall], Random(0))
+    assert [leaves(1, flags=0x12), leaves(1, 800), leaves(1, 800)] == [5, 5, None]
+    assert [leaves(2, 2000), leaves(1, 2000, protocol=17), leaves(1, flags=0x12)] == [5, 5, 5]
 
 
 def test_a_failed_install_waits_for_ever_and_a_right_refusal_does_not_count(tmp_path):
