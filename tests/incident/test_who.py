@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -16,6 +17,7 @@ from aiohttp.test_utils import RawTestServer
 from keelmirror.client.writer import Writer
 from keelmirror.disk import locked
 from keelmirror.errors import Forbidden
+from keelmirror.mirror.access.log import FLUSH_SECONDS
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import incidents, writes
 from keelmirror.wire.calls import HttpError
@@ -181,6 +183,31 @@ async def test_what_a_killed_worker_had_not_written_is_a_gap(start):
     answer = who(cluster, file.target)
     lost = 100 - machines(answer)["runner"]
     assert lost and f"could not record {lost} downloads" in gaps(answer)
+
+
+async def test_downloads_that_wait_for_a_stalled_disk_are_never_left_out_in_silence(start):
+    cluster, probe = await start(mirrors=1, workers=1)
+    await probe.publish([file := File("traced")], ["mirror-0"])
+    pid, search = cluster.local.running(["mirror-0"])["mirror-0"][0].pid, "access.search"
+
+    def searches():
+        children = " ".join(it.read_text() for it in Path(f"/proc/{pid}").glob("task/*/children"))
+        return [
+            int(it) for it in children.split() if search in Path(f"/proc/{it}/cmdline").read_text()
+        ]
+
+    with locked(cluster.data("mirror-0") / "trail" / "lock"):
+        await probe.fetch("mirror-0", [file], machine="first")
+        await asyncio.sleep(2 * FLUSH_SECONDS)  # its write has begun, so the next one waits for it
+        await probe.fetch("mirror-0", [file], machine="second")
+        asking = asyncio.create_task(asyncio.to_thread(who, cluster, file.target))
+        (searching,) = await asyncio.to_thread(eventually, searches)
+        eventually(lambda: re.search(rf"-> FLOCK .* {searching} ", Path("/proc/locks").read_text()))
+        # At a lower priority it would starve on a busy mirror.
+        assert os.getpriority(os.PRIO_PROCESS, searching) == os.getpriority(os.PRIO_PROCESS, pid)
+    assert "not in its access log yet" in gaps(await asking)
+    answer = who(cluster, file.target)
+    assert answer["complete"] and machines(answer) == {"first": 1, "second": 1}
 
 
 def test_a_machine_that_got_a_bundled_copy_is_named_with_the_tarball(cluster, tmp_path):

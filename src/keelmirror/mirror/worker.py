@@ -131,6 +131,7 @@ class Workers:
                 code = await process.wait()
                 self._guarded.erase_again(0)  # it may have had no time to ask for that
                 self._access_log.lose(metrics.UNWRITTEN.take(row))
+                metrics.UNWRITTEN_SINCE.take(row)
         return code
 
 

@@ -44,8 +44,14 @@ class Metric:
         value, _table[row * ROW + self.column] = _table[row * ROW + self.column], 0
         return value
 
+    def set(self, value: int) -> None:
+        _row[self.column] = value
+
+    def by_process(self) -> memoryview:
+        return _table[self.column :: ROW]
+
     def total(self) -> int:
-        return sum(_table[self.column :: ROW])
+        return sum(self.by_process())
 
 
 class ByCause:
@@ -82,6 +88,7 @@ FETCHED = Metric("keel_blobs_fetched", "Blobs that this mirror got from other no
 SHED = Metric("keel_requests_shed", "Downloads turned away with Retry-After")
 UNRECORDED = Metric("keel_requests_unrecorded", "Downloads that `keel who` will not know of")
 UNWRITTEN = Metric("keel_requests_unwritten", "Downloads not in the access log yet", gauge=True)
+UNWRITTEN_SINCE = Metric("", "", gauge=True)  # when the oldest of those was noted (monotonic ns)
 ACCEPTED = Metric("keel_connections_accepted", "Callers let in: with TLS, handshakes")
 DISPLACED = Metric("keel_connections_displaced", "Idle or slow connections closed to make room")
 CONNECTIONS = Metric("keel_connections", "Open connections", gauge=True)

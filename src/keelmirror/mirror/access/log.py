@@ -19,7 +19,7 @@ from keelmirror.config import NodeConfig
 from keelmirror.mirror.access import segments
 from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.segments import AccessRecord, RecordBatch
-from keelmirror.node.metrics import UNRECORDED, UNWRITTEN
+from keelmirror.node.metrics import UNRECORDED, UNWRITTEN, UNWRITTEN_SINCE
 from keelmirror.node.server import GRANT
 from keelmirror.trust.tokens import Grant
 from keelmirror.wire.incidents import MACHINE_HEADER
@@ -34,6 +34,16 @@ REMEMBERED_LISTS = 50_000
 Noted = tuple[float, str, str, str, bytes]  # when, machine, address, token, digests
 
 
+async def all_written(seconds: float) -> bool:
+    """Wait until every process has written, or counted as lost, the downloads noted so far."""
+    now = time.monotonic_ns()
+    while any(0 < since <= now for since in UNWRITTEN_SINCE.by_process()):
+        if time.monotonic_ns() - now > seconds * 1e9:
+            return False
+        await asyncio.sleep(FLUSH_SECONDS / 5)
+    return True
+
+
 class AccessLog:
     def __init__(
         self,
@@ -45,8 +55,10 @@ class AccessLog:
         self.folder, self._budget = segments.folder_of(config), config.trail_bytes
         self.gaps: list[Gap] | None = None  # known once the mirror has caught up
         self._flushing = asyncio.Lock()
+        self._is_writing = False  # some downloads, which are older than those that wait
         self._waiting: list[Noted] = []
         self._bytes = self._lost = 0
+        self._waiting_since = 0  # when the first of those was noted (monotonic ns)
         self._segment, self._listed = Path(), set[bytes]()
 
     def note(self, request: web.Request, machine: str, digests: Iterable[bytes]) -> None:
@@ -68,6 +80,10 @@ class AccessLog:
             self.lose(1)
             return
         UNWRITTEN.inc()
+        if not self._waiting:
+            self._waiting_since = time.monotonic_ns()
+            if not self._is_writing:
+                UNWRITTEN_SINCE.set(self._waiting_since)
         self._bytes += len(joined) + VISIT_BYTES
         self._waiting.append((self._now(), machine, address, token, joined))
 
@@ -92,6 +108,7 @@ class AccessLog:
         async with self._flushing:
             noted, lost = self._waiting, self._lost
             self._waiting, self._bytes, self._lost = [], 0, 0
+            self._is_writing = bool(noted)
             try:
                 await asyncio.to_thread(self.write, noted, lost)
             except OSError as error:
@@ -102,6 +119,8 @@ class AccessLog:
                 self.lose(len(noted))
             else:
                 UNWRITTEN.inc(-len(noted) - lost)
+            self._is_writing = False
+            UNWRITTEN_SINCE.set(self._waiting_since if self._waiting else 0)
             return not (self._lost or self._waiting)
 
     def lose(self, downloads: int) -> None:

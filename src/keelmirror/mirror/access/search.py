@@ -1,6 +1,5 @@
-"""Searching an access log for some digests. It runs in its own process, at low priority."""
+"""Searching an access log for some digests. It runs in its own process, one at a time."""
 
-import os
 import sys
 from pathlib import Path
 
@@ -80,6 +79,5 @@ def search(folder: Path, digests: list[bytes], since: int, lost: int = 0) -> Fet
 
 
 if __name__ == "__main__":
-    os.nice(19)
     question = msgspec.msgpack.decode(sys.stdin.buffer.read())
     sys.stdout.buffer.write(msgspec.msgpack.encode(search(Path(sys.argv[1]), *question)))

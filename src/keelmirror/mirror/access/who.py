@@ -15,7 +15,7 @@ from keelmirror.ecosystems.linked import variants_below
 from keelmirror.ecosystems.targets import Target
 from keelmirror.mirror.access import segments
 from keelmirror.mirror.access.gaps import Gap
-from keelmirror.mirror.access.log import FLUSH_SECONDS, AccessLog
+from keelmirror.mirror.access.log import FLUSH_SECONDS, AccessLog, all_written
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.metrics import UNRECORDED
 from keelmirror.node.server import read_message, read_targets, reply
@@ -23,6 +23,8 @@ from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.incidents import Fetchers, LogAsk, Who
 from keelmirror.wire.messages import decode, encode
+
+WRITE_SECONDS = 5
 
 _NODE_LEFT = re.compile(r"token node:(.+) withdrawn")
 _JOINED_LEFT = re.compile(r"mirror (\S+) (?:left|gone)")
@@ -59,9 +61,11 @@ class WhoHandler:
             elif not entries:
                 unlisted.append(str(target))
             await asyncio.sleep(0)
-        await asyncio.sleep(2 * FLUSH_SECONDS)  # for what the processes have not written yet
+        is_written = await all_written(WRITE_SECONDS)
         async with self._searching:
             answer = await self._search(list(names), ask.since)
+        if not is_written:
+            answer.gaps.append("its latest downloads are not in its access log yet: ask again")
         await asyncio.sleep(2 * FLUSH_SECONDS)  # for records deleted just before to become a gap
         async with self._searching:
             if (gaps := self._access_log.gaps) is None:
