@@ -56,12 +56,15 @@ class Promises:
         if changed or state.log.changed:
             self._no_majority_lacks_a_saved_write()
 
-    def applied(self, node, entry, signable):
-        require(entry == self.history[entry.index], "two values at one index")
-        require(node.catalog == self.last_write[entry.index - 1], "a catalog skipped a write")
-        if signable:
-            require(entry.position in self.committed_in_own_term, "signed an inherited entry")
-            self.signers[entry.index].add(node.me)
+    def applied(self, node, batch):
+        catalog = node.catalog
+        for entry, signable in batch:
+            require(entry == self.history[entry.index], "two values at one index")
+            require(catalog == self.last_write[entry.index - 1], "a catalog skipped a write")
+            catalog = entry.position if entry.payload else catalog
+            if signable:
+                require(entry.position in self.committed_in_own_term, "signed an inherited entry")
+                self.signers[entry.index].add(node.me)
 
     def signed(self):
         return [self.history[i] for i, who in self.signers.items() if len(who) >= self.majority]

@@ -25,9 +25,8 @@ class Catalog:
     def opening(self):
         return b""
 
-    async def apply(self, entry, signable):
-        if entry.payload:
-            self.writes.append(entry)
+    async def apply(self, batch):
+        self.writes += [entry for entry, _ in batch if entry.payload]
 
     async def load_snapshot(self, at_least):
         best = max(self.cluster.catalogs, key=Catalog.position)

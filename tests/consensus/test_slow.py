@@ -35,7 +35,7 @@ def test_a_slow_leader_stays_if_no_majority_can_do_without_it():
 def test_a_replica_does_not_stand_before_it_has_applied_its_backlog():
     world = Director(5)
     a, *_, late = world.nodes
-    late.apply_ms = 1000
+    late.apply_ms = 50_000  # for each of two batches
     for _ in range(100):
         world.write()
     a.crash()
@@ -134,3 +134,51 @@ def test_a_recovery_outlasts_answers_that_take_longer_than_its_first_timeout():
     world.route = one_at_a_time
     a.start()
     world.wait(lambda: a.operational, 60_000)
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_work_that_stalls_every_leader_does_not_depose_them_all(size):
+    world = Director(size)
+    world.runners = world.nodes
+    for _ in range(8):
+        world.wait(world.ready_leader, 20_000)
+        world.ready_leader().paused_until = world.time + 3000
+        world.run(4000)
+    assert len(world.promises.leaders) <= 3
+    world.signed_write(2000)
+
+
+def test_timeouts_stay_short_after_leaders_that_crashed_and_return_to_that_after_stalls():
+    world = Director(3)
+    world.runners = world.nodes
+    for stalls in (0, 0, 0, 3):
+        for _ in range(stalls):
+            world.wait(world.ready_leader, 20_000)
+            world.ready_leader().paused_until = world.time + 7000
+            world.run(8000)
+        world.run(world.settings.churn_ms if stalls else 2000)
+        (leader := world.ready_leader()).crash()
+        world.wait(world.ready_leader, 2000)
+        leader.start()
+
+
+def test_a_leader_that_waits_longer_for_a_majority_dates_no_entry_meanwhile():
+    world = Director(3)
+    a, b, _ = world.nodes
+    world.split(a)
+    world.elect(b)
+    world.heal()
+    world.write()
+    world.split(b)
+    world.run(world.settings.quorum_ms + 500)
+    assert b.leading and b.propose(b"write") is None
+    world.wait(lambda: not b.leading, world.settings.slack_ms)
+
+
+def test_a_backlog_takes_few_writes_to_apply():
+    world = Director(3)
+    late = world.nodes[2]
+    late.apply_ms = 1000
+    for _ in range(500):
+        index = world.write().index
+    world.wait(lambda: late.state.applied >= index, 6000)

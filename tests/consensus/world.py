@@ -136,22 +136,25 @@ class Node:
         self.replica.saved(self.now())
 
     def _start_applying(self):
-        if work := self.replica.next_to_apply():
+        if batch := self.replica.next_to_apply():
             self.applying = True
-            self.world.promises.applied(self, *work)
-            ms = self._disk_ms(self.apply_ms) if work[0].payload else min(self.apply_ms, 50)
-            self._later(ms, self._applied, work[0])
+            self.world.promises.applied(self, batch)
+            entries = [it.entry for it in batch]
+            writes = any(it.payload for it in entries)
+            ms = self._disk_ms(self.apply_ms) if writes else min(self.apply_ms, 50)
+            self._later(ms, self._applied, entries)
         elif needed := self.state.catalog_needed:
             self.applying = True
             offers = [it for it in self.catalogs() if it.index >= needed]
             catalog = self.world.random.choice(offers or [self.catalog])
             self._later(self.snapshot_ms, self._loaded, catalog)
 
-    def _applied(self, entry):
+    def _applied(self, entries):
         self.applying = False
-        if entry.payload:
-            self.catalog = entry.position
-        self.state.entry_applied(entry.index, self.catalog)
+        for entry in entries:
+            if entry.payload:
+                self.catalog = entry.position
+        self.state.entry_applied(entries[-1].index, self.catalog)
 
     def _loaded(self, catalog):
         self.applying, self.catalog = False, catalog

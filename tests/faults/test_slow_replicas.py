@@ -81,6 +81,16 @@ async def test_writes_do_not_outrun_beats_when_the_followers_are_slower(cluster,
     wait_signed(cluster, version)
 
 
+async def test_a_replica_on_a_slow_disk_catches_up_with_many_versions(cluster, disks):
+    cluster.kill(slow := others(cluster, leader(cluster))[0])
+    async with Writer(cluster.admin_config, 120) as writer:
+        for _ in range(300):
+            version = (await writer.write(digests(1))).version
+    disks[slow].set(0.5)  # a sync for each version would take 150 s
+    cluster.start(slow, wait=False)
+    eventually(lambda: status(cluster, slow).get("version", 0) >= version, 60, "it catches up")
+
+
 def test_an_entry_that_takes_seconds_to_arrive_is_saved_and_sent_once(cluster, links):
     every = [link for each in links.values() for link in each]
     for link in every:

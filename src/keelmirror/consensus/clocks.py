@@ -29,17 +29,17 @@ class PeerClocks:
         if peer not in self._readings or sent >= self._readings[peer].sent:
             self._readings[peer] = _Reading(sent, now.steady, wall)
 
-    def support(self, now: Now) -> bool:
+    def support(self, now: Now, slack_ms: int = 0) -> bool:
         """Whether a majority is in touch and agrees with our clock as it reads at this moment."""
-        return 1 + sum(self._verdicts(now).values()) >= self._settings.majority
+        return 1 + sum(self._verdicts(now, slack_ms).values()) >= self._settings.majority
 
     def dissenters(self, now: Now) -> tuple[int, ...]:
         return tuple(peer for peer, agrees in self._verdicts(now).items() if not agrees)
 
-    def _verdicts(self, now: Now) -> dict[int, bool]:
+    def _verdicts(self, now: Now, slack_ms: int = 0) -> dict[int, bool]:
         verdicts = {}
         for peer, reading in self._readings.items():
-            if now.steady - reading.sent > self._settings.quorum_ms:
+            if now.steady - reading.sent > self._settings.quorum_ms + slack_ms:
                 continue
             earliest = reading.wall + now.steady - reading.received - self._settings.allowance_ms
             latest = reading.wall + now.steady - reading.sent + self._settings.allowance_ms

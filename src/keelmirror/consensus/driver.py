@@ -4,7 +4,7 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import SystemRandom
@@ -14,7 +14,7 @@ from keelmirror.consensus.clocks import Now
 from keelmirror.consensus.marker import Disk
 from keelmirror.consensus.messages import LogEntry, Position, decode, encode
 from keelmirror.consensus.recovery import Recovery
-from keelmirror.consensus.replica import Replica, Role
+from keelmirror.consensus.replica import Committed, Replica, Role
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.consensus.state import ReplicaState
 from keelmirror.consensus.store import ALONE, LogStore
@@ -35,8 +35,8 @@ class Application(Protocol):
     def opening(self) -> bytes:
         """The payload of a term's first entry. Earlier entries may be unapplied, so no writes."""
 
-    async def apply(self, entry: LogEntry, signable: bool) -> None:
-        """Apply a committed entry. Any change is durable on return. An error ends `run`."""
+    async def apply(self, batch: Sequence[Committed]) -> None:
+        """Apply entries in order. Any change is durable on return. An error ends `run`."""
 
     async def load_snapshot(self, at_least: int) -> None:
         """Take a peer's catalog whose position has this index or more, or raise a KeelError."""
@@ -175,8 +175,10 @@ class ReplicatedLog:
         It also waits for a majority to have applied nearly as much, or writes would outrun beats.
         Raises NotAppended, or UnknownFate if leadership is lost first.
         """
+        while self._replica and self._replica.awaits_support(now := self._now()):
+            await self._changed.wait()
         replica = self._replica
-        position = replica.propose(payload, after, self._now()) if replica else None
+        position = replica.propose(payload, after, now) if replica else None
         if not replica or not position:
             raise NotAppended("this replica is not the leader, or its log has moved on")
         state = replica.state
@@ -294,11 +296,12 @@ class ReplicatedLog:
         application = self._application
         while True:
             replica = self._replica
-            if replica and (work := replica.next_to_apply()):
+            if replica and (batch := replica.next_to_apply()):
+                last = batch[-1].entry
                 async with self._catalog_at_rest:
-                    self._store.note_applying(work[0].position)
-                    await application.apply(*work)
-                    replica.state.entry_applied(work[0].index, application.position())
+                    self._store.note_applying(last.position)
+                    await application.apply(batch)
+                    replica.state.entry_applied(last.index, application.position())
                 self._flush()
                 await asyncio.sleep(0)
             elif replica and (needed := replica.state.catalog_needed):

@@ -8,7 +8,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import StrEnum
 from random import Random
+from typing import NamedTuple
 
+from keelmirror.consensus.churn import Churn
 from keelmirror.consensus.clocks import Now, PeerClocks
 from keelmirror.consensus.messages import (
     START,
@@ -34,6 +36,11 @@ class Role(StrEnum):
     FOLLOWER = "follower"
     CANDIDATE = "candidate"
     LEADER = "leader"
+
+
+class Committed(NamedTuple):
+    entry: LogEntry
+    signable: bool
 
 
 @dataclass
@@ -65,6 +72,7 @@ class Replica:
         self._opening = opening
         self._random = random
         self.witnesses = PeerClocks(state.settings)
+        self._churn = Churn(state.settings)
         self.recovery: Recovery | None = None
         self._campaign: _Campaign | None = None
         # Its real campaign of this term. Late votes for that count during later trials too.
@@ -99,6 +107,10 @@ class Replica:
         reached = self._by_majority([self.state.applied, *applied])
         return reached + self._settings.unapplied_entries < self.state.applied
 
+    def awaits_support(self, now: Now) -> bool:
+        """Whether this leader may date no entry until a majority has answered again."""
+        return bool(self._progress) and not self.witnesses.support(now)
+
     def take_messages(self, now: Now) -> list[Outgoing]:
         """Messages for peers. Our own votes and acknowledgements wait for the disk like theirs."""
         outgoing = []
@@ -111,26 +123,30 @@ class Replica:
                     outgoing.append((peer, message))
         return outgoing
 
-    def next_to_apply(self) -> tuple[LogEntry, bool] | None:
-        """The next committed entry and whether it may be signed; report it with `entry_applied`."""
-        state = self.state
-        if state.applied >= state.commit or state.catalog.index < state.log.floor:
-            return None
-        entry = state.log.entry(state.applied + 1)
-        # Had a later leader committed it, we would have learned that leader's term with the news.
-        return entry, not self.recovery and entry.term == state.term
+    def next_to_apply(self) -> list[Committed]:
+        """The next batch of committed entries. Report the last with `entry_applied`."""
+        state, batch, size = self.state, list[Committed](), 0
+        if state.catalog.index < state.log.floor:
+            return batch
+        for index in range(state.applied + 1, state.commit + 1)[: self._settings.apply_entries]:
+            entry = state.log.entry(index)
+            # Had a later leader committed it, we would have learned that leader's term by now.
+            batch.append(Committed(entry, not self.recovery and entry.term == state.term))
+            if (size := size + len(entry.payload)) >= self._settings.apply_bytes:
+                break
+        return batch
 
     def propose(self, payload: bytes, after: Position, now: Now) -> Position | None:
         """Append a payload that was planned on the log as it ended at `after`, if it still does."""
         self._check_quorum(now)
-        if not self.ready or self.state.log.last != after:
+        if not self.ready or self.state.log.last != after or self.awaits_support(now):
             return None
         return self._append(payload, now)
 
     def resign(self, now: Now) -> None:
         """Stop leading, and give the others time to stand first."""
         self._follow(None, now)
-        self._timer += 3 * self._settings.election_ms
+        self._timer += 3 * self._settings.election_ms + self._churn.slack_ms(now.steady)
 
     def hand_over(self, peer: int, now: Now) -> bool:
         """Resign in favour of a peer, if it has the whole log and has applied nearly all."""
@@ -245,6 +261,7 @@ class Replica:
 
     def _forget(self, peer: int) -> None:
         """The peer has restarted, and may have lost whatever it told us it had stored."""
+        self._churn.note_restart(peer)
         if self.recovery:
             self.recovery.forget(peer)
         for campaign in filter(None, (self._ballot, self._campaign)):
@@ -257,10 +274,17 @@ class Replica:
     def _follow(self, leader: int | None, now: Now) -> None:
         self.leader, self._campaign, self._progress = leader, None, {}
         self._ballot = None
-        self._loyal_until = now.steady + (0 if leader is None else self._settings.loyalty_ms)
+        self._loyal_until = now.steady
         self._timer = now.steady + int(self._settings.election_ms * self._random.uniform(1, 1.4))
         if leader is not None:
-            self._led_in = self.state.term
+            self._note_leader(leader, now)
+            slack = self._churn.slack_ms(now.steady)
+            self._loyal_until += self._settings.loyalty_ms + slack
+            self._timer += slack
+
+    def _note_leader(self, leader: int, now: Now) -> None:
+        self._churn.note_leader(leader, self.state.term, now.steady)
+        self._led_in = self.state.term
 
     def _may_stand(self) -> bool:
         """Not while its disk has work left: as the leader, it would keep the others waiting."""
@@ -331,13 +355,14 @@ class Replica:
             self._canvass(False, now)
         else:
             self.leader, self._campaign, self._ballot = self._me, None, None
-            self._led_in, self._to_reach = term, (0, now.steady)
+            self._note_leader(self._me, now)
+            self._to_reach = 0, now.steady
             last = self.state.log.last.index
             self._progress = {each: _Progress(last) for each in range(self._settings.replicas)}
             self._append(self._opening(), now)
 
     def _check_quorum(self, now: Now) -> None:
-        if self._progress and not self.witnesses.support(now):
+        if self._progress and not self.witnesses.support(now, self._churn.slack_ms(now.steady)):
             self._follow(None, now)
 
     def _check_lag(self, now: Now) -> None:

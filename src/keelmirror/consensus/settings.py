@@ -19,6 +19,11 @@ class ReplicaSettings:
     resend_ms: int = 700
     # Above two slow syncs, a stalled event loop and a long round trip together.
     quorum_ms: int = 2500
+    # Each leader that was replaced within `churn_ms`, and has not restarted, adds `slack_ms` to
+    # `loyalty_ms`, `election_ms` and the time for which a leader stays without a majority.
+    churn_ms: int = 60_000
+    slack_ms: int = 1500
+    most_slack_ms: int = 4500
     lag_ms: int = 4000  # a leader resigns once it is this far behind a majority of the others
     stalled_ms: int = 15_000  # a follower whose save takes longer no longer keeps a leader in place
     most_stalled_ms: int = 60_000  # to which that grows on a disk whose last save was slow too
@@ -27,6 +32,9 @@ class ReplicaSettings:
     )
 
     unapplied_entries: int = 6  # how far a leader runs ahead of what a majority has applied
+    # The most that is applied in one write to the disk, plus at most one entry for the bytes.
+    apply_entries: int = 128
+    apply_bytes: int = 256 << 10
 
     stretch_bytes: int = 2 << 20  # a message holds this much, plus at most one entry
     keep_entries: int = 10_000  # applied entries kept for replicas that lag

@@ -237,11 +237,12 @@ class CatalogWriter(SignedCatalog):
             await self.in_thread(lambda: draft.commit(mark))
         return draft.record
 
-    async def keep_beat(self, beat: Beat) -> None:
-        """Store a beat of a version that is already here, so that followers can stop at it."""
+    async def keep_beats(self, beats: Sequence[Beat]) -> None:
+        """Store beats of versions that are already here, so that followers can stop at them."""
 
         def keep() -> None:
-            draft.keep_beat(beat.says.version, encode(beat))
+            for beat in beats:
+                draft.keep_beat(beat.says.version, encode(beat))
             draft.commit()
 
         async with self._healing():

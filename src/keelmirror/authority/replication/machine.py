@@ -4,24 +4,27 @@ import logging
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 
 import lmdb
 
-from keelmirror.authority.replication.epochs import Epochs, epoch_of, is_merging
+from keelmirror.authority.replication.epochs import MERGING, Epochs, epoch_of, is_merging
 from keelmirror.authority.replication.signer import Signer
 from keelmirror.authority.rules.payload import Payload, position_of
 from keelmirror.catalog.comparing import count_lacking
-from keelmirror.catalog.view import View
+from keelmirror.catalog.view import FORMAT_SETTING, View
 from keelmirror.consensus.driver import LogStatus
-from keelmirror.consensus.messages import LogEntry, Position
+from keelmirror.consensus.messages import Position
+from keelmirror.consensus.replica import Committed
 from keelmirror.errors import BadAnswer, Damaged, HistoryLost, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
+from keelmirror.verify.leaves import setting_key, settings_prefix
+from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import decode, encode
@@ -31,6 +34,8 @@ log = logging.getLogger(__name__)
 
 PATIENCE = 10
 SIGNED_BEHIND = 8  # an entry further behind the commit index is not worth a signature
+# The leaves that decide what a statement says besides its record, and whether it may be signed.
+_SIGNING_KEYS = settings_prefix(TUF_SETTINGS), setting_key(*FORMAT_SETTING), setting_key(*MERGING)
 
 
 class CatalogTrouble(Exception):
@@ -87,27 +92,49 @@ class Machine:
         """In the first format, which replicas that are not upgraded yet can read too."""
         return encode(Payload(1, beats.lifetime_ms(self._catalog_writer.config.max_age)))
 
-    async def apply(self, entry: LogEntry, signable: bool) -> None:
-        catalog_writer, payload = self._catalog_writer, decode(entry.payload, Payload)
+    async def apply(self, batch: Sequence[Committed]) -> None:
+        """In as few commits as can be, or a replica on a slow disk would never catch up."""
+        oldest_signed = self._status().commit - SIGNED_BEHIND
+        part: list[tuple[Committed, Payload]] = []
+        for committed in batch:
+            payload = decode(committed.entry.payload, Payload)
+            if part and any(key in payload.delta for key in _SIGNING_KEYS):
+                await self._commit(part, oldest_signed)
+                part = []
+            part.append((committed, payload))
+        await self._commit(part, oldest_signed)
+
+    async def _commit(self, part: Sequence[tuple[Committed, Payload]], oldest_signed: int) -> None:
+        """Only the first entry may change any of _SIGNING_KEYS, so they are the same for all."""
+        catalog_writer = self._catalog_writer
+        writes = [(it.entry.position, payload.delta) for it, payload in part if payload.delta]
         with catalog_trouble():
-            if payload.delta:
+            # A catalog that is still to be merged may have a revocation.
+            has_former = bool(self._epochs.former.names())
+            if writes:
                 async with catalog_writer.writing:
-                    self._note_version(catalog_writer.view().version + 1)
-                    await catalog_writer.apply([payload.delta], mark=encode(entry.position))
-                if position_of(catalog_writer.view()) != entry.position:
-                    # Whatever it signed or planned next would lack this entry.
+                    last, first = writes[-1][0], catalog_writer.view().version + 1
+                    for version in range(first, first + len(writes)):
+                        self._note_version(version)
+                    await catalog_writer.apply([delta for _, delta in writes], mark=encode(last))
+                if position_of(catalog_writer.view()) != last:
+                    # Whatever it signed or planned next would lack these entries.
                     log.critical("a commit does not show: LMDB's count of transactions is damaged")
                     os.abort()
-            record, keys = catalog_writer.view().record, catalog_writer.root().version
-            format = catalog_writer.view().format
-            # A catalog that is still to be merged may have a revocation.
-            signable &= not (is_merging(catalog_writer.view()) or self._epochs.former.names())
+            view, keys = catalog_writer.view(), catalog_writer.root().version
+            may_sign = not (has_former or is_merging(view) or self._epochs.former.names())
             while not catalog_writer.tuf_file("root", keys):  # a catalog that is being rebuilt
                 keys -= 1
-        self.applied = entry.index
-        if entry.index + SIGNED_BEHIND >= self._status().commit:
-            when = entry.index, entry.dated_ms, payload.lifetime
-            says = Statement(*when, record.version, record.root, record.hash, keys, format)
+            self.applied, version = part[-1][0].entry.index, view.version - len(writes)
+            statements = []
+            for (entry, signable), payload in part:
+                version += bool(payload.delta)
+                record = view.record if version == view.version else view.record_of(version)
+                if record and entry.index >= oldest_signed:
+                    when = entry.index, entry.dated_ms, payload.lifetime
+                    says = Statement(*when, version, record.root, record.hash, keys, view.format)
+                    statements.append((says, signable and may_sign))
+        for says, signable in statements:
             self._signer.applied(says, signable)
 
     async def load_snapshot(self, at_least: int) -> None:

@@ -49,7 +49,9 @@ def settings_of(config: NodeConfig) -> ReplicaSettings:
         raise KeelError(f"{config.name} is not among the authorities of its configuration")
     # Half, since the replicas that accept a date may themselves be a little ahead.
     allowance = beats.allowance_ms(config.max_age) // 2
-    return ReplicaSettings(names.index(config.name), len(names), allowance)
+    # A failover must fit well within a beat's lifetime.
+    slack = min(ReplicaSettings.most_slack_ms, beats.lifetime_ms(config.max_age) // 4)
+    return ReplicaSettings(names.index(config.name), len(names), allowance, most_slack_ms=slack)
 
 
 def marker_path(config: NodeConfig) -> Path:

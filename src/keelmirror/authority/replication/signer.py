@@ -121,12 +121,16 @@ class Signer:
         """Store the first beat of each version, at which a lagging follower can stop."""
         catalog_writer = self._catalog_writer
         while True:
-            beat = await self._to_keep.get()
+            waiting = [await self._to_keep.get()]
             async with catalog_writer.writing:
-                view, says = catalog_writer.view(), beat.says
-                record = view.record_of(says.version)
-                if record and record.hash == says.record and not view.beat(says.version):
+                waiting += (self._to_keep.get_nowait() for _ in range(self._to_keep.qsize()))
+                if new := [*filter(self._is_unkept, waiting)]:
                     try:
-                        await catalog_writer.keep_beat(beat)
+                        await catalog_writer.keep_beats(new)
                     except (lmdb.Error, OSError) as error:
                         log.warning("a beat could not be stored: %s", error)
+
+    def _is_unkept(self, beat: Beat) -> bool:
+        view, says = self._catalog_writer.view(), beat.says
+        record = view.record_of(says.version)
+        return bool(record and record.hash == says.record and not view.beat(says.version))
