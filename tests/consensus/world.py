@@ -142,19 +142,22 @@ class Node:
             entries = [it.entry for it in batch]
             writes = any(it.payload for it in entries)
             ms = self._disk_ms(self.apply_ms) if writes else min(self.apply_ms, 50)
-            self._later(ms, self._applied, entries)
+            self._later(ms, self._all_applied, entries)
         elif needed := self.state.catalog_needed:
             self.applying = True
             offers = [it for it in self.catalogs() if it.index >= needed]
             catalog = self.world.random.choice(offers or [self.catalog])
             self._later(self.snapshot_ms, self._loaded, catalog)
 
-    def _applied(self, entries):
+    def _all_applied(self, entries):
         self.applying = False
         for entry in entries:
-            if entry.payload:
-                self.catalog = entry.position
+            self._applied(entry)
         self.state.entry_applied(entries[-1].index, self.catalog)
+
+    def _applied(self, entry):
+        if entry.payload:
+            self.catalog = entry.position
 
     def _loaded(self, catalog):
         self.applying, self.catalog = False, catalog
