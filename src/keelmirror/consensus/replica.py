@@ -131,7 +131,8 @@ class Replica:
         for index in range(state.applied + 1, state.commit + 1)[: self._settings.apply_entries]:
             entry = state.log.entry(index)
             # Had a later leader committed it, we would have learned that leader's term by now.
-            batch.append(Committed(entry, not self.recovery and entry.term == state.term))
+            signable = not self.recovery and entry.term == state.term
+            batch.append(Committed(entry, signable))
             if (size := size + len(entry.payload)) >= self._settings.apply_bytes:
                 break
         return batch
