@@ -100,6 +100,20 @@ def test_keel_install_fills_it_and_the_agent_and_other_installs_read_it(host):
     assert host.link.delivered < host.size + SLACK
 
 
+def test_keel_who_names_the_machines_that_read_it(host):
+    for machine in ("downloader", "reader"):
+        host.env["KEEL_MACHINE"] = machine
+        host.fetch(machine)
+    project = lock(host.folder / "installer" / "project", *host.paths)
+    keel_install(host.cluster, project, env=host.env | {"KEEL_MACHINE": "installer"})
+    answer = host.cluster.keel("who", "--json", *host.targets).json
+    assert {(it["machine"], it["sha256"]) for it in answer["fetches"]} == {
+        (machine, digest.hex())
+        for machine in ("downloader", "reader", "installer")
+        for digest in host.digests
+    }
+
+
 def test_damaged_files_are_downloaded_again_and_replaced(host):
     host.fetch("a")
     (outside := host.folder / "outside").write_text("mine")

@@ -42,11 +42,12 @@ class Sharing:
     ) -> None:
         self._chores: list[Callable[[Listener], Coroutine[Any, Any, None]]] = []
         if config.shared_cache:
+            from keelmirror.client.sharing.reports import Reports
             from keelmirror.client.sharing.shared_cache import SharedCache
             from keelmirror.client.sharing.shared_erasure import keep_erasing
 
             size = config.shared_cache_bytes or config.cache_bytes
-            shared = SharedCache(Path(config.shared_cache), size, link.timeout)
+            shared = SharedCache(Path(config.shared_cache), size, link.timeout, Reports(link).send)
             cache.shared = fetcher.shared = fetcher.large.shared = shared
             self._chores.append(partial(keep_erasing, shared=shared, period=link.period))
         if config.site:

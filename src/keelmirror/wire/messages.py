@@ -83,6 +83,7 @@ class Ask(Packed, frozen=True):
     # As in a TimeAsk. One TIME frame comes, between HEAD and END. It is empty if there is no time.
     nonce: Nonce | None = None
     nearby: bool = False
+    taken: Batch[Digest] = []  # from a shared cache, for the access log. Since 0.6.0
 
 
 class Pull(Packed, frozen=True):

@@ -39,7 +39,15 @@ UNWRITTEN_BYTES = 32 << 20  # of one call's small files, beyond which it blocks
 
 
 class SharedCache:
-    def __init__(self, path: Path, size: int, timeout: float) -> None:
+    def __init__(
+        self,
+        path: Path,
+        size: int,
+        timeout: float,
+        report: Callable[[Sequence[bytes]], Awaitable[None]] = lambda _: asyncio.sleep(0),
+    ) -> None:
+        """`report` gets the digests of what is taken from here, before that can be released."""
+        self._report = report
         self._path, self._size, self._stall = path, size, timeout * STALL_SHARE
         self._alone_until, self._has_warned = 0.0, False
         self._overdue = set[Future[Any]]()
@@ -142,6 +150,7 @@ class SharedCache:
     ) -> None:
         """Take what is here, `fetch` what nobody else is fetching, and wait for the rest."""
         left = list(wanted)
+        taken = {it.digest for it in left}
         async with self._awaited() as folder:
             if not folder:
                 return await fetch(left, downloads)
@@ -154,6 +163,7 @@ class SharedCache:
                 left = [it for it in left if it.digest not in mine]
                 # Some may have come just before their locks were free.
                 if lacking := await _take_present(folder, [*mine.values()], downloads):
+                    taken.difference_update(it.digest for it in lacking)
                     sharing = _Sharing(downloads, folder)
                     try:
                         await fetch(lacking, sharing)
@@ -167,7 +177,7 @@ class SharedCache:
                 if len(left) < before:
                     deadline = time.monotonic() + self._stall
                 is_patient = bool(lacking) or await self._wait(deadline)
-        return None
+        return await self._report([*taken]) if taken else None
 
     # Large files
 
@@ -184,7 +194,9 @@ class SharedCache:
                     buffer.write(chunk)
             return view if digests.matches(view := memoryview(buffer), wanted.digest) else None
 
-        return await asyncio.to_thread(read)
+        if content := await asyncio.to_thread(read):
+            await self._report([wanted.digest])
+        return content
 
     @asynccontextmanager
     async def sharing(self, job: "Download") -> AsyncIterator[None]:
@@ -225,6 +237,8 @@ class SharedCache:
         began = grew = time.monotonic()
         while at < wanted.size:
             if chunk := await folder.ask(read, None):
+                if not at:
+                    await self._report([wanted.digest])
                 yield chunk
                 at, grew = at + len(chunk), time.monotonic()
                 self._followed, self._followed_at = self._followed + len(chunk), grew

@@ -74,6 +74,7 @@ class Answerer:
         # Commands that write name no machine, and either ask for settings or state no root.
         if ask.machine or (ask.known.keys and not ask.prove):
             require_release(self._signed_catalog, request, ask.software)
+        self._access_log.note(request, ask.machine, ask.taken)
         await self._signed_catalog.briefly(INDEX_SECONDS, index=ask.index)
         if not (ask.files or ask.prove or ask.blobs or ask.nonce):
             body = self._head(self._signed_catalog.view(), ask) + END
