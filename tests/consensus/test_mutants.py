@@ -418,7 +418,7 @@ MUTANTS = {
     ),
     "quorum check": (
         "clocks.py",
-        "if now.steady - reading.sent > self._settings.quorum_ms + slack_ms:",
+        "if now.steady - reading.sent > self._settings.quorum_ms:",
         "if False:",
         "test_a_leader_that_hears_nobody",
     ),

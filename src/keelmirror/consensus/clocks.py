@@ -1,5 +1,6 @@
 """Which peers have answered lately, with a wall clock that agrees with ours."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from keelmirror.consensus.settings import ReplicaSettings
@@ -36,11 +37,15 @@ class PeerClocks:
     def dissenters(self, now: Now) -> tuple[int, ...]:
         return tuple(peer for peer, agrees in self._verdicts(now).items() if not agrees)
 
+    def _recent(self, now: Now) -> Iterator[tuple[int, _Reading]]:
+        for peer, reading in self._readings.items():
+            if now.steady - reading.sent > self._settings.quorum_ms:
+                continue
+            yield peer, reading
+
     def _verdicts(self, now: Now, slack_ms: int = 0) -> dict[int, bool]:
         verdicts = {}
-        for peer, reading in self._readings.items():
-            if now.steady - reading.sent > self._settings.quorum_ms + slack_ms:
-                continue
+        for peer, reading in self._recent(now._replace(steady=now.steady - slack_ms)):
             earliest = reading.wall + now.steady - reading.received - self._settings.allowance_ms
             latest = reading.wall + now.steady - reading.sent + self._settings.allowance_ms
             verdicts[peer] = earliest <= now.wall <= latest
