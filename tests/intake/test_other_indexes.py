@@ -185,7 +185,7 @@ def test_an_index_that_is_added_takes_over_the_names_that_nobody_has_installed(m
     eventually(lambda: ask(site, team, "listed").status == 200)
     assert files(ask(site, team, "listed")) == ["1"]
     site.fetch("pkg:pypi/listed@1")
-    assert "is revoked" in ask(site, team, "installed").json["detail"]
+    eventually(lambda: "is revoked" in ask(site, team, "installed").json["detail"])
     site.agent.revoke("pkg:pypi/installed@99")
     eventually(lambda: ask(site, team, "installed").status == 200)
     assert files(ask(site, team, "installed")) == ["1"]

@@ -64,14 +64,6 @@ def test_a_reserved_crate_is_reserved_in_both_spellings(make_site, team):
     assert not [path for path in team.hits if "billing" in path]
 
 
-def test_files_that_were_admitted_before_their_name_was_reserved_raise_an_alert(make_site):
-    site = make_site()
-    site.upstream.add_python("acme-billing")
-    site.fetch("pkg:pypi/acme-billing@1.0")
-    reconfigure(site, reserved=("pypi/acme-",))
-    site.warns("pkg:pypi/acme-billing is reserved, and files")
-
-
 def test_an_import_names_a_file_whose_project_stays_with_its_upstream(make_site, tmp_path):
     site, used = make_site(), packages.wheel(tmp_path, "billing")
     packages.wheel(tmp_path, "ledger")

@@ -13,11 +13,11 @@ def link(team, path, files):
     team.twists[path] = lambda _: Said(body=body, headers={"Content-Type": "text/html"})
 
 
-def installed(site, installer, page, requirement, *options):
+def installed(site, installer, page, requirement, *options, code=None):
     """The page is named where keel does not look for sources."""
     (listed := site.folder() / "needs").write_text(f"-f {page}\n{requirement}\n")
     index = "-i", f"{site.upstream.url}/simple"
-    folder = site.python(installer, *index, *options, "-r", listed, code=None)
+    folder = site.python(installer, *index, *options, "-r", listed, code=code)
     return [it.name.removesuffix(".dist-info") for it in folder.glob("*.dist-info")]
 
 
@@ -27,8 +27,8 @@ def test_its_own_file_is_never_replaced_by_a_public_namesake(site, upstream, tea
     upstream.add_python("taken", "1")
     upstream.add_python(name, "0.1")
     link(team, path, [team.add_python(name, "3.0"), team.add_python("taken", "1")])
-    assert installed(site, installer, team.url + path, name) == []
-    assert installed(site, installer, team.url + path, f"{name}<3") == []
+    assert installed(site, installer, team.url + path, name, code=3) == []
+    assert installed(site, installer, team.url + path, f"{name}<3", code=3) == []
     assert installed(site, installer, team.url + path, "taken") == ["taken-1"]
 
 

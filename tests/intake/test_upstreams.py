@@ -46,7 +46,7 @@ def test_a_project_stays_with_the_first_upstream_that_has_it(make_site, team):
     site.fetch("pkg:pypi/later@99", code=6)
     team.twists[".*"] = lambda _: Said(404)
     site.fetch("pkg:pypi/later@99", code=6)
-    site.keel("up", "--dir", folder, default)
+    site.keel("up", "--dir", folder, "--remove-upstream=pypi:team")
     assert "no longer configured" in site.fetch("pkg:pypi/billing@99", code=6).json["reason"]
     assert not public.hits["/simple/secret/"] and not public.hits["/simple/later/"]
     assert "a name" in site.keel("up", "--dir", folder, default, default, code=2).output

@@ -68,8 +68,7 @@ def test_the_first_request_already_compares_a_vendors_copy(make_site, team):
     for name in (names := [f"first{it}" for it in range(5)]):
         old_copy(site, team, name)
     with_vendor(site, team)
-    # Each is asked for once. On a busy machine, a comparison may outlast a listing's wait.
-    assert any(is_undecided(site, it) for it in names)
+    assert all(is_undecided(site, it) for it in names)
 
 
 def test_a_stranger_gets_no_name_by_copying_its_files(make_site, team):

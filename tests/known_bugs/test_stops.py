@@ -5,7 +5,6 @@ from hashlib import sha256
 import pytest
 
 from tests.intake.conftest import make_site, team
-from tests.intake.test_vendors import with_vendor
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball, wheel
 from tests.support.upstream import advisory
@@ -46,14 +45,3 @@ def test_a_feed_without_a_login_gives_no_private_name_away(make_site, tmp_path):
     site.upstream.after("/simple/gone/", 3)
     asked = [it for it in [*site.upstream.hits] if "secret" in it]
     expect_fixed(not asked, f"upstream was asked for {asked}")
-
-
-@pytest.mark.known_bug("intake-comparison-admits-strangers-file")
-def test_a_refused_address_leaves_its_name_free_for_the_teams_index(make_site, team):
-    site = make_site(refresh=3600)
-    filename = site.upstream.add_python("lib")["filename"]
-    team.add_python("lib", files={"ours": ""})
-    site.python("pip", f"lib @ {team.url}/files/{filename}", code=1)
-    with_vendor(site, team, "--upstream-names=pypi:vendor=lib")
-    got = [*site.fetch("pkg:pypi/lib@1.0", code=None).files.values()]
-    expect_fixed(got == [team.files[f"/files/{filename}"]], "the name stays with the stranger")

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Container, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Iterable, Sequence
 from contextlib import aclosing, suppress
+from contextvars import ContextVar
 from itertools import islice
 
 from keelmirror.client.freshness.link import Link
@@ -36,8 +37,10 @@ from keelmirror.wire.wants import (
     ANSWER_FRAMES,
     AT_DEFAULT,
     COMPARING,
+    IF_PUBLIC,
     MAYBE_ELSEWHERE,
     NEXT_STEP,
+    OTHER_BYTES,
     UNFINISHED,
     WANT,
     Brought,
@@ -62,6 +65,10 @@ RESUME_SECONDS = 20.0  # a try within this of the last one goes on with the same
 REMEMBERED = 100_000  # projects of lockfiles
 REVALIDATE_SECONDS = 4.0
 REVALIDATED_AT_ONCE = 150  # intake looks at only so many for clients that wait
+# Set in tasks that work ahead of an installer: it picks the releases and files that they may admit.
+MAY_ADMIT = ContextVar[Callable[[Sequence[Target]], Awaitable[set[Target]]] | None](
+    "may_admit", default=None
+)
 
 
 def _why(miss: Miss) -> str:
@@ -237,7 +244,32 @@ class Upstream:
         _, settings = await self._settings(COMPARISON_SETTINGS, name)
         return next((it.value.decode() for it in settings if it.name == name), "")
 
-    async def bring(self, lookup: Lookup, *, even_held: bool = False) -> None:
+    async def list_if_public(self, projects: Sequence[Target]) -> None:
+        """Briefly try to have those listed that the default upstream's own list of names has."""
+        await self.learn({it.ecosystem for it in projects})
+        names = [f"{IF_PUBLIC}{it}" for it in projects if it.ecosystem in self.ecosystems]
+        for at in range(0, len(names), MAX_BATCH):
+            want = Want(names[at : at + MAX_BATCH], "", self._version())
+            mirrors = in_order(self._link.mirrors)[:2]
+            async with aclosing(self._answers(want, OPTIONAL_SECONDS, [], mirrors)) as answers:
+                if answer := await anext(answers, None):
+                    await self._link.reach(answer.index)
+
+    async def admit_if(self, file: Target, digest: bytes) -> bool:
+        """Have a file admitted only if it has these bytes. False if upstream's has others.
+
+        Raises Refused if upstream lacks it or cannot be asked.
+        """
+        await (lookup := Lookup(self._link, self._fetcher, [file])).prove()
+        await self.bring(lookup, only_if=digest)
+        if (miss := lookup.misses.get(0)) and miss.reason == OTHER_BYTES:
+            return False
+        await lookup.confirm(insist=True)
+        if refusals := (await lookup.decide(strict=True)).refusals:
+            raise Refused(refusals)
+        return True
+
+    async def bring(self, lookup: Lookup, *, even_held: bool = False, only_if: bytes = b"") -> None:
         """Have what a lookup has proved lacking listed or admitted, and prove it again."""
         if not lookup.proved or lookup.doomed:
             return
@@ -245,6 +277,10 @@ class Upstream:
         lacking = self._lacking(lookup, range(len(lookup.targets)), even_held)
         await self.learn(lookup.targets[at].ecosystem for at in lacking)
         wanted = [at for at in lacking if lookup.targets[at].ecosystem in self.ecosystems]
+        files = [lookup.targets[at] for at in wanted if lookup.targets[at].version]
+        if files and (may_admit := MAY_ADMIT.get()):
+            barred = set(files) - await may_admit(files)
+            wanted = [at for at in wanted if lookup.targets[at] not in barred]
         optional = all(
             lookup.targets[at].version is None and allowed_files(lookup.leaves(at)) for at in wanted
         )
@@ -254,12 +290,12 @@ class Upstream:
         timeout, deadline = lookup.patience.timeout, lookup.patience.deadline()
         patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
         for at in range(0, len(wanted), MAX_BATCH):
-            await self._bring(lookup, wanted[at : at + MAX_BATCH], patience, even_held)
+            await self._bring(lookup, wanted[at : at + MAX_BATCH], patience, even_held, only_if)
         absent = (at for at, no in lookup.misses.items() if MAYBE_ELSEWHERE in no.next_step)
         if public := [at for at in absent if lookup.targets[at].whole in self._at_default]:
             for at in (public := public[:MAX_BATCH]):
                 del lookup.misses[at]
-            await self._bring(lookup, public, patience, even_held, source=AT_DEFAULT)
+            await self._bring(lookup, public, patience, even_held, only_if, source=AT_DEFAULT)
         if any(no.cause is Cause.UNAVAILABLE for no in lookup.misses.values()):
             lookup.deadline = deadline  # waiting for an upstream in vain is no progress
 
@@ -302,11 +338,12 @@ class Upstream:
         asked: list[int],
         patience: float,
         even_held: bool,
+        only_if: bytes,
         tries: int = TRIES,
         source: str = "",
     ) -> None:
         lacking, misses, troubles = asked, {}, ["no answer in time"]
-        want = Want([str(lookup.targets[at]) for at in asked], source, self._version())
+        want = Want([str(lookup.targets[at]) for at in asked], source, self._version(), only_if)
         asked_at, mirrors, opinions = self._link.trusted.head, in_order(self._link.mirrors), 0
         async with aclosing(self._answers(want, patience, troubles, mirrors)) as answers:
             async for answer in answers:
@@ -320,7 +357,9 @@ class Upstream:
                 if tries > 1 and self._version() > want.version and set(lacking) & set(brought):
                     # A later write may have dropped what intake brought.
                     await answers.aclose()
-                    await self._bring(lookup, lacking, patience, even_held, tries - 1, source)
+                    await self._bring(
+                        lookup, lacking, patience, even_held, only_if, tries - 1, source
+                    )
                     return
                 signed = await self.is_sealed(
                     answer.seal, subject_of(want, answer.misses), asked_at

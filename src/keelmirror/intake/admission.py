@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Hashable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -16,8 +17,9 @@ from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
+from keelmirror.intake.foreign_files import ForeignFiles
 from keelmirror.intake.namesakes import require_own
-from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
+from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted, dropping, release_id
 from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -26,15 +28,23 @@ from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
-from keelmirror.verify.verdict import is_revoked, may_be_namesake
-from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP, UNDECIDED
-from keelmirror.wire.writes import AnyOp, Describe, Take
+from keelmirror.verify.verdict import may_be_namesake
+from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP, OTHER_BYTES, UNDECIDED
+from keelmirror.wire.writes import Adopt, AnyOp, Describe, Take
 
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
 CACHED_FILES = 100_000
 SPOOLED_FILES = 500
 
 ADMITTED = Counter("keel_intake_admitted_files", "Files admitted from upstream")
+
+
+class Request(NamedTuple):
+    """What the targets of one Want share."""
+
+    source: str
+    only_if: bytes
+    unrefreshed: set[Target]  # gains the listed projects at which this node could not look
 
 
 class _Found(NamedTuple):
@@ -52,6 +62,7 @@ class Admitter:
         reconciler: Reconciler,
         registries: Registries,
         refreshers: Mapping[str, Refresher],
+        foreign: ForeignFiles,
         saver: Saver,
         screened: Callable[[], Awaitable[None]],
         spare: Callable[[Target], Awaitable[int]],
@@ -59,6 +70,8 @@ class Admitter:
         self._screened, self._spare, self._refreshers = screened, spare, refreshers
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._copies = Copies(reconciler, registries, saver, screened, self._forget)
+        self._foreign = foreign
+        self._placed: set[Target] = set()  # the default upstream's, which no named one takes over
         self.wants = Rounds(GAP_SECONDS)
         self._files = Rounds(0)
         self._fetches: Flights[_Found] = Flights(0)
@@ -69,34 +82,32 @@ class Admitter:
     async def run(self) -> None:
         await self._copies.run()
 
-    async def bring(self, target: Target, source: str = "") -> int:
+    async def bring(self, target: Target, request: Request) -> int:
         """Returns the index of a beat that has the result, or 0. Raises Absent or a KeelError."""
         if target.ecosystem not in self._reconciler.config.ecosystems:
             raise Absent(f"no upstream registry is set for {target.ecosystem}")
         if self._reconciler.is_reserved(target):
             raise Absent("its name is reserved, so it is never taken from upstream")
-        project = self._reconciler.project(target)
         if self._registries.is_private(target):
             raise Absent("its name is published here, so it is never taken from upstream")
-        owners = self._registries.owners(target)
-
-        def is_misplaced() -> bool:
-            leaf = self._reconciler.project(target)
-            is_anothers = leaf and all(it.registry.source != leaf.source for it in owners)
-            return bool(owners and is_anothers and self._reconciler.has_files(target))
-
+        source, only_if, _ = request
+        is_misplaced = partial(self._registries.is_misplaced, target)
         if is_misplaced():
-            index = await self._share(
-                (target.whole, "owners"), lambda: self._give_to(target.whole, owners), is_misplaced
-            )
+            giving = partial(self._give_to, target.whole, self._registries.owners(target))
+            index = await self._share((target.whole, "owners"), giving, is_misplaced)
             if not target.version:
                 return index
         if target.version:
             if source == AT_DEFAULT:
                 self._copies.asked_there.add(target.whole)
-            return await self._share(
-                target, lambda: self._admit_or_hand_back(target), lambda: self._lacks(target)
-            )
+            if self._lacks(target):
+                await self._place(target.whole)
+            admitting = partial(self._admit_or_hand_back, target, only_if)
+            return await self._share((target, only_if), admitting, lambda: self._lacks(target))
+        if not source:
+            with suppress(Trouble):  # the listing is of use, and its first admission asks again
+                await self._place(target)
+        project = self._reconciler.project(target)
         preferred = self._registries.named(target.ecosystem, source) if source else None
         if preferred and not preferred.may_have(target.project):
             preferred = None
@@ -107,15 +118,22 @@ class Admitter:
                 lambda: not ((leaf := self._reconciler.project(target)) and leaf.source),
             )
         if not project or project.source in ("", source):
-            index = await self._look(target)
+            index = await self._look(target, request)
             self._copies.check_redirect(target)
             return index
         asked_there = source == AT_DEFAULT
         comparing = self._copies.for_listing(target, AWAITED_SECONDS, asked_there=asked_there)
-        looks = [asyncio.ensure_future(it) for it in (comparing, self._look(target))]
+        looks = [asyncio.ensure_future(it) for it in (comparing, self._look(target, request))]
         await asyncio.gather(*looks, return_exceptions=True)
         self._copies.check_redirect(target)
         return max(it.result() for it in looks)
+
+    async def bring_if_public(self, project: Target, request: Request) -> int:
+        """For a name that may be private, of which no upstream is to hear."""
+        default = self._registries.named(project.ecosystem, "")
+        if not (default and await default.name_list.has(project.project)):
+            raise Absent("upstream does not list that name")
+        return await self.bring(project, request)
 
     async def _share(
         self, key: Hashable, work: Callable[[], Awaitable[int]], is_needed: Callable[[], object]
@@ -131,7 +149,7 @@ class Admitter:
     def _lacks(self, target: Target) -> bool:
         return _has_work(target, self._reconciler.known(target))
 
-    async def _look(self, project: Target) -> int:
+    async def _look(self, project: Target, request: Request) -> int:
         def is_unlisted() -> bool:
             return not ((leaf := self._reconciler.project(project)) and leaf.listed)
 
@@ -139,7 +157,36 @@ class Admitter:
         if index or is_unlisted():
             return index
         registry = self._registries.candidates(project)[0].registry
-        return await self._refreshers[registry.name].revalidate(project)
+        if (looked := await self._refreshers[registry.name].revalidate(project)) is None:
+            request.unrefreshed.add(project)
+        return looked or 0
+
+    def _may_move(self, project: Target) -> bool:
+        """Whether it is only listed from the default upstream, and a named one may be new."""
+        if project in self._placed or not self._named_first(project):
+            return False
+        leaf, *_ = known = self._reconciler.known(project)
+        if leaf and not leaf.source and admitted(known):
+            self._placed.add(project)
+        return bool(leaf and not leaf.source and known.entries and project not in self._placed)
+
+    def _named_first(self, project: Target) -> list[Followed]:
+        return [it for it in self._registries.unrestricted(project.ecosystem) if it.registry.source]
+
+    async def _place(self, project: Target) -> None:
+        """Until a file is admitted, a name belongs to the first upstream that has it."""
+
+        async def place() -> int:
+            for upstream in self._named_first(project):
+                if await upstream.page_unless_lacking(project.project):
+                    await self._reconciler.signed_catalog.beat_at(
+                        await self._move(project, [upstream])
+                    )
+                    return 0
+            self._placed.add(project)
+            return 0
+
+        await self._share((project, "place"), place, partial(self._may_move, project))
 
     async def _give_to(self, project: Target, owners: list[Followed]) -> int:
         """It came from another upstream before `upstream-names` had it. That supplies no more."""
@@ -155,18 +202,18 @@ class Admitter:
         await self._reconciler.signed_catalog.beat_at(index)
         return index
 
-    async def _admit_or_hand_back(self, target: Target) -> int:
+    async def _admit_or_hand_back(self, target: Target, only_if: bytes) -> int:
         if self._lacks(target):
             await self._screened()  # which may bring the holds that are to spare it
         before = self._reconciler.project(target)
         try:
-            return await self._spared(target.whole, await self._admit(target), before)
+            return await self._spared(target.whole, await self._admit(target, only_if), before)
         except Absent:
             self._copies.check_redirect(target.whole)
             if not (index := await self._copies.settle(target.whole, self._source_of(target))):
                 raise
         await self._reconciler.signed_catalog.beat_at(index)
-        return await self._admit(target)
+        return await self._admit(target, only_if)
 
     def _source_of(self, target: Target) -> str:
         """Of a project that may have nothing in the catalog yet."""
@@ -188,12 +235,13 @@ class Admitter:
         """Give a name to an upstream that was added, or got it, after the default one had."""
         registry, page = await self._dated(await self._first_with(target, upstreams))
         known = self._reconciler.known(target)
-        for entry in known.entries.values():
-            release = known.releases.get(release_id(entry))
-            if entry.state is not State.SEEN and not is_revoked(entry, release):
-                raise Absent(f"{entry.filename} was admitted from another upstream")
-        left = KnownProject(None, known.releases, {})
+        for entry in await self._foreign.among(target, known):
+            raise Absent(f"{entry.filename} was admitted from another upstream")
+        left = KnownProject(None, known.releases, {it.filename: it for it in admitted(known)})
         ops, contents = self._reconciler.whole_listing(target, left, page, registry.source)
+        if left.entries:
+            await self._foreign.hold(target, known)  # which ends the holds from before they agreed
+            ops.insert(0, Adopt(target.ecosystem, target.project, source=registry.source))
         self._forget(target)
         index = await self._saver.save([*dropping(known), *ops], contents) if ops else 0
         return await self._spared(target, index, known.project)
@@ -219,7 +267,7 @@ class Admitter:
             upstream.schedule.add(project, Tier.ADMITTED, now := time.monotonic())
             upstream.schedule.use(project, now)
 
-    async def _admit(self, target: Target) -> int:
+    async def _admit(self, target: Target, only_if: bytes) -> int:
         reconciler, project = self._reconciler, target.whole
         if not _has_work(target, reconciler.known(target)):
             return 0
@@ -249,22 +297,26 @@ class Admitter:
         notices = [op for op in ops if type(op) is Describe]
         try:
             indexes = await asyncio.gather(
-                *(self._file(registry, each, notices) for each in wanted)
+                *(self._file(registry, each, notices, only_if) for each in wanted)
             )
         except Exception:
             self._forget(project)  # the page may be out of date
             raise
         return max([index, *indexes])
 
-    async def _file(self, registry: Registry, remote: Remote, more: list[Describe]) -> int:
+    async def _file(
+        self, registry: Registry, remote: Remote, more: list[Describe], only_if: bytes
+    ) -> int:
         file = Target.of(remote.seen)
         return await self._files.run(
-            file,
-            lambda: self._applied(self._take(registry, remote, [*more])),
+            (file, only_if),
+            lambda: self._applied(self._take(registry, remote, [*more], only_if)),
             lambda: self._lacks(file),
         )
 
-    async def _take(self, registry: Registry, remote: Remote, more: list[AnyOp]) -> int:
+    async def _take(
+        self, registry: Registry, remote: Remote, more: list[AnyOp], only_if: bytes
+    ) -> int:
         reconciler, seen = self._reconciler, remote.seen
         try:
             async with self._spools[registry.name], registry.file(remote) as found:
@@ -273,6 +325,8 @@ class Admitter:
                     listed = remote.hashed(entry)
                     manifest = {Blob.of(remote.manifest): remote.manifest}
                     return await self._saver.save([Take(listed, registry.source)], manifest)
+                if only_if not in (b"", entry.digest):
+                    raise Absent(OTHER_BYTES)
                 if (leaf := reconciler.project(Target.of(seen))) and leaf.source:
                     await require_own(self._registries, leaf, remote, entry.digest)
                 contents: dict[Blob, Source] = {Blob.of(each): each for each in attachments}
@@ -324,6 +378,7 @@ class Admitter:
             if not (files := await ask(upstream := last)):
                 await last.witnesses.confirm_unknown(target.whole)
         if files:
+            self._placed.update([target.whole] * bool(earlier and not upstream.registry.source))
             return _Found(upstream.registry, IndexPage(files))
         source, is_known = upstream.registry.source, self._reconciler.has_files(target)
         if source and (is_known or upstream is not last):
@@ -366,6 +421,7 @@ class Admitter:
             if page := await upstream.page_unless_lacking(project.project):
                 return _Found(upstream.registry, page)
         if page := await last.page(project.project):
+            self._placed.update([project] * bool(earlier and not last.registry.source))
             return _Found(last.registry, page)
         await last.witnesses.confirm_unknown(project)
         raise Absent("the upstream registry does not have it")

@@ -9,27 +9,25 @@ until then whoever asks for the public releases is refused.
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import AddressedUpstream, Remote
 from keelmirror.errors import KeelError
 from keelmirror.intake.common_files import have_common_file, have_common_hash
-from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
+from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted, dropping, release_id
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
-from keelmirror.verify.verdict import is_revoked
 from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED, UNFINISHED
 from keelmirror.wire.writes import Adopt, AnyOp, Compared
 
 CATALOG_FORMAT = 5  # whose leaders know the op Compared
 APPLY_SECONDS = 5.0
-COMPARED_SECONDS = 60.0  # for which a comparison serves listings, and a list of names is kept
+COMPARED_SECONDS = 60.0  # for which a comparison serves listings
 UNLISTED_SECONDS = 3600.0  # the same for a name that the list lacks, since the list is large
 
 
@@ -56,8 +54,6 @@ class Copies:
         self._unsaved: dict[str, str] = {}  # outcomes that wait for the catalog's format
         self._recorded = 0  # the index of a beat with every outcome that this node has saved
         self._settling: Flights[int] = Flights(0)
-        self._reading: Flights[frozenset[str]] = Flights(0)
-        self._lists: dict[str, tuple[float, frozenset[str]]] = {}  # by ecosystem, with their expiry
 
     async def run(self) -> None:
         """Keep in the catalog which upstreams' projects need comparing. A restore can undo it."""
@@ -179,8 +175,8 @@ class Copies:
             return 0
         if project in self.asked_there and not self._outcome(project):
             await self._record(project, UNFINISHED)
-        listed = await self._reading.run(project.ecosystem, lambda: self._names_of(default))
-        if not (name in listed if listed else project in self.asked_there):
+        is_listed = await default.name_list.has(name)
+        if not (project in self.asked_there if is_listed is None else is_listed):
             self._own_until[project] = time.monotonic() + UNLISTED_SECONDS
             return 0
         if (public := await default.page(name)) and (own := await named.page(name)):
@@ -201,17 +197,6 @@ class Copies:
         self._own_until[project] = time.monotonic() + COMPARED_SECONDS
         return 0
 
-    async def _names_of(self, default: Followed) -> frozenset[str]:
-        """Empty if it has no list of its names. Raises Trouble if it is down."""
-        registry = default.registry
-        until, names = self._lists.get(registry.ecosystem, (-math.inf, frozenset()))
-        if time.monotonic() >= until:
-            if (listed := await registry.names()) is None:
-                await default.page(registry.protocol.WITNESS)
-            names = await asyncio.to_thread(_normal, registry.ecosystem, listed or ())
-            self._lists[registry.ecosystem] = time.monotonic() + COMPARED_SECONDS, names
-        return names
-
     async def _move(self, project: Target, named: Followed, default: Followed) -> int:
         reconciler, name = self._reconciler, project.project
         if not (page := await default.page(name)):
@@ -219,7 +204,7 @@ class Copies:
             return 0
         await self._screened()
         known, theirs = reconciler.known(project), {it.filename: it for it in page.files}
-        for entry in _admitted(known):
+        for entry in admitted(known):
             if not _is_same(entry, theirs.get(entry.filename)):
                 raise Undecided(
                     f"{UNDECIDED}{project} comes from the upstream {named.registry.source}, whose"
@@ -229,20 +214,12 @@ class Copies:
                 )
         if reconciler.config.min_age:
             page = await default.registry.dated(page)
-        admitted = {key: it for key, it in known.entries.items() if it.state is not State.SEEN}
-        left = KnownProject(None, known.releases, admitted)
+        kept = {key: it for key, it in known.entries.items() if it.state is not State.SEEN}
+        left = KnownProject(None, known.releases, kept)
         ops, contents = reconciler.whole_listing(project, left, page, "")
         self._forget(project)
-        adopting: list[AnyOp] = [Adopt(project.ecosystem, name)] if _admitted(known) else []
+        adopting: list[AnyOp] = [Adopt(project.ecosystem, name)] if admitted(known) else []
         return await self._saver.save([*dropping(known), *adopting, *ops], contents) if ops else 0
-
-
-def _normal(kind: str, names: Iterable[str]) -> frozenset[str]:
-    found = set()
-    for name in names:
-        with suppress(KeelError):
-            found.add(ecosystem(kind).normalize(name))
-    return frozenset(found)
 
 
 def _has_rebuilt(own: list[Remote], public: list[Remote]) -> bool:
@@ -257,8 +234,3 @@ def _is_same(entry: Entry, file: Remote | None) -> bool:
     """Whether a hash proves it."""
     ours = {entry.origin.partition(":")[0], "sha256" if entry.digest else ""}
     return bool(file and not ours.isdisjoint(file.hashes) and not file.contradicts(entry))
-
-
-def _admitted(known: KnownProject) -> list[Entry]:
-    files = (it for it in known.entries.values() if it.state is not State.SEEN)
-    return [it for it in files if not is_revoked(it, known.releases.get(release_id(it)))]

@@ -20,12 +20,13 @@ from keelmirror.ecosystems.upstream import AddressedUpstream
 from keelmirror.errors import Damaged, KeelError, UsageError
 from keelmirror.intake.activity import Activity
 from keelmirror.intake.addressed import AddressedRegistry
-from keelmirror.intake.admission import Admitter
+from keelmirror.intake.admission import Admitter, Request
 from keelmirror.intake.advisories import Adviser
 from keelmirror.intake.backfill import BundleBackfill
 from keelmirror.intake.changes import follow_changes
 from keelmirror.intake.digests import DigestLearner
 from keelmirror.intake.feeds import Feed
+from keelmirror.intake.foreign_files import ForeignFiles
 from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.images import ImageAdmitter
 from keelmirror.intake.index import CatalogIndex
@@ -64,6 +65,7 @@ from keelmirror.wire.messages import CATALOG, Status, encode
 from keelmirror.wire.queries import QUERY
 from keelmirror.wire.wants import (
     DIGESTS,
+    IF_PUBLIC,
     REVIEW,
     WANT,
     Brought,
@@ -133,8 +135,11 @@ class Intake:
         self._index = CatalogIndex(self._reconciler, self._registries)
         self._notary = Notary(catalog_writer, [*registries, *image_registries], self._saver)
         self._images = ImageAdmitter(self._reconciler, image_registries, self._saver, spool)
+        self._foreign = ForeignFiles(self._reconciler, self._registries, self._saver)
         self._refreshers = {
-            it.registry.name: Refresher(self._reconciler, it, self._saver, self._period)
+            it.registry.name: Refresher(
+                self._reconciler, it, self._saver, self._foreign, self._period
+            )
             for it in self._registries
         }
         self._adviser = Adviser(
@@ -146,6 +151,7 @@ class Intake:
             self._reconciler,
             self._registries,
             self._refreshers,
+            self._foreign,
             self._saver,
             self._poller.screened,
             self._adviser.spare,
@@ -260,6 +266,7 @@ class Intake:
                     await self._poller.adopt()
                     self._memory.upgraded()
                 await self._notary.announce()
+                await self._foreign.hold_all(self._index)
                 self._serving = True
             except KeelError as error:
                 log.info("cannot catch up: %s", error)
@@ -315,16 +322,19 @@ class Intake:
         if len(self._admitter.wants) + len(self._images) + len(texts) > MAX_WANTS:
             raise web.HTTPTooManyRequests(text="intake is busy", headers={"Retry-After": "1"})
         misses: list[Miss] = []
+        asked = Request(want.source, want.only_if, set())
         unfinished = {position: Activity() for position in range(len(texts))}
 
         async def bring(position: int, text: str) -> int:
             try:
                 if self._catalog_writer.view().version < want.version:
                     raise KeelError("intake's catalog is behind this machine's")
-                admitter = (
-                    self._images if is_linked(target := parse_target(text)) else self._admitter
-                )
-                own = partial(admitter.bring, target, want.source)
+                if is_linked(target := parse_target(text.removeprefix(IF_PUBLIC))):
+                    own = partial(self._images.bring, target, want.source)
+                elif text.startswith(IF_PUBLIC):
+                    own = partial(self._admitter.bring_if_public, target.whole, asked)
+                else:
+                    own = partial(self._admitter.bring, target, asked)
                 return await unfinished[position].run(own)
             except Exception as error:  # one strange file must not cost its batch
                 if not isinstance(error, KeelError | OSError):
@@ -353,9 +363,8 @@ class Intake:
             index = max([(await self._catalog_writer.beat_at()).says.index, *work.result()])
         finally:
             work.cancel()
-        brought = Brought(
-            index, misses, self._notary.sign(subject_of(want, misses)) if misses else None
-        )
+        seal = self._notary.sign(subject_of(want, misses)) if misses else None
+        brought = Brought(index, misses, seal, len(asked.unrefreshed))
         await response.write_eof(frame(OUTCOME, encode(brought)) + frame(END))
         return response
 

@@ -17,6 +17,7 @@ from keelmirror.intake.memory import Memory
 from keelmirror.node.series import standing_for
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
+from keelmirror.verify.verdict import is_revoked
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
@@ -170,6 +171,12 @@ def notice_of(release: Sequence[Remote]) -> str | None:
     """A release is yanked only if all its files are."""
     notices = [file.notice for file in release if file.notice is not None]
     return max(notices) if len(notices) == len(release) else None
+
+
+def admitted(known: KnownProject) -> list[Entry]:
+    """Less those that are revoked."""
+    files = (it for it in known.entries.values() if it.state is not State.SEEN)
+    return [it for it in files if not is_revoked(it, known.releases.get(release_id(it)))]
 
 
 def dropping(known: KnownProject) -> list[AnyOp]:

@@ -11,6 +11,7 @@ from keelmirror.authority.replication.alarm import repaired_at
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
+from keelmirror.intake.foreign_files import ForeignFiles
 from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
 from keelmirror.intake.removals import Returns, missing_from, removed_in
 from keelmirror.intake.saving import Saver
@@ -60,9 +61,14 @@ class Refresher:
     """A removal counts once it is seen twice, on an upstream that otherwise works."""
 
     def __init__(
-        self, reconciler: Reconciler, upstream: Followed, saver: Saver, period: float
+        self,
+        reconciler: Reconciler,
+        upstream: Followed,
+        saver: Saver,
+        foreign: ForeignFiles,
+        period: float,
     ) -> None:
-        self._reconciler, self._saver = reconciler, saver
+        self._reconciler, self._saver, self._foreign = reconciler, saver, foreign
         self._registry, self._schedule = upstream.registry, upstream.schedule
         self._witnesses, self._signs = upstream.witnesses, upstream.signs
         self._confirm_seconds = min(CONFIRM_SECONDS, period / 2)
@@ -97,21 +103,27 @@ class Refresher:
     def _repaired(self) -> int:
         return repaired_at(self._reconciler.signed_catalog.view())
 
-    async def revalidate(self, project: Target) -> int:
-        """Look now, for a client that waits. Returns the index of a beat that has it, or 0."""
+    async def revalidate(self, project: Target) -> int | None:
+        """Look now, for a client that waits. Returns the index of a beat that has it, or 0 for
+        nothing new, or None if it could not look.
+        """
         self._schedule.use(project, now := time.monotonic())
         is_full = len(self._looks) >= MAX_AWAITED and project not in self._looks
         if now < self._resting_until or is_full:
-            return 0
+            return None
+        # By a timer, since a mirror stops waiting once another node has looked.
+        asyncio.get_running_loop().call_later(AWAITED_SECONDS, self._rest_if_slow, project)
         with suppress(TimeoutError):
             async with asyncio.timeout(AWAITED_SECONDS):
-                return await self._awaited.run(project, lambda: self._look(project))
-        # Time that went on waiting for its turn says nothing about upstream.
-        if (now := time.monotonic()) - self._began.get(
-            project, now
-        ) > AWAITED_SECONDS - GAP_SECONDS:
+                index = await self._awaited.run(project, lambda: self._look(project))
+                return None if project in self._failures and not index else index
+        return None
+
+    def _rest_if_slow(self, project: Target) -> None:
+        """Time that went on waiting for its turn says nothing about upstream."""
+        now = time.monotonic()
+        if now - self._began.get(project, now) > AWAITED_SECONDS - GAP_SECONDS:
             self._resting_until = now + REST_SECONDS
-        return 0
 
     async def _look(self, project: Target) -> int:
         return await self._looks.run(project, lambda: self._refresh(project))
@@ -147,15 +159,10 @@ class Refresher:
         known = reconciler.known(project)
         if not ((leaf := known.project) and leaf.upstream and leaf.source == source):
             return 0
-        if reconciler.is_reserved(project):
+        if self._foreign.has_claim(project):  # so its upstream is to hear no more of it
             self._witnesses.forget(project.project)
-            if any(it.state is State.ALLOWED for it in known.entries.values()):
-                text = (
-                    f"{project} is reserved, and files that it had from upstream still install."
-                    " Their removal would not be noticed: hold or revoke them if they are not yours"
-                )
-                reconciler.memory.alert(f"reserved {project}", text)
-            return await self._saver.save(dropping(known))
+            dropped = dropping(known) if reconciler.is_reserved(project) else []
+            return max(await self._foreign.hold(project, known), await self._saver.save(dropped))
         now = _Compared(
             len(known.entries), leaf.document, removed_in(known), self._repaired(), _stops(known)
         )

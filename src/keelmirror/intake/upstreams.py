@@ -3,7 +3,7 @@
 import os
 from collections.abc import Awaitable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import TypeVar
 
 from yarl import URL
@@ -12,6 +12,7 @@ from keelmirror.ecosystems import ECOSYSTEMS, ecosystem
 from keelmirror.ecosystems.reserving import Names, upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage
+from keelmirror.intake.name_list import NameList
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -32,6 +33,10 @@ class Followed:
     witnesses: Witnesses
     signs: Signs
     names: Names | None  # the only ones that it has, if the operator has said
+
+    @cached_property
+    def name_list(self) -> NameList:
+        return NameList(self.registry, self.page)
 
     def may_have(self, project: str) -> bool:
         return self.names is None or project in self.names
@@ -133,14 +138,27 @@ class Registries:
         ours = (it for it in self if it.registry.ecosystem == project.ecosystem)
         return [it for it in ours if it.names is not None and project.project in it.names]
 
+    def is_misplaced(self, project: Target) -> bool:
+        """Whether it has come from another upstream than those that are said to have it."""
+        if not (owners := self.owners(project)):
+            return False
+        leaf = self._reconciler.project(project)
+        is_anothers = (
+            leaf and leaf.upstream and all(it.registry.source != leaf.source for it in owners)
+        )
+        return bool(is_anothers and self._reconciler.has_files(project))
+
+    def unrestricted(self, ecosystem: str) -> list[Followed]:
+        """Those of which nothing is said, with the default one last."""
+        return [it for it in self if it.registry.ecosystem == ecosystem and it.names is None]
+
     def candidates(self, project: Target) -> list[Followed]:
         """Its source if it has one, or else those that are said to have it, or else the others of
         which nothing is said, with the default one last. Raises Absent if there is none.
         """
         leaf = self._reconciler.project(project)
         if not (leaf and (leaf.source or self._reconciler.has_files(project))):
-            ours = (it for it in self if it.registry.ecosystem == project.ecosystem)
-            if found := self.owners(project) or [it for it in ours if it.names is None]:
+            if found := self.owners(project) or self.unrestricted(project.ecosystem):
                 return found
             raise Absent("it is not among the `upstream-names` of any upstream")
         if source := self.named(project.ecosystem, leaf.source):

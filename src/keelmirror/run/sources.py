@@ -5,7 +5,7 @@ It reads the files of every installer, since an unknown one uses those of its ec
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.documents import parse_toml
 from keelmirror.ecosystems.pins import GIT_ARCHIVE, READ_ERRORS, file_reader
 from keelmirror.run.installers import INSTALLERS, SOURCE_KEYS, installer_named
-from keelmirror.toolchains.installers.installer import Invocation
+from keelmirror.toolchains.installers.installer import Installer, Invocation
 
 _URL = re.compile(r"""https?://[^\s"',<>]+""", re.I)
 # What leads up to an address that is a source: a key or an option, or that and further addresses.
@@ -37,13 +37,19 @@ def named_sources(call: Invocation) -> list[str]:
     return sorted(configured_sources(call).union(*map(_in_text, texts)))
 
 
-def configured_sources(call: Invocation) -> set[str]:
+def ecosystem_sources(kind: str, call: Invocation) -> set[str]:
+    """Those for one ecosystem's installers, of which the call is one."""
+    installers = [it for it in INSTALLERS if it.ecosystem == kind]
+    return configured_sources(call, installers) | _in_text(" ".join(call.arguments))
+
+
+def configured_sources(call: Invocation, installers: Sequence[Installer] = INSTALLERS) -> set[str]:
     """Those in installers' own files and variables, where an address can mean nothing else."""
-    found = _in_files(_files(call))
+    found = _in_files(_files(call, installers=installers))
     for name, value in call.env.items():
-        if "://" in value and installer_named(name.lower().partition("_")[0]):
+        if "://" in value and installer_named(name.lower().partition("_")[0]) in installers:
             found |= _in_text(f"{name}={value}")
-    for installer in INSTALLERS:
+    for installer in installers:
         with suppress(*READ_ERRORS):
             found.update(installer.sources(call))
     return found
@@ -72,9 +78,11 @@ def _in_files(paths: Iterable[Path]) -> set[str]:
     return found
 
 
-def _files(call: Invocation, starts: tuple[str, ...] = ("",)) -> Iterator[Path]:
+def _files(
+    call: Invocation, starts: tuple[str, ...] = ("",), installers: Sequence[Installer] = INSTALLERS
+) -> Iterator[Path]:
     env, home = call.env, Path(call.env.get("HOME", "/"))
-    for pattern in (it for each in INSTALLERS for it in each.source_files if it.startswith(starts)):
+    for pattern in (it for each in installers for it in each.source_files if it.startswith(starts)):
         first, _, rest = pattern.partition("/")
         if first.startswith("$"):
             yield from [Path(env[first[1:]], rest)] if env.get(first[1:]) else []

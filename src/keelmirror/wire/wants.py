@@ -17,12 +17,14 @@ REVIEW = "/v1/review"  # GET; Review. A POST of a Permit dismisses the alerts as
 PERMIT = "/v1/permit"  # GET, of a replica; Permit
 
 AT_DEFAULT = "-"  # a Want's source, for the default upstream or its public registry
+IF_PUBLIC = "if-public:"  # before a project: list it only if the default upstream's list has it
 UNDECIDED = "two upstreams differ: "  # begins the `why` of a miss that the operator has to settle
 NOT_COMPARED = "two upstreams are not compared: "  # begins one for a comparison that has failed
 COMPARING = f"{NOT_COMPARED}the default upstream has not answered yet"  # so ask again
 UNFINISHED = f"{NOT_COMPARED}intake has not finished comparing them"  # as the catalog says
 NEXT_STEP = "; next: "  # within any `why`
 MAYBE_ELSEWHERE = "check the name; if only"  # begins a next step that installers' users are shown
+OTHER_BYTES = "upstream has other bytes under that name"  # the `why` of a miss, for `only_if`
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out
 
 ANSWER_FRAMES = {WORKING: 0, OUTCOME: 4 << 20, frames.END: 0}
@@ -35,6 +37,7 @@ class Want(Packed, frozen=True):
     targets: Batch[str]
     source: str = ""  # the upstream at which an installer has asked for projects that are listed
     version: Count = 0  # of the catalog that lacks them. Intake judges by none that is older
+    only_if: Annotated[bytes, msgspec.Meta(max_length=32)] = b""  # admit no other SHA-256
 
 
 class Permit(Packed, frozen=True):
@@ -63,6 +66,7 @@ class Brought(Packed, frozen=True):
     index: Count  # of a beat at which to look again
     misses: Batch[Miss]
     seal: Seal | None = None
+    unrefreshed: Count = 0  # listed projects at which it could not look, so another node may
 
 
 def subject_of(want: Want, misses: list[Miss]) -> bytes:

@@ -45,13 +45,23 @@ class Known(NamedTuple):
 
     def locked_by(self, pins: list[Pin]) -> frozenset[str]:
         """The files that have a hash of one of these."""
-        locked = [("sha256", digest.hex()) for pin in pins for digest in pin.digests]
-        locked += [pair for pin in pins for pair in integrity_hashes(pin.integrity).items()]
+        locked = _hashes_of(pins)
         return frozenset(
             filename
             for filename, ours in self.hashes.items()
             if any(name in ours and text.startswith(ours[name]) for name, text in locked)
         )
+
+    def rules_out(self, filename: str, pins: list[Pin]) -> bool:
+        """Whether a file has a kind of hash that each of these has, and the value of none."""
+        ours = self.hashes.get(filename, {})
+        is_comparable = all(any(name in ours for name, _ in _hashes_of([it])) for it in pins)
+        return is_comparable and filename not in self.locked_by(pins)
+
+
+def _hashes_of(pins: list[Pin]) -> list[tuple[str, str]]:
+    locked = [("sha256", digest.hex()) for pin in pins for digest in pin.digests]
+    return locked + [pair for pin in pins for pair in integrity_hashes(pin.integrity).items()]
 
 
 async def known_of(client: Client, leaf: Project, leaves: list[Leaf]) -> Known:

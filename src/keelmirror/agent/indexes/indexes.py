@@ -43,7 +43,7 @@ from keelmirror.ecosystems.upstream import (
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.toolchains.installers.installer import Plan, unsafe
 from keelmirror.toolchains.registry.problems import HostFailed
-from keelmirror.verify.leaves import Entry, Leaf, Project
+from keelmirror.verify.leaves import Entry, Leaf, Project, State
 from keelmirror.wire.wants import AT_DEFAULT
 from keelmirror.wire.wants import MAYBE_ELSEWHERE as MAYBE_ELSEWHERE
 
@@ -439,23 +439,48 @@ class Indexes:
         `guessed` from that address, even one that is published here may be another.
         """
         kind = ecosystem(file.ecosystem)
-        if _is_public(file, url) or is_at_placeholder(url) or self._installers.is_locked(file):
+        if _is_public(file, url) or is_at_placeholder(url):
             return
         protocol, address = kind.upstream(), plain_address(url, "")
+        if self._installers.is_locked(file):
+            await self._require_locked_bytes(file, address)
+            return
         # Only where addresses follow from names does an installer try the next repository.
         passed_over = isinstance(protocol, AddressedUpstream)
         with self._lasting(file.whole, address) if passed_over else nullcontext():
             if await self._may_differ(file, address, protocol) or guessed:
-                ((entry,),) = await self._client.allowed([file])
-                await self._compare_file(entry, url, headers, protocol, guessed)
+                await self._compare_file(file, url, headers, protocol, guessed)
+
+    async def _require_locked_bytes(self, file: Target, address: str) -> None:
+        """Its installer would reject other bytes too, but only once they had been admitted."""
+        pins = self._installers.pins(file.whole)
+        hosts = {address_of(it.url)[0] for it in await self._client.upstream.addresses()}
+        if not pins or not hosts or address_of(address)[0] in hosts:
+            return
+        if not any(it.state == "unlisted" for it in await self._client.verdicts([file])):
+            return
+        leaf = _project(file.whole, leaves := await self._listings.leaves(file.whole))
+        if leaf and (await self._known(leaf, leaves)).rules_out(file.filename or "", pins):
+            why = f"the catalog has a namesake of the file at {address}, with other bytes"
+            raise unsafe(str(file), why, _how_to_add(file.whole, "URL"))
+
+    async def _admitted(self, file: Target) -> Entry | None:
+        """None if only intake could admit it. Raises Refused if it is stopped or cannot be had."""
+        (leaves,) = await self._client.lookup([file])
+        leaf, state = _project(file.whole, leaves), file.verdict(leaves).state
+        if state in (State.SEEN, State.UNLISTED) and not (leaf and not leaf.upstream):
+            return None
+        return (await self._client.allowed([file]))[0][0]
 
     async def _compare_file(
-        self, entry: Entry, url: str, headers: Headers, protocol: UpstreamProtocol, guessed: bool
+        self, file: Target, url: str, headers: Headers, protocol: UpstreamProtocol, guessed: bool
     ) -> None:
+        """The index is asked first, since an admission would tie the name to its upstream."""
         from keelmirror.agent.indexes.index_probe import Deferred, IndexProbe, Unreachable
 
-        file, address, ours = Target.of(entry), plain_address(url, ""), entry.digest.hex()
-        algorithm, _, start = entry.origin.partition(":")
+        address, entry = plain_address(url, ""), await self._admitted(file)
+        ours = entry.digest if entry else b""
+        algorithm, _, start = (entry.origin if entry else "").partition(":")
         beside = isinstance(protocol, AddressedUpstream) and protocol.CHECKSUM == algorithm != ""
         step = _how_to_add(file.whole, "URL")
 
@@ -466,14 +491,14 @@ class Indexes:
             )
 
         # uv reads a wheel in several ranges.
-        if any((address, entry.digest) in it.compared for it in self._installers.calling()):
+        if any((address, ours) in it.compared for it in self._installers.calling()):
             return
         try:
             async with IndexProbe(address, headers, CALLER.get(), is_source) as probe:
                 stated = beside and start in (await probe.text(f"{address}.{algorithm}")).lower()
-                theirs = ours if stated else await probe.digest(url, "sha256")
+                theirs = ours.hex() if stated else await probe.digest(url, "sha256")
         except Deferred:
-            theirs = ours
+            theirs = ours.hex()
         except Unreachable as error:
             self._pass_over_if_optional(address, error)
             why = f"{address} may be another file of that name, and {error}"
@@ -482,11 +507,27 @@ class Indexes:
             if await self._is_given_by_catalog(file, address, headers, protocol):
                 return
             raise NotAtIndex(f"there is no file at {address}")
-        if theirs != ours:
+        if theirs and not entry:
+            ours = await self._admit_if(file, bytes.fromhex(theirs), url, protocol)
+        if theirs != ours.hex():
             why = f"the catalog has a namesake of the file at {address}, with other bytes"
             raise unsafe(str(file), why, step)
         for installer in self._installers.calling()[-1:]:
-            installer.compared.add((address, entry.digest))
+            installer.compared.update([(address, ours)] * bool(ours))
+
+    async def _admit_if(
+        self, file: Target, digest: bytes, url: str, protocol: UpstreamProtocol
+    ) -> bytes:
+        """The digest of the catalog's file, or nothing if upstream's has other bytes."""
+        try:
+            if not await self._client.upstream.admit_if(file, digest):
+                return b""
+        except Refused as error:
+            if error.cause is not Cause.UNLISTED or not isinstance(protocol, AddressedUpstream):
+                raise
+            index = plain_address(url, "").removesuffix(protocol.usual_url("", file))
+            raise _maybe_at(index, file.whole, error) from None
+        return (await self._client.allowed([file]))[0][0].digest
 
     async def _is_given_by_catalog(
         self, file: Target, address: str, headers: Headers, protocol: UpstreamProtocol
@@ -499,10 +540,10 @@ class Indexes:
         return False
 
     async def _may_differ(self, file: Target, url: str, protocol: UpstreamProtocol) -> bool:
-        """Whether the catalog has a file from an upstream, and from another address than this."""
+        """Whether the catalog's file is or would be an upstream's, from another address."""
         project, address = file.whole, address_of(url)
         if not isinstance(protocol, AddressedUpstream):
-            await self._client.allowed([file])
+            await self._admitted(file)
             leaf = _project(project, leaves := await self._listings.leaves(project))
             if not (leaf and leaf.upstream):
                 return False
@@ -519,7 +560,10 @@ class Indexes:
         if "" in at or (at and at == upstreams.keys()):
             return False
         try:
-            await self._client.allowed([file])
+            if at:  # intake says which of the upstreams has the project
+                await self._client.allowed([file])
+            elif not await self._admitted(file):
+                return True
         except Refused as error:
             if at or error.cause is not Cause.UNLISTED:
                 raise
@@ -591,5 +635,5 @@ def _name_an_upstream(project: Target, index: str) -> str:
 def _how_to_add(project: Target, index: str) -> str:
     return (
         f"have that index added, as by `keel up --upstream {project.ecosystem}:NAME={index}`"
-        " beside the other upstreams, or move its packages in with `keel import`"
+        " with `--upstream-names` for its names, or move its packages in with `keel import`"
     )

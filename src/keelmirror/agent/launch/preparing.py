@@ -13,21 +13,23 @@ from typing import Any, TypeVar
 
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.indexes.moves import move_locked_names
+from keelmirror.agent.indexes.work_ahead import limit_admissions
 from keelmirror.agent.state.commands import Command
 from keelmirror.agent.state.guard import CacheWatcher
 from keelmirror.agent.state.service import Service
 from keelmirror.client.freshness import installs
+from keelmirror.config import placeholder_origins
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.errors import KeelError, Refused
 from keelmirror.run import environment
 from keelmirror.run.installers import TOOLCHAINS
+from keelmirror.run.sources import ecosystem_sources
 from keelmirror.toolchains.installers.installer import (
     AgentAccess,
     Installer,
     Invocation,
     Plan,
 )
-from keelmirror.toolchains.installers.toolchain import Toolchain
 
 T = TypeVar("T")
 
@@ -152,7 +154,7 @@ class Preparer:
         # Its proofs travel ahead of the files, and as a rule leave the gate nothing to ask for.
         self.start(service.judge.stopped(plan.locked, every_digest=False))
         if plan.fetches_ahead:
-            self.start(_prefetch(service, TOOLCHAINS[installer.ecosystem], plan))
+            self.start(_prefetch(service, installer.ecosystem, call, plan))
             asyncio.get_running_loop().call_later(SENDING, self.idle.set)
 
     async def _is_offline(self, service: Service, current: asyncio.Task[object]) -> bool:
@@ -198,7 +200,10 @@ def _is_full(folder: Path) -> bool:
     return shutil.disk_usage(folder).free < LEAST_ROOM
 
 
-async def _prefetch(service: Service, toolchain: Toolchain, plan: Plan) -> None:
+async def _prefetch(service: Service, kind: str, call: Invocation, plan: Plan) -> None:
     """If it fails, the installer's own request will say why."""
+    sources = partial(asyncio.to_thread, ecosystem_sources, kind, call)
+    pins = (pin for it in plan.locked for pin in it.pins)
+    limit_admissions(service.client, sources, placeholder_origins(call.env), pins)
     with service.in_use():
-        await toolchain.prefetch(service, plan)
+        await TOOLCHAINS[kind].prefetch(service, plan)

@@ -5,6 +5,7 @@ import hashlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 from urllib.parse import urljoin
@@ -12,12 +13,14 @@ from urllib.parse import urljoin
 from aiohttp import web
 
 from keelmirror.agent.base.addresses import Witness, address_of, is_below
-from keelmirror.agent.base.callers import CALLER
+from keelmirror.agent.base.callers import CALLER, Process, ProxyCaller
 from keelmirror.agent.indexes.indexes import Offered
 from keelmirror.agent.indexes.listings import page_of, unlisted
+from keelmirror.agent.indexes.work_ahead import limit_admissions
 from keelmirror.agent.registry.files import read_metadata, serve_file, serve_metadata
 from keelmirror.agent.registry.requests import REMOTE, SERVICE, token_of
 from keelmirror.client.client import Client
+from keelmirror.config import placeholder_origins
 from keelmirror.containers.image import Image
 from keelmirror.containers.known import remember
 from keelmirror.ecosystems import ecosystem
@@ -26,6 +29,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.run.installers import PUBLIC_REGISTRIES
+from keelmirror.run.sources import ecosystem_sources
 from keelmirror.toolchains.installers.agent_services import AgentServices
 from keelmirror.toolchains.installers.installer import unsafe
 from keelmirror.toolchains.registry.interface import REVALIDATE, PassOn, Problem, Publisher
@@ -234,7 +238,13 @@ class AgentExchange:
         return await self._service.client.verdicts(targets) if targets else []
 
     def in_background(self, work: Callable[[AgentServices], Awaitable[object]]) -> None:
-        self._service.in_background(work(self._service))
+        async def limited() -> None:
+            if (caller := CALLER.get()) and (process := caller.process):
+                sources = partial(asyncio.to_thread, _sources_of, process, caller, self.ecosystem)
+                limit_admissions(self._service.client, sources, placeholder_origins(caller.env))
+            await work(self._service)
+
+        self._service.in_background(limited())
 
     async def require(self, target: Target) -> list[Entry]:
         return (await self._service.client.allowed([target]))[0]
@@ -292,3 +302,7 @@ class AgentExchange:
         if not self.own:
             why = "its token is another registry's, for which the agent only reads"
             raise unsafe(url_of(self.request), why, "run that command without `keel run`")
+
+
+def _sources_of(process: Process, caller: ProxyCaller, kind: str) -> set[str]:
+    return ecosystem_sources(kind, process.call._replace(env=caller.env | dict(process.call.env)))

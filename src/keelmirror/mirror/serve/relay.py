@@ -3,17 +3,27 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
-from operator import itemgetter
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from keelmirror.config import Peer
+from keelmirror.ecosystems.linked import is_tag
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.errors import UsageError
 from keelmirror.node.server import read_message, start_stream
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
-from keelmirror.wire.messages import decode
-from keelmirror.wire.queries import MAX_ENCODED, MAX_QUERY, QUERY, QUERY_SECONDS, UpstreamQuery
+from keelmirror.wire.messages import decode, encode
+from keelmirror.wire.queries import (
+    MAX_ENCODED,
+    MAX_QUERY,
+    QUERY,
+    QUERY_SECONDS,
+    UpstreamQuery,
+    UpstreamReply,
+)
 from keelmirror.wire.wants import ANSWER_FRAMES, UNDECIDED, WANT, Brought, Want
 from keelmirror.wire.writes import OUTCOME
 
@@ -21,6 +31,7 @@ MAX_RELAYS = 2000
 MAX_QUERIES = 64
 HEADER_SECONDS = 3
 HEDGE_SECONDS = 5
+LISTING_HEDGE_SECONDS, LISTING_SECONDS = 1.25, 3  # a client waits 4 s for a listed project's look
 SILENT_SECONDS = 120
 
 
@@ -44,16 +55,19 @@ class Relay:
             raise web.HTTPTooManyRequests(text="too many queries wait for intake")
         async with self._queries:
             query = await read_message(request, UpstreamQuery, MAX_QUERY)
-            trouble = "this cluster has no intake node"
+            trouble, said = "this cluster has no intake node", b""
             for peer in self._intakes:
                 try:
                     said = await self._caller.read(
                         peer.url, QUERY, query, patience=QUERY_SECONDS + 1, limit=MAX_ENCODED
                     )
-                    return web.Response(body=said)
+                    if not decode(said, UpstreamReply).trouble:
+                        break
                 except NODE_FAILURES as error:
                     trouble = f"{peer.name} does not answer: {describe(error)}"
-            raise web.HTTPBadGateway(text=trouble)
+            if not said:
+                raise web.HTTPBadGateway(text=trouble)
+            return web.Response(body=said)
 
 
 class _Passage:
@@ -67,23 +81,37 @@ class _Passage:
         self._response: web.StreamResponse | None = None
         self._writing, self._has_moved = asyncio.Lock(), False
         self._trouble = "this cluster has no intake node"
-        self._outcomes: list[tuple[int, bytes]] = []  # each after the number of its failures
+        self._outcomes: list[Brought] = []
+        self._is_for_listings = all(map(_is_listing, want.targets))
 
     async def relay(self, intakes: Sequence[Peer]) -> web.StreamResponse:
         waiting, running = list(intakes), set[asyncio.Task[None]]()
+        hedge = LISTING_HEDGE_SECONDS if self._is_for_listings else HEDGE_SECONDS
         try:
-            while (waiting or running) and all(failures for failures, _ in self._outcomes):
-                if waiting and not (running and self._has_moved):
-                    running.add(asyncio.create_task(self._ask(waiting.pop(0))))
-                elif self._outcomes and not self._has_moved:
-                    break
-                self._has_moved = False
-                ended, running = await asyncio.wait(
-                    running, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in ended:
-                    task.result()
-                self._has_moved |= bool(ended and not waiting)  # the others get a whole turn
+            async with asyncio.timeout(None) as limit:
+                began = asyncio.get_running_loop().time()
+                while (waiting or running) and all(
+                    it.unrefreshed or _failures(it) for it in self._outcomes
+                ):
+                    if not all(
+                        map(_failures, self._outcomes)
+                    ):  # the listings are of use as they are
+                        limit.reschedule(began + LISTING_SECONDS)
+                    if waiting and not (running and self._has_moved):
+                        running.add(asyncio.create_task(self._ask(waiting.pop(0))))
+                    elif self._outcomes and not self._has_moved:
+                        break
+                    self._has_moved = False
+                    ended, running = await asyncio.wait(
+                        running,
+                        timeout=hedge if waiting else HEDGE_SECONDS,
+                        return_when=asyncio.FIRST_COMPLETED,
+                    )
+                    for task in ended:
+                        task.result()
+                    self._has_moved |= bool(ended and not waiting)  # the others get a whole turn
+        except TimeoutError:
+            pass
         finally:
             for task in running:
                 task.cancel()
@@ -91,9 +119,10 @@ class _Passage:
         if self._response is None:
             raise web.HTTPBadGateway(text=self._trouble)
         if self._outcomes:  # or else it stops short, which the client notices
-            best = min(self._outcomes, key=itemgetter(0))[1]
+            index = max(it.index for it in self._outcomes)  # which intake does not sign
+            best = replace(min(self._outcomes, key=_failures), index=index)
             with suppress(*NODE_FAILURES):  # the client has gone
-                await self._response.write_eof(frame(OUTCOME, best) + frame(END))
+                await self._response.write_eof(frame(OUTCOME, encode(best)) + frame(END))
         return self._response
 
     async def _ask(self, peer: Peer) -> None:
@@ -107,7 +136,7 @@ class _Passage:
                 async for arrived in read_frames(answer.content, SILENT_SECONDS, ANSWER_FRAMES):
                     for kind, content in arrived:
                         if kind == OUTCOME:
-                            self._outcomes.append((_failures(bytes(content)), bytes(content)))
+                            self._outcomes.append(decode(bytes(content), Brought))
                             continue
                         self._has_moved = True
                         async with self._writing:
@@ -116,7 +145,12 @@ class _Passage:
             self._trouble = f"{peer.name} does not answer: {describe(error)}"
 
 
-def _failures(outcome: bytes) -> int:
+def _is_listing(text: str) -> bool:
+    with suppress(UsageError):
+        return not (target := parse_target(text)).version or is_tag(target)
+    return False
+
+
+def _failures(outcome: Brought) -> int:
     """An undecided name is an answer, which no other node is asked to better."""
-    misses = decode(outcome, Brought).misses
-    return sum(it.kind == "failed" and not it.why.startswith(UNDECIDED) for it in misses)
+    return sum(it.kind == "failed" and not it.why.startswith(UNDECIDED) for it in outcome.misses)
