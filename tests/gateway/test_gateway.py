@@ -15,8 +15,9 @@ from aiohttp import web
 from joserfc import jwt
 from joserfc.jwk import ECKey, KeySet
 
-from keelmirror.wire.gateways import SERVED
+from keelmirror.wire.gateways import READER, SERVED
 from keelmirror.wire.identity import Identity
+from keelmirror.wire.messages import CATCHING_UP
 from tests.support.cluster import eventually, listens
 from tests.support.liar import lying_mirror
 from tests.support.packages import npm_tarball, wheel
@@ -254,3 +255,19 @@ def test_a_download_outlasts_a_few_failures_of_its_report(shared_cluster, publis
                 return gateway.get(SMALL).status == 200 and not failures
 
             eventually(outlasts_them)
+
+
+def test_a_request_outlasts_a_mirror_that_restarts_before_it_judges_the_token(
+    shared_cluster, published
+):
+    failures = [503] * 3
+
+    async def catches_up(liar, request, body):
+        is_due = request.path == READER and failures
+        return web.Response(status=failures.pop(), text=CATCHING_UP) if is_due else None
+
+    with lying_mirror(shared_cluster) as mirror:
+        own = {"home": "restart", "env": {"KEEL_MIRRORS": mirror.url}}
+        with running_gateway(shared_cluster, "--workers", 1, **own) as gateway:
+            mirror.lie = catches_up
+            assert gateway.get(SMALL).status == 200 and not failures

@@ -2,6 +2,9 @@
 
 import pytest
 
+from keelmirror.wire.wants import WANT
+from tests.support.cluster import eventually
+from tests.support.liar import lying_mirror
 from tests.support.upstream import Said, as_json
 
 BLANK = as_json({"meta": {"api-version": "1.0"}, "files": []})
@@ -87,3 +90,21 @@ def test_a_first_project_that_comes_while_a_witness_is_sought_is_no_sign_of_trou
     upstream.twists["/npm/ms"] = lambda said: site.fetch("pkg:npm/first@1.0.0", home="b") and said
     assert site.state("pkg:npm/lacking@1.0.0") == "unlisted"
     assert upstream.hits["/npm/lacking"] == 1
+
+
+def test_nor_is_it_when_a_second_mirror_is_asked_meanwhile(make_site):
+    def first_comes(said):
+        eventually(lambda: all(it.requests[WANT] for it in (one, other)), what="a hedge")
+        site.fetch("pkg:npm/first@1.0.0", home="b")
+        return said
+
+    site = make_site(refresh=3600)
+    upstream = site.upstream
+    upstream.add_npm("first")
+    upstream.twists["/npm/-/.*"] = lambda _: Said(404)
+    upstream.twists["/npm/ms"] = first_comes
+    with lying_mirror(site.cluster) as one, lying_mirror(site.cluster, "mirror-1") as other:
+        env = {"KEEL_MIRRORS": f"{one.url},{other.url}"}
+        assert site.fetch("pkg:npm/lacking@1.0.0", code=5, env=env).json["error"] == "unlisted"
+    assert one.requests[WANT] == other.requests[WANT] == 1, "neither had to be asked again"
+    assert upstream.hits["/npm/lacking"] <= 2, "once for each question"

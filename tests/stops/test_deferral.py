@@ -255,6 +255,37 @@ def test_no_later_write_in_the_same_version_reopens_a_release(tmp_path):
     assert offline.states("pkg:pypi/a") == {"a-1.0.tar.gz": State.REVOKED}
 
 
+async def test_a_slow_leader_finishes_an_inherited_one_in_small_parts(tmp_path, monkeypatch):
+    """A part that stalled it until it was deposed would stall each successor too."""
+
+    async def propose(payload, after):
+        draft = offline.catalog.begin()
+        draft.apply(decode(payload, Payload).delta)
+        draft.commit()
+        parts.append(len(taken))
+        taken.clear()
+
+    def ready():
+        return START if any(deferral.interrupted(offline.catalog.view())) else None
+
+    def take(plan, step, real=DeltaPlan.take):
+        taken.append(step)
+        return real(plan, step)
+
+    offline, parts, taken = Offline(tmp_path), [], []
+    offline.write(*(Publish(upload(name).entry) for name in "abcdefg"))
+    take_part(offline, job_of(offline, [revoke(f"pkg:pypi/{name}@1") for name in "abcdefg"]))
+    monkeypatch.setattr(DeltaPlan, "take", take)
+    clock = SimpleNamespace(monotonic=lambda: len(taken) / 10)  # a step takes 0.1 s
+    monkeypatch.setattr("keelmirror.authority.replication.sequencer.time", clock)
+    config = SimpleNamespace(max_age=90)
+    node = SimpleNamespace(view=offline.catalog.view, root=lambda version: ROOT, config=config)
+    await Sequencer(node, SimpleNamespace(propose=propose, ready=ready), START.term).run()
+    assert max(parts) == 3
+    assert set(offline.states("pkg:pypi/g").values()) == {State.REVOKED}
+    assert_no_file_outlives_its_tombstone(offline.catalog.view())
+
+
 @pytest.mark.parametrize("parts", range(1, 5))
 def test_a_repair_finishes_one_that_was_interrupted(tmp_path, small_parts, parts):
     offline = Offline(tmp_path)

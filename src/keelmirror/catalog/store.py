@@ -220,8 +220,10 @@ class Catalog:
     @contextmanager
     def private_view(self) -> Iterator[View]:
         """For another thread than the one that calls `view`."""
-        with self._env.begin() as txn:
-            yield View(txn, self._tables)
+        earlier, env, tables = self._view, self._env, self._tables
+        with env.begin() as txn:
+            # Built from nothing, it would compete with the event loop for a long time.
+            yield View(txn, tables, earlier, shares_tries=False)
 
     def begin(self) -> "Draft":
         view = self.view()

@@ -58,7 +58,11 @@ class View:
     the disk space of what was replaced since is reused only once it is dropped.
     """
 
-    def __init__(self, txn: Any, tables: Tables, earlier: "View | None" = None) -> None:
+    def __init__(
+        self, txn: Any, tables: Tables, earlier: "View | None" = None, *, shares_tries: bool = True
+    ) -> None:
+        """It is quicker to build from an `earlier` version of the same tables."""
+        earlier = earlier if earlier and earlier._tables is tables else None
         self._txn, self._tables = txn, tables
         self._node = txn.cursor(tables.nodes).get  # a cursor looks on its last page first
         self._any_node = node_reader(txn, tables)
@@ -71,7 +75,7 @@ class View:
             raise Damaged("a bucket of the catalog is malformed") from None
         self.has_pending = 1 in self._are_pending
         self._tries: dict[bytes, PendingTrie] = (  # by hash, the latest used last
-            earlier._tries if earlier and self.has_pending else {}
+            earlier._tries if earlier and shares_tries and self.has_pending else {}
         )
         self.backlog: Backlog = self._read_backlog(earlier.backlog if earlier else Backlog())
         if self.top[1] != self.record.root:

@@ -9,6 +9,7 @@ from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.link import BRIEFLY, CATCH_UP, RECENT_MS, Link
 from keelmirror.client.freshness.refusals import (
     behind,
+    catching_up,
     half_published,
     refusal_of,
     unavailable,
@@ -225,7 +226,7 @@ class Lookup:
             if verdict is None and self.patience.is_behind:
                 refusals.append(behind(target, self.patience.trouble, at))
             elif verdict is None:
-                refusals.append(unavailable(target, "a proof", self.patience.trouble, at))
+                refusals.append(self._undelivered(at, "a proof"))
             elif verdict.state and (refusal := refusal_of(target, verdict, at)):
                 if refusal.cause is Cause.UNLISTED:
                     refusal = self.misses.get(at, refusal)
@@ -233,9 +234,15 @@ class Lookup:
                 refusals.append(unconfirmed(refusal) if unsure else refusal)
         return refusals
 
+    def _undelivered(self, position: int, what: str) -> Refusal:
+        target, trouble = self.targets[position], self.patience.trouble
+        if self.patience.is_catching_up:
+            return catching_up(target, trouble, position)
+        return unavailable(target, what, trouble, position)
+
     def _lacking_bytes(self, files: list[list[Entry]], downloads: Downloads) -> list[Refusal]:
         return [
-            unavailable(self.targets[at], "its bytes", self.patience.trouble, at)
+            self._undelivered(at, "its bytes")
             for at, entries in enumerate(files)
             if any(map(downloads.lacks, entries))
         ]

@@ -1,6 +1,8 @@
 """The gateway's HTTP application: the agent's own routes, behind callers' tokens."""
 
+import asyncio
 import re
+import time
 
 from aiohttp import web
 
@@ -21,8 +23,12 @@ from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of
 from keelmirror.gateway.tokens import Reader, Tokens
 from keelmirror.node.connections import connection_of
+from keelmirror.toolchains.registry.problems import Problem
+from keelmirror.verify.beats import Statement
 from keelmirror.wire.gateways import GatewayCaller
 from keelmirror.wire.incidents import MACHINE_HEADER
+
+RETRY_SECONDS = 0.5
 
 _READER = web.RequestKey("reader", Reader)
 _RECORDED = web.RequestKey("recorded", str)
@@ -36,12 +42,23 @@ def application(service: Service, reports: Reports, tokens: Tokens) -> web.Appli
     if client.head:
         cache.follow(client.head)
 
+    async def admitted(token: str) -> tuple[Statement, Reader]:
+        """The mirror that gave the beat may restart before it judges the token, or lag."""
+        deadline = time.monotonic() + client.timeout
+        while True:
+            head = await beats.fresh()
+            try:
+                return head, await tokens.reader(token, head)
+            except Problem as problem:
+                if problem.status != 503 or time.monotonic() >= deadline:
+                    raise
+            await asyncio.sleep(RETRY_SECONDS)
+
     async def answer(request: web.Request) -> web.StreamResponse:
         if not (token := token_of(request)):
             raise unauthorized("give your token, as a bearer token or as any user's password")
         install = installs.moment()  # nothing shows where a caller's begins, so each request is one
-        head = await beats.fresh()
-        request[_READER] = await tokens.reader(token, head)
+        head, request[_READER] = await admitted(token)
         (connection := connection_of(request)).serving()
         response: web.StreamResponse | None = cache.get(key := key_of(request), head)
         while True:

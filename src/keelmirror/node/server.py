@@ -172,7 +172,7 @@ class Server:
             if scope and scope not in grant.scopes:
                 raise web.HTTPForbidden(text=f"this token lacks the scope {scope}")
             if not (always or self.serving()):
-                raise web.HTTPServiceUnavailable(text="catching up")
+                raise web.HTTPServiceUnavailable(text=messages.CATCHING_UP)
             if scope == "read" and not always and self._awaits_listing():
                 raise web.HTTPServiceUnavailable(text="the leader has not listed this mirror yet")
             request[GRANT] = grant

@@ -24,6 +24,7 @@ HOLDINGS = "/v1/holdings"  # Holdings, between mirrors; Holdings
 POPULAR = "/v1/popular"  # Popular, between mirrors; Popular
 WITNESS = "/v1/witness"  # Head, to a replica: the newest beat that a mirror holds; Count
 RECEIVING = b"receiving"  # the answer to RELAYING while a large update is on its way there
+CATCHING_UP = "catching up"  # the text of a 503 from a node that does not serve yet
 RELAYING = "/v1/relaying"  # GET, between mirrors; 502 from a relay that reaches no replica
 STATUS = "/v1/status"  # GET; Status, as JSON
 BLOB = "/blobs/sha256/"  # GET, with the digest in hex; takes ?recheck, ?direct and ?version=N

@@ -1,6 +1,7 @@
 """One term of leading: putting writes into entries, and an entry into every quiet period."""
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -31,6 +32,9 @@ from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import ENTRY_FILES, Lead, OpProblem, Ticket
 
 LOOK_SECONDS = 0.1  # how soon an idle leader notices that it no longer leads
+# Work that a term inherits comes before any write. If its first part could stall a leader that is
+# short of processor until it is deposed, it would do the same to each successor.
+INHERITED_SECONDS = 0.25
 KEPT_TICKETS = 50_000
 STORING_GAP = 0.25  # between versions that store pending revocations, which nobody waits for
 
@@ -57,6 +61,7 @@ class WriteJob:
     marks: UnfinishedMarks | None = None
     needs_reservation: bool = False  # it is whole, and does not fit into one version
     left: Callable[[], None] = lambda: None  # called as it leaves the queue
+    part_seconds: float = math.inf  # the longest that one version's part may take to plan
     taken: int = 0
     rest: list[Step] = field(default_factory=list)  # of steps that one version could not finish
     sweeps: set[bytes] = field(default_factory=set)  # their settings. Another job may end one
@@ -185,7 +190,9 @@ class Sequencer:
                 self._others[self._upkeep] = asyncio.Event()
                 self._upkeep.steps = steps
             for who, steps in deferral.interrupted(self.signed_catalog.view()):
-                self._others[WriteJob(steps, who=who)] = asyncio.Event()
+                self._others[WriteJob(steps, who=who, part_seconds=INHERITED_SECONDS)] = (
+                    asyncio.Event()
+                )
             with suppress(NotAppended, UnknownFate):
                 while (after := self.log.ready()) and after.term == self.term:
                     if finishing and finishing.done():
@@ -301,6 +308,7 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
         job.steps = [*job.steps, *steps]
     start = job.taken
     changed, leaves, full = job.tally.changed, job.tally.leaves, plan.files + ENTRY_FILES
+    deadline = time.monotonic() + job.part_seconds
     plan.begin(job.tally)
     log = AuditLog(plan, job.who)
     if job.deferral and job.stepped:
@@ -323,6 +331,8 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
                 break  # they read what this version saves
             if finishing and not job.rest:
                 break  # or the next step's objection would undo it, and leave a stop half saved
+            if time.monotonic() >= deadline:
+                break
     except Objection as objection:
         job.problem = OpProblem(job.taken, objection.kind, str(objection))
     if job.whole and not (job.problem or job.reservation) and job.taken < len(job.steps):

@@ -71,6 +71,11 @@ def behind(target: Target, trouble: str, position: int) -> Refusal:
     return _refusal(target, Cause.STALE, "stale", reason, position)
 
 
+def catching_up(target: Target, trouble: str, position: int) -> Refusal:
+    reason = f"the mirrors in reach are still catching up with the catalog: {trouble}"
+    return _refusal(target, Cause.STALE, "stale", reason, position)
+
+
 def is_too_young(refusal: Refusal) -> bool:
     """Whether an upstream has it, and intake keeps it out for its age."""
     return refusal.cause is Cause.UNLISTED and MIN_AGE in refusal.reason

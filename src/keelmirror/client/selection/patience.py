@@ -12,6 +12,7 @@ class Patience:
         self.gave_up, self.trouble = False, ""  # after the timeout, and why
         self.progressed = 0.0  # when any of its parts last did (monotonic): they share one link
         self.is_behind = False  # it gave up on mirrors whose catalog is older than this machine's
+        self.is_catching_up = False  # or on mirrors that do not serve yet
 
     def extend(self, seconds: float) -> None:
         """After it has given up."""

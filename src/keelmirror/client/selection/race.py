@@ -19,6 +19,7 @@ from keelmirror.errors import KeelError, inert
 from keelmirror.trust.tokens import NO_TOKEN
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.frames import PROGRESS_BYTES
+from keelmirror.wire.messages import CATCHING_UP
 from keelmirror.wire.pool import IS_LATE
 
 LOOK = 0.01  # how often it looks at its attempts, at first
@@ -389,6 +390,12 @@ class Race:
     def is_turned_away(self) -> bool:
         """For its token or its release, so that asking again is of no use."""
         return self._rejected(401) or self._rejected(426)
+
+    def is_catching_up(self) -> bool:
+        """Whether that is what all the mirrors in reach have said."""
+        results = (it for place, it in self._results.items() if not place.ecosystem)
+        said = {getattr(it, "detail", "") for it in results if not isinstance(it, SILENCE)}
+        return said == {CATCHING_UP}
 
     def token_rejected(self) -> bool:
         return self._rejected(401)

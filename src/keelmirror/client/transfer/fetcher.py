@@ -113,6 +113,7 @@ class Fetcher:
         else:
             patience.give_up(race.trouble())
             patience.is_behind |= batch.is_behind
+            patience.is_catching_up = race.is_catching_up()
 
     def _connections(self, downloads: Downloads | None, files: int) -> int:
         most = min(downloads.connections, files // 2) if downloads else 1

@@ -417,6 +417,7 @@ class LargeFiles:
         race = self._link.download(job, self._places([entry]), patience.timeout)
         if not await race.run(wasted=patience.wasted, call=patience):
             patience.give_up(race.trouble())
+            patience.is_catching_up = race.is_catching_up()
         content, job.content = job.content, None
         del self._in_memory[job]
         if content is None:
@@ -448,7 +449,8 @@ class LargeFiles:
             async with shared.sharing(job) if (shared := self.shared) else nullcontext():
                 wasted = await self.site.download(job) if self.site else 0
                 race = self._link.download(job, self._places([entry]), self._link.timeout)
-                await race.run(wasted=max(patience.wasted, wasted), call=patience)
+                if not await race.run(wasted=max(patience.wasted, wasted), call=patience):
+                    patience.is_catching_up = race.is_catching_up()
             return "" if job.file else race.trouble() or "no place has it"
         finally:
             del self._running[entry.digest]
