@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import struct
 import time
 import zlib
 from collections.abc import Callable, Iterator
@@ -13,6 +14,7 @@ from keelmirror.errors import Damaged, KeelError
 
 MIN_ROOM, MAX_ROOM = 2 << 20, 32 << 20  # between them, as much as the file has already
 _KEEP_SIZE = 1
+_GET_FLAGS, _SET_FLAGS, _NO_COPY_ON_WRITE = 0x80086601, 0x40086602, 0x800000  # of linux/fs.h
 _POLL_SECONDS = 0.01
 
 
@@ -66,6 +68,21 @@ def keep_room(path: Path) -> None:
         for start in (max(size, 512 * found.st_blocks), size):
             if start < end and _fallocate()(file.fileno(), _KEEP_SIZE, start, end - start):
                 break
+
+
+def write_in_place(folder: Path) -> None:
+    """Have btrfs overwrite the files that are made in a folder from now on, as `chattr +C` does.
+
+    Otherwise each write needs new blocks, so `keep_room` keeps none, and on a full disk a write to
+    a mapped file ends the process. Other file systems refuse the flag.
+    """
+    fd = os.open(folder, os.O_RDONLY)
+    try:
+        with suppress(OSError):
+            (flags,) = struct.unpack("i", fcntl.ioctl(fd, _GET_FLAGS, bytes(4)))
+            fcntl.ioctl(fd, _SET_FLAGS, struct.pack("i", flags | _NO_COPY_ON_WRITE))
+    finally:
+        os.close(fd)
 
 
 @cache

@@ -1,7 +1,15 @@
 """Replicas and intake with no room left: the disk is named, and stops still get through."""
 
+import fcntl
+import os
+import struct
+from contextlib import closing
+from pathlib import Path
+
 import pytest
 
+from keelmirror.catalog import store
+from keelmirror.consensus.store import LogStore
 from tests.faults.test_disks import move_to, warnings
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
@@ -74,3 +82,38 @@ def test_intake_names_its_full_disk_and_still_passes_on_advisories(
             upstream.advisories = [advisory("MAL-1", "PyPI", "bad", versions=["1.0"])]
             eventually(lambda: fetch("bad", None).returncode == 3)
         eventually(lambda: not fetch("new", None).returncode)
+
+
+def test_a_catalog_that_a_full_disk_keeps_from_opening_is_not_taken_for_damaged(
+    make_cluster, small_disk
+):
+    """A lock file with holes needs new blocks, as any file does on ZFS."""
+    cluster, name = make_cluster(mirrors=1), "authority-0"
+    cluster.cut_power(name)
+    disk = move_to(cluster, name, small_disk)
+    cluster.kill(name)
+    lock = disk.path / "catalog" / "current" / "lock.mdb"
+    size = lock.stat().st_size
+    os.truncate(lock, 0)
+    os.truncate(lock, size)
+    with disk.full():
+        cluster.start(name, wait=False)
+        eventually(lambda: "audit" in cluster.log(name))
+    assert "its disk is full" in cluster.log(name) and "damaged" not in cluster.log(name)
+
+
+def test_the_catalog_and_the_log_are_made_without_copy_on_write(tmp_path, monkeypatch):
+    """Only root can mount btrfs, so its flags are mocked."""
+
+    def ioctl(fd, request, argument):
+        folder = Path(os.readlink(f"/proc/self/fd/{fd}"))
+        if request == 0x40086602 and struct.unpack("i", argument) == (0x800010,):
+            flagged[folder] = [*folder.iterdir()]
+        return struct.pack("i", 0x10)
+
+    flagged = {}
+    monkeypatch.setattr(fcntl, "ioctl", ioctl)
+    store.reset(tmp_path / "catalog")
+    with closing(LogStore(tmp_path / "log" / "log.sqlite")) as log:
+        log.load(1)
+    assert flagged == {(tmp_path / "catalog" / "current").resolve(): [], tmp_path / "log": []}

@@ -36,7 +36,15 @@ from keelmirror.catalog.tables import (
     version_key,
 )
 from keelmirror.catalog.view import View
-from keelmirror.disk import format_of, keep_room, make_folders, seal, sync_folder, unseal
+from keelmirror.disk import (
+    format_of,
+    keep_room,
+    make_folders,
+    seal,
+    sync_folder,
+    unseal,
+    write_in_place,
+)
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
@@ -63,6 +71,7 @@ def new_generation(folder: Path) -> Path:
     make_folders(folder, 0o777)
     generation = Path(tempfile.mkdtemp(prefix="generation-", dir=folder))
     try:
+        write_in_place(generation)
         # LMDB would map a file with holes, and on a full disk touching one ends the process.
         (generation / "lock.mdb").write_bytes(bytes(LOCK_FILE_BYTES))
     except OSError:

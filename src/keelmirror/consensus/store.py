@@ -12,7 +12,7 @@ from keelmirror.consensus.log import Header, Save
 from keelmirror.consensus.marker import Disk, Marker
 from keelmirror.consensus.marker_file import read_applied, read_marker, write_applied, write_marker
 from keelmirror.consensus.messages import START, LogEntry, Position
-from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal
+from keelmirror.disk import keep_room, make_folders, seal, sync_folder, unseal, write_in_place
 from keelmirror.errors import Damaged, KeelError
 
 FORMAT = 1
@@ -174,6 +174,7 @@ class LogStore:
     def _read(self) -> tuple[Header, list[LogEntry]]:
         self.close()
         make_folders(self._path.parent, 0o777)
+        write_in_place(self._path.parent)
         with suppress(FileNotFoundError), self._path.open("rb") as file:
             # SQLite would open such a file, and then refuse every write.
             if file.read(19)[18:] > b"\x02":

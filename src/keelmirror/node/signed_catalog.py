@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import os
+import shutil
+import signal
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -35,6 +37,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 AUDIT_FIRST_BYTES = 256 << 20  # a larger catalog is audited while it serves
+MAPPED_BYTES = 1 << 20  # with less free, a write to LMDB's mapped lock file may be a SIGBUS
 UNSIGNED_VERSIONS = 1000  # a replica may be this far past the last beat that it has kept
 
 
@@ -314,6 +317,8 @@ async def is_sound(folder: Path, *, whole: bool = True, copy_to: Path | None = N
     finally:
         watch.cancel()
     finding = said.decode().strip()
+    if process.returncode == -signal.SIGBUS and shutil.disk_usage(folder).free < MAPPED_BYTES:
+        raise AuditIncomplete(f"the catalog in {folder} could not be audited: its disk is full")
     if process.returncode not in (0, *CRASHES):
         why = finding or f"the audit ended with {process.returncode}"
         raise AuditIncomplete(f"the catalog in {folder} could not be audited: {why}")
