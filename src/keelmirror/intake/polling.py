@@ -95,6 +95,7 @@ class FeedPoller:
     async def _follow(self, feed: Feed) -> None:
         given, lacking, since = False, 0, time.monotonic()
         while True:
+            saving = 0.0  # seconds, which do not put the next reading off
             try:
                 began = self._signed_catalog.view().version
                 advisories = await self._news(feed, since if lacking else time.monotonic())
@@ -105,7 +106,9 @@ class FeedPoller:
                 stuck, lacking = not whole and feed.lacking == lacking, feed.lacking
                 self._note(feed, feed.trouble if stuck else "", outage=stuck)
                 feed.done()
+                read = time.monotonic()
                 await self._adviser.apply(feed.url, advisories, Reading(began, feed.unread), whole)
+                saving = time.monotonic() - read
                 if whole:
                     await self._record([feed])
                     self._awaited.pop(feed, None)
@@ -117,8 +120,8 @@ class FeedPoller:
                     log.exception("cannot follow %s", shown(feed.url))
                 self._memory.trouble(feed.url, f"an advisory feed is not followed: {error}")
                 self._note(feed, str(error) or repr(error), outage=False)
-            waiting = feed in self._awaited
-            await feed.rest(min(RETRY_SECONDS, self._pause) if waiting else self._pause)
+            pause = min(RETRY_SECONDS, self._pause) if feed in self._awaited else self._pause
+            await feed.rest(max(pause - saving, 0))
 
     async def _news(self, feed: Feed, began: float) -> list[Advisory]:
         """A feed that is silent or slow goes on being read, but counts as down meanwhile."""
