@@ -62,8 +62,9 @@ class View:
         self, txn: Any, tables: Tables, earlier: "View | None" = None, *, shares_tries: bool = True
     ) -> None:
         """It is quicker to build from an `earlier` version of the same tables."""
+        self._txn = txn
+        self._tables: Tables = tables
         earlier = earlier if earlier and earlier._tables is tables else None
-        self._txn, self._tables = txn, tables
         self._node = txn.cursor(tables.nodes).get  # a cursor looks on its last page first
         self._any_node = node_reader(txn, tables)
         self.record = decode_record(self._sealed(tables.meta, b"record") or b"")
