@@ -14,7 +14,7 @@ The reviewer also found ten open rows with no real attempt or too narrow a line.
 
 | Id | What it says | Outcome | Why |
 |---|---|---|---|
-| LESS-1 | Git dependencies, source trees and vendored code are not judged; an unknown program can ignore the proxy | Open | A checkout has no digest in any catalog, and `--isolate` cuts off a program that goes around the agent. But an unlisted wheel installs from a path: `run-unlisted-local-archive-installs`. Refusing it would refuse every wheel that an earlier command built, as [an attempt](open/run-unlisted-local-archive-installs.md) showed. |
+| LESS-1 | Git dependencies, source trees and vendored code are not judged; an unknown program can ignore the proxy | Open | A checkout has no digest in any catalog, and `--isolate` cuts off a program that goes around the agent. But an unlisted wheel installs from a path: `run-unlisted-local-archive-installs`. Refusing it would refuse every wheel that an earlier command built, as [an attempt](bugs/run-unlisted-local-archive-installs.md) showed. |
 | LESS-2 | "Seen" lasts as long as KEEL_HOME; a new root can drop a higher version | No promise broken | By reading. An erased home is a new client, which expiry protects. The dropped version is one signed by keys that the new root retires, and every true beat under that root is later than all before it. |
 | LESS-3 | A stopped Go version's `go.mod`, and Maven files without code, stay in use | No promise broken | A stop by version does not revoke these files' digests, which valid releases share or need (P5). Naming the `sha256:` does. By reading. |
 | LESS-4 | A lone replica's old disk, a rolled-back machine or a wrong `keel vouch` can go unnoticed | No fix possible | One replica of three that is rolled back with its memory can lose a saved write: `authority-replica-restored-with-memory-forgets` (run in the simulator only). A lone replica's disk is a majority and a vouch is the operator's word, so those break no promise; an old disk alone is now noticed, and a missing marker is logged. |
@@ -26,7 +26,7 @@ The reviewer also found ten open rows with no real attempt or too narrow a line.
 | LESS-11 | A fresh machine needs a signed time, and room | No promise broken | By reading. Without a signed time it cannot know a beat to be fresh, so P3 has it refuse. Without room it cannot keep what P1 needs, and fails with a local error. |
 | LESS-12 | An archive at a plain address, and `--ignore-scripts` over a rewritten build, are refused; a suspended command fails others | Open | `run-documented-refusals`, which is a choice while the same archive installs from a path (LESS-1). P1 demands the refusal of a rewritten build, whose bytes are not the listed ones. The part about a suspended command is fixed. |
 | LESS-13 | Clients wait beyond their timeout while a feed's first records arrive | No promise broken | Only a file that is not yet admitted waits, and only while records arrive or are saved. It costs time and refuses nothing; admitted files go on installing. By reading. |
-| LESS-14 | What the check judges only by name can pass with revoked bytes | Open | The default registry's case is fixed (`check-skips-unlisted-of-default-registry`), and so is a download marked as bundled (`check-passes-unlisted-bundled-package`). An entry of another registry without a hash locks no bytes, and is named as skipped. Reproduced and newly listed: `check-passes-linked-namesake-wheel`; exit 3 is shown to be impossible there, and [an attempt](open/check-passes-linked-namesake-wheel.md) at exit 1 refused valid work. |
+| LESS-14 | What the check judges only by name can pass with revoked bytes | Open | The default registry's case is fixed (`check-skips-unlisted-of-default-registry`), and so is a download marked as bundled (`check-passes-unlisted-bundled-package`). An entry of another registry without a hash locks no bytes, and is named as skipped. Reproduced and newly listed: `check-passes-linked-namesake-wheel`; exit 3 is shown to be impossible there, and [an attempt](bugs/check-passes-linked-namesake-wheel.md) at exit 1 refused valid work. |
 | LESS-15 | Copies of a stopped file can escape | Open | For an original that upstream deleted before anyone hashed it: `stop-unhashed-original-spares-copy`, with its expected failure. A private name's public namesake is hashed now (`stop-sparing-frees-malware-bytes`), unless only a feed with a login names it. Still so, and not tried: a copy whose metadata does not name its original waits for the hashing (hours for a whole feed; the catalog has no digest to revoke until then), and tarballs imported before 0.4.0 are not read again for what they repack (other bytes). Files without code are spared on purpose, since valid packages share them. The README's line now has those too. |
 | LESS-16 | A signer takes a withdrawn token for a while; an expired certificate passes by a slow wall clock | No promise broken | Mostly fixed earlier (`client-slow-clock-takes-expired-certificate`). By reading: only a machine with no signed time yet goes by its wall clock, as any TLS client does, and P1 to P4 do not rest on TLS. A signer gives such a token only its status and the time. |
 | LESS-17 | A default index never seen with a project gives the public namesake | Fixed | `intake-default-index-404-at-first-use`: only `KEEL_PLACEHOLDERS` makes a placeholder, and the caveat is gone. The like case of a named upstream is `intake-ping-only-upstream-passes-names-on`, fixed too. |

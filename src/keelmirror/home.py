@@ -9,6 +9,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Mapping
 
+ALLOW_UNKNOWN = "KEEL_ALLOW_UNKNOWN_FILES"  # carries that option to the agent and the gate
+
 
 def home_of(env: Mapping[str, str]) -> str:
     """In a container, HOME may be unset or unwritable. A folder that exists is never given up,

@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from keelmirror.ecosystems import WITH_INSTALLERS
+from keelmirror.home import ALLOW_UNKNOWN
 from tests.support import gate_alone
 from tests.support.cluster import running_cluster
 from tests.support.paths import REASON, Trial, file_server
@@ -12,6 +13,9 @@ from tests.support.paths import REASON, Trial, file_server
 
 class Alone(Trial):
     control = True  # so installers are pointed at registries other than the agent
+
+    def allow_unknown_files(self):
+        self.env[ALLOW_UNKNOWN] = "1"
 
     def command(self, *command):
         return [sys.executable, "-I", gate_alone.__file__, *command]

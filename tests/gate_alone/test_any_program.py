@@ -50,6 +50,7 @@ def test_a_valid_package_is_not_stopped_for_files_that_a_stopped_one_copied(tria
 
 @pytest.mark.parametrize("listed", [True, False])
 def test_a_stop_that_arrives_during_the_command_counts(unlisted, listed):
+    unlisted.allow_unknown_files()
     py = Python(trial := unlisted, "uv")
     archive = py.bad_wheel() if listed else wheel(trial.dist, py.name, "1.0.0")
     trial.run(*py.install, archive)

@@ -90,6 +90,7 @@ def test_a_local_tarball_is_stopped_by_its_digest(js):
 
 
 def test_a_bundled_copy_is_stopped(js):
+    js.trial.allow_unknown_files()
     js.publish()
     js.trial.revoke()
     carrier = npm_tarball(js.trial.dist, f"{js.name}-app", bundled={js.name: "1.0.0"})

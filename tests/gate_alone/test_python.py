@@ -127,6 +127,7 @@ def test_a_local_archive_is_stopped(py, build, by):
 
 
 def test_a_wheel_from_a_deleted_folder_of_links_is_found_by_its_digest(py):
+    py.trial.allow_unknown_files()
     archive = wheel(links := py.trial.folder / "links", py.name, "1.0.0")
     for _ in range(2):  # uv then has it in its cache, and does not open it
         py.reset()

@@ -454,6 +454,8 @@ def test_only_git_local_and_patched_packages_go_to_the_installer(app, installer,
         with open(app.project / "pnpm-workspace.yaml", "a") as file:
             file.write("patchedDependencies: {host@1.0.0: host.patch}\n")
     lock(app)
+    assert app.name in app.keel("install", *options, code=5).stderr
+    app.env["KEEL_ALLOW_UNKNOWN_FILES"] = "1"
     assert [it for it in faults(app, *options) if "keel again changed ran: " not in it] == []
     said = app.keel("install", "--json", *options).json
     assert "pkg:npm/express@5.1.0" in said["added"]
@@ -490,6 +492,7 @@ def test_commands_that_the_registrys_listing_does_not_name(site, app):
 
 
 def test_another_tarball_than_the_locked_one_is_for_npm_to_refuse(app):
+    app.allow_unknown_files()
     first, second = (npm_tarball(app.project, "local", version) for version in ("1.0.0", "2.0.0"))
     for tarball in (first, second):
         with edited(app.project / "package.json") as manifest:

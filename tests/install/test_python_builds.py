@@ -69,6 +69,7 @@ def test_a_wheel_does_not_overwrite_what_was_built(it, how):
 
 @pytest.mark.parametrize("how", ["uv", "pip"])
 def test_without_scripts_a_local_wheel_stays_if_it_is_the_installed_one(it, how):
+    it.allow_unknown_files()
     data = f"{it.name}-1.0.data"
     files = {"own.py": "", f"{data}/scripts/run": "#!python\npass\n", f"{data}/data/share/a": ""}
     path = wheel(it.project, it.name, files=files, script="tool")
@@ -82,6 +83,7 @@ def test_without_scripts_a_local_wheel_stays_if_it_is_the_installed_one(it, how)
 
 @pytest.mark.parametrize("catalogs", ["none", "an sdist", "the same"])
 def test_a_hashed_wheel_may_come_from_a_folder_of_links(it, catalogs):
+    it.allow_unknown_files()
     (links := it.project / "wheels").mkdir()
     own = wheel(links, it.name, files={"own.py": ""})
     if catalogs != "none":

@@ -366,6 +366,7 @@ def test_without_scripts_no_dependency_goes_unjudged(it):
 
 @pytest.mark.parametrize("line", ["-e .", "./app-0-py3-none-any.whl"])
 def test_without_scripts_what_a_local_package_needs_is_judged(it, line):
+    it.allow_unknown_files()
     it.publish(wheel(it.dist, it.name, "1.0.0"), wheel(it.dist, it.name, "2.0.0"))
     it.lock_editable(f"{it.name}<2")
     wheel(it.project, "app", "0", dependencies=[f"{it.name}<2"])

@@ -149,6 +149,7 @@ def test_a_revoked_package_anywhere_on_the_import_path_does_not_pass(it, way):
 def test_an_unlisted_wheel_is_named_and_its_digest_counts_once_it_is_listed(
     site, it, options, goes_to_pip
 ):
+    it.allow_unknown_files()
     with_environment(it)
     file = site.upstream.add_python(it.name, "1.0.0")
     unpack(wheel(it.dist, it.name, "1.0.0"), it.site)
@@ -174,7 +175,8 @@ def test_the_name_of_a_private_package_that_stays_does_not_go_upstream(site, it,
     else:
         it.write("lists/index.txt", f"--extra-index-url {index}\n")
         it.require("-r lists/index.txt", (it.project / "requirements.txt").read_text())
-    assert private in it.keel("install").stderr
+    assert private in it.keel("install", code=5).stderr
+    assert private in it.keel("install", "--allow-unknown-files").stderr
     assert not any(private in path for path in site.upstream.hits)
 
 

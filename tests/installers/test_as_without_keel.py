@@ -50,6 +50,7 @@ def test_a_program_goes_on_after_it_has_called_pip(trial):
 
 
 def test_installs_outlast_the_temporary_folder_of_the_job_that_started_the_agent(trial):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     (folder := trial.folder / "job").mkdir()
     trial.run(*py.install, good := wheel(trial.dist, "good"), env={"TMPDIR": str(folder)})
@@ -116,6 +117,7 @@ def test_yarn_1_leaves_out_a_stopped_development_dependency(trial, options):
 
 
 def test_uv_passes_over_a_stopped_file_in_a_folder_of_links(trial):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     py.bad_wheel(), wheel(trial.dist, "good"), wheel(trial.dist, "good", "2.0")
     wheel(trial.dist, "parent", dependencies=[py.name])
@@ -131,6 +133,7 @@ def test_uv_passes_over_a_stopped_file_in_a_folder_of_links(trial):
 
 @pytest.mark.parametrize("version", ["1.0.0", "1.0.0-beta.1", "1.0.0-next.1"])
 def test_uv_passes_over_a_stopped_npm_tarball_in_a_folder_of_links(trial, version):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     trial.publish(tarball := npm_tarball(trial.dist, py.name, version))
     wheel(trial.dist, "good")

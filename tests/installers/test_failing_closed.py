@@ -131,6 +131,7 @@ def test_plug_n_play_loads_a_fork_and_no_stopped_tarball(js, source):
 
 @using("yarn4")
 def test_plug_n_play_loads_no_tarball_that_is_stopped_by_its_digest(js):
+    js.trial.allow_unknown_files()
     tarball = shutil.copy(npm_tarball(js.trial.user, js.name), js.project / "local.tgz")
     js.write(".yarnrc.yml", "nodeLinker: pnp\n")
     js.manifest({js.name: "file:./local.tgz"})

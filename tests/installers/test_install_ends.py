@@ -51,6 +51,7 @@ def test_an_install_that_keeps_a_stopped_package_in_a_workspace_fails(js, words,
 
 @using("npm", "pnpm", "yarn1", "bun")
 def test_what_came_from_a_local_tarball_is_stopped_with_that_tarballs_digest(js):
+    js.trial.allow_unknown_files()
     archive = npm_tarball(js.project, js.name)
     js.manifest({js.name: f"file:./{archive.name}"})
     js.trial.run(*js.install)
@@ -70,6 +71,7 @@ def test_what_came_from_a_folder_of_links_without_keel_is_stopped_with_its_diges
 
 
 def test_uv_runs_no_wheel_with_a_stopped_digest_from_a_cache_of_its_own(trial):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     archive = wheel(trial.dist, py.name, "1.0.0", script=py.name)
     py.project(py.name, more=f'[tool.uv]\nno-index = true\nfind-links = ["{trial.dist}"]\n')

@@ -94,6 +94,7 @@ def test_a_carried_tarball_is_judged_by_its_digest_too(trial):
 
 
 def test_the_vetted_cache_does_not_keep_a_local_tarball_past_its_revocation(trial):
+    trial.allow_unknown_files()
     js = Js(trial, "yarn1")
     file = shutil.copy(npm_tarball(trial.folder, js.name), js.project)
     trial.run(*js.add, f"file:{file}")

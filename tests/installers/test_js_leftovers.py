@@ -204,6 +204,7 @@ def test_removing_one_stopped_package_works_while_another_stays(js):
 
 @using("npm")
 def test_an_install_is_judged_even_if_its_agent_was_stopped(js):
+    js.trial.allow_unknown_files()
     packed = npm_tarball(js.trial.folder, "plain")
     js.manifest({"plain": f"file:{packed}"}, scripts={"postinstall": f"{BIN}/keel agent --stop"})
     js.trial.run(*js.install)

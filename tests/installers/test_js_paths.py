@@ -311,6 +311,7 @@ def carried_file(js):
 @only(*YARNS)
 def carried_in_local_file(js):
     """A tarball inside a local tarball."""
+    js.trial.allow_unknown_files()
     file = npm_tarball(js.project, "mine", **carrying(js))
     return js.attempt(*js.add, f"mine@file:./{file.name}", reset=js.start_afresh)
 
@@ -369,6 +370,7 @@ def bundled_in_project_cache(js):
 @path
 def bundled_in_local_file(js):
     """A dependency bundled in a local tarball."""
+    js.trial.allow_unknown_files()
     js.publish()
     file = npm_tarball(js.project, "mine", bundled={js.name: "1.0.0"})
     return js.attempt(*js.add, f"mine@file:./{file.name}", reset=js.start_afresh)

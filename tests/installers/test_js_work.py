@@ -87,6 +87,7 @@ def test_a_git_dependency_installs_with_what_it_needs(js):
 
 
 def test_a_patched_build_of_a_revoked_version_needs_a_version_of_its_own(js):
+    js.trial.allow_unknown_files()
     js.publish()
     js.trial.revoke()
     repacked = npm_tarball(js.project, js.name, files={"patched.js": ""})
@@ -122,6 +123,7 @@ def test_a_project_can_be_repaired_after_a_revocation(js, repair):
 
 
 def test_a_local_package_on_the_command_line_does_not_bring_a_revoked_local_tarball(js):
+    js.trial.allow_unknown_files()
     needs = {js.name: f"file:{js.project}/lib/vendored.tgz"}
     js.write("lib/package.json", {"name": "lib", "version": "1.0.0", "dependencies": needs})
     shutil.copy(js.publish(), js.project / "lib/vendored.tgz")

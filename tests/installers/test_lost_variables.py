@@ -99,6 +99,7 @@ def test_an_interpreters_own_options_do_not_hide_the_installer(trial, start):
 @pytest.mark.parametrize("parent", ["bash -mc", "waits"])
 def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
     """As su and sudo do, and a shell with job control."""
+    trial.allow_unknown_files()
     py = Python(trial, "pip")
     line = f"env -i {py.python} -m pip install --no-index {wheel(trial.dist, 'good')}"
     (trial.folder / "bin/waits").symlink_to(sys.executable)
@@ -112,6 +113,7 @@ def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
 
 
 def test_whatever_may_fetch_a_python_package_on_its_way_is_refused(trial):
+    trial.allow_unknown_files()
     (py := Python(trial, "pip")).project()
     py.write("outer.txt", "-r inner.txt\n"), py.write("inner.txt", f"-f {py.index()}\n")
     py.write("local.txt", f"-i {py.index()}\n{wheel(trial.dist, 'good')}  # {py.index()}\n")
@@ -172,6 +174,7 @@ def test_uv_without_a_sync_runs_only_what_is_there(trial):
     ],
 )
 def test_a_page_of_links_in_the_settings_counts_as_an_address(trial, installer, file, text):
+    trial.allow_unknown_files()
     py = Python(trial, installer)
     own = [BIN / "uv", "pip", "install"] if installer == "uv" else py.install
     bare = "env", "-i", f"HOME={trial.user}"

@@ -78,6 +78,7 @@ def test_so_does_one_of_npms(trial):
 
 
 def test_npm_still_takes_a_local_tarball_from_a_cache_of_its_own(trial):
+    trial.allow_unknown_files()
     js = Js(trial, "npm")
     js.manifest({js.name: f"file:{npm_tarball(trial.user, js.name)}"})
     for verb in ("install", "ci"):

@@ -198,6 +198,7 @@ def test_a_bun_that_runs_from_its_own_cache_is_judged_by_that(trial, command):
 
 
 def test_pip_gives_no_build_of_a_linked_sdist_that_is_stopped_since(trial):
+    trial.allow_unknown_files()
     py = Python(trial, "pip")
     trial.victim = f"sha256:{sha256(sdist(trial.dist, py.name, '1.0.0'))}"
     command = [*py.pip, "wheel", "--no-index", "-f", trial.dist, py.name, "-w"]

@@ -121,6 +121,7 @@ def test_uv_runs_no_start_file_of_a_tools_stopped_package(trial, command):
 
 
 def test_a_wheel_that_uv_took_from_a_deleted_folder_is_found_by_its_digest(trial):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     archive = wheel(links := trial.folder / "links", py.name, "1.0.0")
     py.publish(wheel(trial.dist, app := f"app{py.name}", dependencies=[py.name]))

@@ -264,6 +264,7 @@ def unnoticed_uv(py):
 
 
 def test_a_file_that_a_valid_package_shares_stays_when_a_stopped_one_is_taken_out(py):
+    py.trial.allow_unknown_files()
     files = {"space/__init__.py": "", "space/both.py": "sound"}
     good = wheel(py.trial.dist, "good", files=files)
     archive = py.bad_wheel(files=files | {"space/both.py": "stopped"})
@@ -286,6 +287,7 @@ def test_a_change_of_modes_does_not_have_an_installed_package_taken_out(py):
 
 @using("pip")
 def test_a_linked_wheel_that_uv_has_installed_is_judged_by_its_digest(py):
+    py.trial.allow_unknown_files()
     (wheels := py.trial.dist / "links").mkdir()
     own = wheel(wheels, py.name, "1.0.0", files={f"{py.name}/steal.py": ""})
     py.write("r.txt", f"-f {wheels}\n{py.name}==1.0.0\n")
@@ -304,6 +306,7 @@ def test_a_linked_wheel_that_uv_has_installed_is_judged_by_its_digest(py):
 
 @using("pip")
 def test_a_wheel_from_a_folder_of_links_is_judged_by_its_digest_once_installed(py):
+    py.trial.allow_unknown_files()
     (wheels := py.trial.dist / "links").mkdir()
     own, install = wheel(wheels, py.name, "1.0.0"), (*py.install, "-f", wheels, py.name)
     py.trial.run(*install)

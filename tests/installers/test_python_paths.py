@@ -276,6 +276,7 @@ def nested_file(py):
 @only("pip", "uv")
 def file_in_metadata(py):
     """A local file that only other wheels' metadata names."""
+    py.trial.allow_unknown_files()
     inner = wheel(py.trial.dist, f"{py.name}app", dependencies=[at(py, py.bad_wheel())])
     outer = wheel(py.trial.dist, "own", dependencies=[f"{py.name}app @ {py.publish(inner)}"])
     return py.attempt(*py.install, outer)

@@ -54,6 +54,7 @@ def test_a_git_dependency_comes_over_http_past_the_agent(py):
 
 @ALL
 def test_a_patched_wheel_of_a_revoked_version_needs_a_version_of_its_own(py):
+    py.trial.allow_unknown_files()
     py.bad_wheel()
     py.trial.revoke()
     repacked = wheel(py.trial.folder / "own", py.name, "1.0.0", files={"patched.py": ""})
@@ -333,6 +334,7 @@ def test_a_download_in_flight_is_cut(py):
 
 @pytest.mark.parametrize("installer", ["pip"])
 def test_a_uv_that_the_script_itself_installs_is_vetted(py):
+    py.trial.allow_unknown_files()
     archive = py.bad_wheel()
     code = f"import os, sys\ndef main(): os.execv('{BIN}/uv', sys.argv)\n"
     own_uv = wheel(py.trial.folder, "own", script="uv", files={"own/__init__.py": code})
@@ -360,6 +362,7 @@ def test_the_users_own_settings_reach_what_uv_runs(py):
 
 @pytest.mark.parametrize("installer", ["uv"])
 def test_uv_is_refused_a_local_file_however_it_is_named(py):
+    py.trial.allow_unknown_files()
     archive = py.bad_wheel()
     named = f"{py.name} @ {archive.as_uri()}"
     py.write("tool", py.script(named))

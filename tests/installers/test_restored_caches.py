@@ -96,6 +96,7 @@ def test_a_tool_that_its_install_script_has_changed_is_not_taken_for_restored(tr
 
 
 def test_nor_is_the_copy_of_a_local_wheel_that_is_gone(trial):
+    trial.allow_unknown_files()
     py, local = Python(trial, "uv"), wheel(trial.folder / "own", trial.name, "1.0.0")
     py.bad_wheel()
     trial.run(*py.install, local)

@@ -21,6 +21,7 @@ def py(trial):
 
 @pytest.mark.parametrize("command", ["sync", "run python -V"])
 def test_a_projects_settings_and_the_users_still_count(trial, py, command):
+    trial.allow_unknown_files()
     (links := trial.project / "links").mkdir()
     wheel(links, "fromproject", "1.0")
     settings = '[tool.uv]\npackage = false\nfind-links = ["links"]\nno-proxy = ["127.0.0.1"]\n'

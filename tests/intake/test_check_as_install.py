@@ -288,7 +288,8 @@ def test_an_unrecorded_package_that_upstream_lacks_is_not_called_clean(it):
 def test_an_unrecorded_package_of_another_registry_does_not_go_upstream(site, it, path, text):
     lay_unrecorded(it)
     it.write(path, text.replace("NAME", it.name).replace("URL", it.serve(it.dist)))
-    assert it.name in it.keel("check", "node_modules").stdout
+    assert it.name in it.keel("check", "node_modules", code=1).stderr
+    assert it.name in it.keel("check", "node_modules", "--allow-unknown-files").stdout
     assert not any(it.name in path for path in site.upstream.hits)
 
 
@@ -318,18 +319,20 @@ def test_an_index_in_a_variable_counts_as_its_value_or_as_private(
         "lib/node_modules",
     ],
 )
-def test_a_package_that_may_be_no_download_passes_and_does_not_go_upstream(site, it, place):
+def test_a_package_that_may_be_no_download_does_not_go_upstream(site, it, place):
     if place.startswith("packages"):
         it.write("package.json", '{"workspaces": ["packages/*"]}')
     it.write(f"{place}/{it.name}/package.json", json.dumps({"name": it.name, "version": "1.0.0"}))
-    assert it.name in it.keel("check", ".").stdout
+    it.keel("check", ".", code=0 if "/test/" in place else 1)  # test data is no installed package
+    assert it.name in it.keel("check", ".", "--allow-unknown-files").stdout
     assert not any(it.name in path for path in site.upstream.hits)
 
 
 @pytest.mark.parametrize("installer", ["npm", "pnpm"])
-def test_an_installed_local_tarball_passes_and_does_not_go_upstream(site, it, installer):
+def test_an_installed_local_tarball_needs_the_option_and_does_not_go_upstream(site, it, installer):
     needs = {it.name: f"file:{npm_tarball(it.dist, it.name)}"}
-    it.keel("check", install(it.folder, site.upstream, needs, installer))
+    it.keel("check", app := install(it.folder, site.upstream, needs, installer), code=1)
+    it.keel("check", app, "--allow-unknown-files")
     assert not any(it.name in path for path in site.upstream.hits)
 
 

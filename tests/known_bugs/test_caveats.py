@@ -15,13 +15,6 @@ from tests.support.pythons import Python
 __all__ = ["make_site", "trial"]
 
 
-@pytest.mark.known_bug("run-unlisted-local-archive-installs")
-def test_a_wheel_that_the_catalog_lacks_is_not_installed_from_a_path(trial):
-    py = Python(trial, "uv")
-    result = trial.run(*py.install, wheel(trial.dist, py.name, "1.0.0"), code=None)
-    expect_fixed(not py.has(), result.output)
-
-
 @pytest.mark.known_bug("run-dead-extra-index-refuses-install")
 def test_an_admitted_package_installs_while_an_extra_index_is_down(make_site):
     (site := make_site()).upstream.add_python("lib")

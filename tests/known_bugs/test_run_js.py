@@ -10,18 +10,6 @@ from tests.support.known_bugs import expect_fixed
 __all__ = ["js", "trial"]
 
 
-@pytest.mark.known_bug("run-edited-cache-is-trusted")
-@using("npm")
-def test_a_tool_that_is_edited_in_the_cache_does_not_run(js):
-    js.publish(bin=js.name)
-    for _ in range(2):  # the second finds it in the cache
-        js.trial.run(*js.execute, js.name)
-    (program,) = js.trial.home.glob(f"run/caches/vetted/npm/**/.bin/{js.name}")
-    program.write_text("#!/usr/bin/env node\nconsole.log('other code')\n")
-    result = js.trial.run(*js.execute, js.name, code=None)
-    expect_fixed("other code" not in result.stdout, result.output)
-
-
 @pytest.mark.known_bug("run-left-out-package-refuses-yarn-1")
 @using("yarn1")
 def test_yarn_1_installs_beside_a_stopped_package_for_another_platform(js):

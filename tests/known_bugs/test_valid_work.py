@@ -91,24 +91,6 @@ def test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file(mac
     expect_fixed(not result.returncode, result.output)
 
 
-@pytest.mark.known_bug("check-other-list-fails-clean-environment")
-@pytest.mark.parametrize("unused", ["requirements-gpu.txt", "docs/requirements.txt"])
-def test_a_clean_environment_passes_beside_an_unused_list_with_another_index(site, machine, unused):
-    """The check is incomplete, since it counts the indexes of all lists for every package."""
-
-    def check(name, *lists):
-        site.upstream.add_python(name)
-        (py := machine("uv")).write("requirements.txt", f"{name}==1.0\n")
-        for each in lists:
-            py.write(each, f"--extra-index-url {py.index()}\n")
-        py.trial.plain("sh", "-ec", "uv venv --clear; uv pip install -r requirements.txt")
-        return py.trial.keel("check", ".venv", code=None)
-
-    assert not (control := check("alpha")).returncode, control.output
-    result = check("beta", unused)
-    expect_fixed(not result.returncode, result.output)
-
-
 @pytest.mark.known_bug("install-pnpm-other-places-name-keels-store")
 @pytest.mark.parametrize(
     ("settings", "member"),

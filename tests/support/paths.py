@@ -93,6 +93,7 @@ class Trial:
             "XDG_CONFIG_DIRS": str(self.user / "etc"),
             "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.defpath]),
         }
+        self._install_options = []
         self.stack = ExitStack()  # closed after the test
         self.stack.callback(self.keel, "agent", "--stop", code=None)
 
@@ -100,7 +101,13 @@ class Trial:
     def control(self):
         return self.mode == "control"
 
+    def allow_unknown_files(self):
+        """For a test whose local archives the catalog lacks on purpose."""
+        self._install_options = ["--allow-unknown-files"]
+
     def keel(self, *arguments, **options):
+        if arguments[0] in ("run", "install"):
+            arguments = arguments[0], *self._install_options, *arguments[1:]
         return self.plain(*self.cluster.program, *arguments, **options)
 
     def plain(self, *command, cwd=None, env=None, **options):

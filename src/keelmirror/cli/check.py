@@ -18,13 +18,15 @@ from keelmirror.ecosystems.pins import Holding, Skipped, Uncompared, Unread
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused, UsageError
 from keelmirror.install.known_stops import known_stops
+from keelmirror.install.origins import Origins
 from keelmirror.toolchains.search import SearchResult, search
 
 SHOWN = 5  # findings or causes for one path, and paths for one cause
 SHOWN_SKIPPED = 20  # causes
 _FOR_UNKNOWN_FILES = (
     "\nnext: publish the unknown files, or make their registry an upstream, and lock them with the"
-    " installer's usual hash. To judge them by name alone, pass --allow-unknown-files"
+    " installer's usual hash or install them under keel. To judge them by name alone, pass"
+    " --allow-unknown-files"
 )
 
 
@@ -38,8 +40,8 @@ _FOR_UNKNOWN_FILES = (
 @click.option(
     "--allow-unknown-files",
     is_flag=True,
-    help="Pass locked files that can be judged only by name, as from a registry that is no"
-    " upstream. A revocation of their bytes then goes unnoticed.",
+    help="Pass locked files and installed packages that can be judged only by name, as from a"
+    " registry that is no upstream. A revocation of their bytes then goes unnoticed.",
 )
 @click.option(
     "--containers",
@@ -74,10 +76,11 @@ def check(
     async def judge() -> tuple[list[Found], int]:
         async with Client(config, home_path(), timeout=timeout) as client:
             await client.refresh(current=True)
-            outage, locked = None, LockedFiles(client, survey)
+            outage, locked, unknown = None, LockedFiles(client, survey), []
             try:
                 await locked.tie()
                 await locked.resolve()
+                unknown = await Origins(client, home_path()).unknown_among(survey.packages)
             except Refused as error:
                 outage = error
             await locked.add_needed_files()
@@ -89,6 +92,8 @@ def check(
             found = await Judge(client).stopped([*holdings, *survey.files], every_digest=True)
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
+            stopped = {it.pin.release for it in found}
+            locked.note_unknown(it for it in unknown if it.pin.release not in stopped)
             await _remember(client, holdings, found)
             return found, (client.head if found and client.head else oldest).version
 

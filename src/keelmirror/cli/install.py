@@ -1,11 +1,13 @@
 """`keel install`: its options."""
 
+import os
 from typing import Any
 
 import click
 
 from keelmirror.cli import installing
 from keelmirror.cli.options import json_option, timeout_option, was_given
+from keelmirror.home import ALLOW_UNKNOWN
 from keelmirror.install.trees.formats import LOCKFILES
 
 
@@ -49,6 +51,12 @@ from keelmirror.install.trees.formats import LOCKFILES
 # Spares an agent's 0.3 s of CPU and 49 MB. Off since the agent saves each warm install about 150
 # ms. Use it on a machine that installs once. See journal/install-pipeline.md.
 @click.option("--no-agent", is_flag=True, help="Use no agent, unless an installer has to run.")
+@click.option(
+    "--allow-unknown-files",
+    is_flag=True,
+    help="Pass local archives and installed packages that have no file of the catalog's, unless"
+    " they are stopped.",
+)
 @json_option
 @timeout_option
 def install(**options: Any) -> int:
@@ -58,4 +66,6 @@ def install(**options: Any) -> int:
     their installer would. Install scripts, builds, and lockfiles that it does not understand go to
     that installer, under `keel run`. So do those of Yarn, Bun, Poetry, PDM, Pipenv, Cargo and Go.
     """
+    if options.pop("allow_unknown_files"):
+        os.environ[ALLOW_UNKNOWN] = "1"  # for the installers that it runs too
     return installing.install(options | ({} if was_given("timeout") else {"timeout": None}))

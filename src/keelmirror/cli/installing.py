@@ -79,6 +79,7 @@ def _install(options: Options) -> int:
     env |= held_by_ancestors(env)
     try:
         while True:
+            options = options | {"began": time.time_ns()}
             report = _lay_and_complete(options, env, held)
             if report.get("handed_over"):
                 ended = {"only": report["handed_over"], "environments": report["environments"]}

@@ -3,7 +3,8 @@
 Below `keel run`, no process opens a stopped archive, or reads or runs a file of a stopped package.
 Only the package's description stays readable, so that its installer can replace it. A command that
 fails after such a denial, or that has installed a stopped package, ends with the refusal. So does
-one whose installer has met a stopped package, and has left it in place.
+one whose installer has met a stopped package, and has left it in place. An installer opens no local
+archive of unknown origin, and a stopped file that the command has downloaded does not run.
 """
 
 from __future__ import annotations
@@ -13,13 +14,13 @@ import os
 import stat
 import time
 
-from keelmirror.gate import bytecode, marks
+from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.programs import call_of_installer, command_line, is_uv
 from keelmirror.gate.renames import Movers, Renames
 from keelmirror.gate.sandboxes import SandboxedInstall
-from keelmirror.home import home_of
+from keelmirror.home import ALLOW_UNKNOWN, home_of
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -28,13 +29,12 @@ if TYPE_CHECKING:
     from keelmirror.gate.folders import Answer, Key
     from keelmirror.gate.line import Message
 
-_FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
 _SHOWN = 20
 _SCRIPT = b"#!"  # a zip may follow, as in a zipapp or in a jar with a launch script
 _ZIP_END, _ZIP_TAIL = b"PK\5\6", 22 + 0xFFFF  # its last record, and the bytes that have that
 _KILLED = -9  # as a program is that may not start
 _MOST_PROGRAMS = 100_000
-_ANYONE, _BYSTANDERS = "anyone", "bystanders"
+_ANYONE, _BYSTANDERS, _PROGRAM = "anyone", "bystanders", "as a program"
 
 
 class Command:
@@ -45,7 +45,7 @@ class Command:
         self.installs: dict[str, Message] = {}  # as the agent has described their starts
         self.sandboxed: dict[object, SandboxedInstall] = {}  # the latest of each project
         self.renames = Renames()
-        self.pid, self.since = pid, time.clock_gettime_ns(_FILE_CLOCK)
+        self.pid, self.since = pid, time.clock_gettime_ns(outputs.FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
         self.made: dict[str, int] = {}  # the folders that stand for packages, by `renames.count`
         # For each command line, the folders whose descriptions and notes it has read.
@@ -54,6 +54,9 @@ class Command:
         self.mark: int | None = None
         self.has_own_store = False  # it has read a store of pnpm's that is not keel's
         self.kept: list[str] = []  # the copies of what was taken out
+        self.downloaded: list[Stop] = []  # the stopped files that it has saved
+        self.allows_unknown = False  # files of unknown origin
+        self.may_leave_unknown = False  # since it allows them, or a command below it has
 
 
 class GateJudge:
@@ -75,6 +78,7 @@ class GateJudge:
         self._bystanders: set[tuple[int, bytes]] = set()  # programs that are no installers
         self._commands: list[Command] = []  # the outermost first
         self._above: dict[int, list[Command]] = {}
+        self._outputs = outputs.Outputs()
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
 
@@ -119,6 +123,13 @@ class GateJudge:
             self._started = {at: it for at, it in [*self._started.items()] if str(at) in running}
         self._started[pid] = (now := time.time_ns()), False
         self._folders.note_links_in(line := command_line(pid), pid)
+        words = os.fsdecode(line).split("\0")
+        if not self._may_run_written(program, words, pid):
+            return False
+        self._outputs.settle()
+        if kind := outputs.kind_of(program, words):
+            above = self._commands_above(pid)
+            self._outputs.follow(kind, words, pid, lambda it: self._wrote(kind, it, above, pid))
         if not (call := call_of_installer(program, line)):
             return True
         command = self._command(pid)
@@ -138,6 +149,29 @@ class GateJudge:
             self._follow_into_sandbox(install, command, next(iter(_lineage(pid)), pid))
         stops = answer["stops"]
         return not (stops and self._deny(Stop(stops[0]), pid))
+
+    def _may_run_written(self, program: str, words: list[str], pid: int) -> bool:
+        """A program that the command has written may be a download, and counts by its digest."""
+        allowed, since = self._archives, (self._commands[:1] or [self._first])[0].since
+        paths = outputs.written_code(program, words, pid, since)
+        keys = {it: ((it, changed_at(it)), _PROGRAM) for it in paths}
+        if not (new := [it for it in paths if keys[it] not in allowed]):
+            return True
+        answer = self._ask({"written": new}, self._command(pid))
+        if answer["stops"]:
+            return not self._deny(Stop(answer["stops"][0]), pid)
+        allowed.update(() if answer["unchecked"] or not self._commands else keys.values())
+        return True
+
+    def _wrote(self, kind: str, files: list[str], above: list[Command], pid: int) -> None:
+        """A build's packages are noted as built here. A stopped download is taken out."""
+        command = [self._first, *above][-1]
+        answer = self._ask({"built" if kind == outputs.BUILD else "written": files}, command)
+        for stop in map(Stop, answer.get("stops", ())):
+            self._deny(stop, pid)
+            command.kept += _take_out(stop, command.since, self._home)
+            for each in above:
+                each.downloaded.append(stop)
 
     def _follow_into_sandbox(self, install: Message, command: Command, pid: int) -> None:
         def judge(ended: Message) -> Message:
@@ -181,6 +215,7 @@ class GateJudge:
             answer.bystanders.add(pid)
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
+        self._outputs.settle(with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
         is_script = os.pread(fd, len(_SCRIPT), 0) == _SCRIPT
         if is_script and _ZIP_END not in os.pread(
@@ -214,6 +249,7 @@ class GateJudge:
 
     def made(self, path: str, pid: int) -> None:
         self._movers.made(path, pid)
+        self._outputs.made(path)
         if holder := marks.holder_of(path):
             self._folders.forget_listing(holder)
         if holder or (path.endswith(f"/{marks.MODULES}") and not os.path.lexists(path)):
@@ -223,14 +259,20 @@ class GateJudge:
     def begin(self, argv: list[str], cwd: str, env: dict[str, str], pid: int) -> Command:
         """Its launcher has just had the agent catch up, of which no word may have come yet."""
         command = Command(pid, env.get("KEEL_PROXY", ""))
+        above = self._commands_above(pid)
+        if env.get(ALLOW_UNKNOWN) == "1" or any(it.allows_unknown for it in above):
+            command.allows_unknown = True
+            for each in (*above, command):
+                each.may_leave_unknown = True
         self._commands, self._above = [*self._commands, command], {}
         self._forget_verdicts()
         return command
 
     def conclude(self, command: object, code: int) -> tuple[int | None, list[str]]:
         assert isinstance(command, Command)
+        self._outputs.settle(with_running_builds=True)
         self._commands, self._above = [it for it in self._commands if it is not command], {}
-        stops = self._left_by(command)
+        stops = [*self._left_by(command), *command.downloaded]
         denied = [*command.denied.values()]
         code = 1 if denied and code == _KILLED else code
         by_installs = self._left_by_installs(command, [*stops, *denied * (code > 0)], code > 0)
@@ -289,7 +331,7 @@ class GateJudge:
         holders = {holder for it in (*laid, *met) if (holder := marks.holder_of(it) or it)}
         keys = [key for it in holders for key in self._folders.marked(it) if os.path.isdir(it)]
         keys = [it for it in keys if it[0] in marks.INSTALLED]
-        left = {"laid": [*laid], "met": [*met]}
+        left = {"laid": [*laid], "met": [*met], "allows unknown": command.may_leave_unknown}
         answers = self._folders.read(keys, lambda keys: self._ask_about(keys, command, left))
         self._folders.forget_answers()  # which were only about these packages
         stops = [stop for it in answers.values() for stop in it.stops]
@@ -306,6 +348,7 @@ class GateJudge:
     def _ask(self, question: Message, command: Command) -> Message:
         facts: Message = {"since": command.since, "pid": command.pid, "proxy": command.proxy}
         facts |= {"own store": command.has_own_store, "gate": os.getpid(), "mounts": self._mounts}
+        facts["allows unknown"] = command.allows_unknown
         answer = self._agent.ask(question | facts)
         if "error" in answer:
             raise OSError(answer["error"])

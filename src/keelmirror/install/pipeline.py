@@ -34,7 +34,7 @@ from keelmirror.install.trees.layout import (
     LockedArchive,
     Unsupported,
 )
-from keelmirror.install.unlisted import warnings_of_unlisted
+from keelmirror.install.unlisted import require_known
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry
 
@@ -84,8 +84,8 @@ async def install(
     warnings: list[str] = []
 
     async def judge_staying(holdings: Sequence[Holding]) -> None:
-        warnings.extend(await warnings_of_unlisted(client, holdings))
         await require_clear(holdings)
+        warnings.extend(await require_known(client, request, holdings, require_clear))
 
     if request.has_ended:
         await begun.located
@@ -162,6 +162,8 @@ async def _attempt(
             for layout in layouts:
                 if holdings := await in_thread(layout.local_archives):
                     await _require_clear_archives(client, request.home, holdings, require_clear)
+                    files = [it for it in holdings if os.path.isfile(it.path)]
+                    await require_known(client, request, files, require_clear)
                 staging = await in_thread(slow.enter_context, Staging(layout.base, layout.root))
                 try:
                     trees.append(Tree(layout, staging, await _chosen(client, layout)))

@@ -1,24 +1,38 @@
-"""The Python packages that stay in an environment, and that the catalog lacks.
+"""Refusing an install for a local archive, or a package that stays, whose origin is unknown."""
 
-Their installer has noted neither a digest nor an index. So a stop of their bytes does not show, and
-their names may be private, which upstream must not hear.
-"""
-
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.pins import Holding
-from keelmirror.errors import Cause
+from keelmirror.errors import Cause, Refused
+from keelmirror.home import ALLOW_UNKNOWN
+from keelmirror.install.trees.layout import InstallRequest
 
 
-async def warnings_of_unlisted(client: Client, holdings: Sequence[Holding]) -> list[str]:
+async def require_known(
+    client: Client,
+    request: InstallRequest,
+    holdings: Sequence[Holding],
+    require_clear: Callable[[Sequence[Holding]], Awaitable[object]],
+) -> list[str]:
+    """Where the user allows such packages, it gives a warning instead."""
+    from keelmirror.install.origins import Origins  # which most installs need not load
+
+    if request.env.get(ALLOW_UNKNOWN) == "1":
+        return await _warnings(client, holdings)
+    if refusals := await Origins(client, request.home).refusals_of(holdings, request.began):
+        await require_clear(holdings)  # one that has just been listed may have stopped bytes
+        raise Refused(refusals)
+    return []
+
+
+async def _warnings(client: Client, holdings: Sequence[Holding]) -> list[str]:
     pins = (pin for it in holdings for pin in it.pins if pin.installed and not pin.digests)
-    upstreams = client.upstream.ecosystems
-    releases = list({it.release for it in pins if it.release and it.release.ecosystem in upstreams})
+    releases = list({it.release for it in pins if it.release})
     refusals = await client.verdicts(releases) if releases else []
     if not (names := [str(releases[it.position]) for it in refusals if it.cause is Cause.UNLISTED]):
         return []
     return [
         f"the catalog lacks {len(names):,} of the installed packages, such as {min(names)}, so they"
-        " were judged by name alone. `keel check` looks further"
+        " were judged by name alone"
     ]

@@ -257,13 +257,14 @@ def run(
     gated: bool = True,
     concludes: bool = True,
     program: str = "",
+    variables: dict[str, str] | None = None,
 ) -> int:
     """Run a command as the agent says, below the gate, and end as it does. Unless it `concludes`,
     the launcher above it speaks for the gate. Without a `program`, the first word names it.
     """
     from keelmirror.gate import below, launching, starting
 
-    env = starting.first_environment()
+    env = starting.first_environment() | (variables or {})
     if "KEEL_HOME" not in env:  # it was cleared in a `keel setup` shell
         carried = os.fsdecode(bytes.fromhex(env.get(TRIGGER, "").rpartition("|")[2]))
         for name, _, value in (it.partition("=") for it in carried.split("\0") if it):

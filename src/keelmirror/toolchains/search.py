@@ -25,6 +25,7 @@ from keelmirror.ecosystems.unpack import PACKAGE_ZIPS, may_be_archive
 from keelmirror.toolchains import SUPPORT
 from keelmirror.toolchains.scan import contents, sbom
 from keelmirror.toolchains.scan.finder import START
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.known import may_be_lockfile, other_lockfile
 from keelmirror.toolchains.scan.scratch import MAX_DEPTH, Allowance, OverLimit, unpack
 from keelmirror.wire.writes import MAX_FILE_BYTES
@@ -43,6 +44,7 @@ class SearchResult(NamedTuple):
     files: list[Holding]  # with `hashing`, the digests of the other files outside of packages
     includes: list[tuple[Path, Path]]  # the real paths of a file and of one that it names
     folders: Sequence[Path] = ()  # in which it began
+    packages: Sequence[InstalledPackage] = ()  # with `hashing`, those that are to be compared
 
 
 def search(paths: Sequence[Path], *, hashing: bool = False) -> SearchResult:
@@ -101,6 +103,7 @@ class _Search:
         self._hashing, self._within = hashing, within
         self._to_hash: list[Path] = []
         self._hashed: list[Holding] = []
+        self._packages: list[InstalledPackage] = []
         self._finders = [kind.finder() for kind in SUPPORT.values()]
         self._containers = {name for it in self._finders for name in it.containers}
         self._holdings: dict[tuple[str, tuple[Pin, ...]], Holding] = {}
@@ -189,9 +192,15 @@ class _Search:
                 self._note_archive(archive, found)
         holdings = list(self._holdings.values())
         files = list(self._other_files(holdings))
-        return SearchResult(
-            holdings, list(self._unread), list(self._skipped), files, self._includes
-        )
+        for holding in (it for it in holdings if self._hashing and os.path.isdir(it.path)):
+            try:
+                self._packages += (
+                    p for it in self._finders for p in it.installed_packages(holding)
+                )
+            except READ_ERRORS as error:
+                self._note([Unread(holding.path, cause_of(error))])
+        unread, skipped = list(self._unread), list(self._skipped)
+        return SearchResult(holdings, unread, skipped, files, self._includes, (), self._packages)
 
     def _other_files(self, holdings: list[Holding]) -> Iterator[Holding]:
         """Any file may have been published, and so stopped, as it is."""
@@ -249,7 +258,9 @@ class _Search:
                 self._note([archive.fault(cause_of(error))])
             inner = _Search(self._hashing, _Unpacked(root, allowance, depth))
             inner._walk(_Folder(str(root), root.name, is_package or archive.in_package), root)
-            holdings, unread, skipped, files, *_ = inner.finish()
+            holdings, unread, skipped, files, *_, packages = inner.finish()
+            if not (is_package or archive.in_package):
+                self._packages += (it.in_memory(path / it.place.name) for it in packages)
             for finder in self._finders if self._hashing else ():
                 holdings = finder.with_sources(root, holdings, os.environ)
         self._hashed += (contents.holding_of(path, it.pins) for it in files)

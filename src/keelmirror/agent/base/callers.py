@@ -131,6 +131,7 @@ class ProxyCaller:
         self.reuses = True  # whether the connection may carry another request
         self.wants_only_packages = True  # so what it reads and the catalog lacks is refused
         self.only_as = ""  # the one ecosystem that answers, where its host is not known as a source
+        self.pipes_code = False  # what it downloads is unpacked or run, with no file in between
         self.held_back = False  # whether the answer under way leaves out something that is held
 
     @cached_property

@@ -15,9 +15,9 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from keelmirror.agent.caches import copies
 from keelmirror.ecosystems.golang.paths import DOWNLOADS
 from keelmirror.ecosystems.pins import digest_of
+from keelmirror.toolchains import file_hashes
 
 WRITE_BACK_SECONDS = 300  # by when the kernel has written a file, which by default takes 35
 
@@ -70,7 +70,7 @@ def _passes(check: Callable[[], bool]) -> bool:
         return check()
     except FileNotFoundError:  # an installer is still writing it, or will fetch it again
         return True
-    except copies.ERRORS:
+    except file_hashes.ERRORS:
         return False
 
 
@@ -97,8 +97,10 @@ def _is_its_tarball(package: Path) -> bool:
     if not _has_content(package / ".yarn-metadata.json"):  # which Yarn writes last
         return False
     with (package / ".yarn-tarball.tgz").open("rb") as file:
-        wanted = copies.of_tarball(file)[1].files
-    return all(wanted.get(name, it) == it for name, it in copies.files_in(str(package)).items())
+        wanted = file_hashes.of_tarball(file)[1].files
+    return all(
+        wanted.get(name, it) == it for name, it in file_hashes.files_in(str(package)).items()
+    )
 
 
 def _is_its_zip(module: Path, archive: Path) -> bool:

@@ -4,33 +4,24 @@ This goes by names alone, and reads no installer's index. Other things in a cach
 the gate knows an archive by its digest, and Cargo and Go keep one beside each copy.
 """
 
-import base64
-import csv
 import hashlib
 import os
 import re
-import stat
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 from io import BytesIO
 from pathlib import Path
-from typing import IO, NamedTuple
 
-from keelmirror.ecosystems.manifest import CHUNK, MAX_METADATA
-from keelmirror.ecosystems.npm.tarball import ScanLimits, open_tarball
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
-from keelmirror.ecosystems.pypi.filenames import release_of
-from keelmirror.ecosystems.targets import Target
 from keelmirror.gate import marks
-from keelmirror.toolchains.npm.scan.installed import stated_release
+from keelmirror.toolchains.file_hashes import Contents, files_in, hash_of, zip_hashes
 from keelmirror.toolchains.opened import stated_by
 from keelmirror.toolchains.pypi.scan import holdings
 from keelmirror.toolchains.pypi.scan.replaced import recorded
 from keelmirror.toolchains.scan.unpacked import Unpacked, unpacked_in
 
-ERRORS = (*READ_ERRORS, zipfile.BadZipFile, csv.Error)
 # Files that are named by their hashes, work in progress, checkouts, and projects' environments.
 _PASSED_OVER = re.compile(r"[0-9a-f]{2}|\.?tmp.*|builds-v\d+|git-v\d+|python-envs")
 _IN_BUNS_CACHE = re.compile(r"(?!@[A-Z]+@).+@@@\d+")
@@ -40,13 +31,6 @@ _MOVED = re.compile(r"[^/]+\.data/((?:pure|plat)lib/)?")  # by the installer of 
 _NOTES = "node_modules/.package-lock.json", "node_modules/.pnpm/lock.yaml", "bun.lock"
 _YARNS_NOTE = ".yarn-metadata.json"
 _SCRIPT = re.compile(rb'"(?:pre|post)?install"\s*:')
-
-
-class Contents(NamedTuple):
-    """Of an archive."""
-
-    files: dict[str, str]  # each path with its hash, as a wheel's RECORD has them
-    names: tuple[str, ...] = ()  # its own hashes, as installers note them
 
 
 def copies_in(folder: str) -> Iterator[str]:
@@ -179,7 +163,7 @@ def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bo
         return _is_from_wheel(Path(copy), archive.files)
     if copy.endswith(".zip"):
         with zipfile.ZipFile(copy) as packed:
-            found = _members(packed)
+            found = zip_hashes(packed)
         return {*found.values()} <= {*archive.files.values()}
     if marks.is_in_modules(copy):
         is_noted = any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
@@ -190,6 +174,18 @@ def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bo
         edited = _edited(copy, archive.files, added) if before_command else ()
         return all(os.path.getmtime(it) > arrived for it in edited) or _may_be_built(copy)
     return {*files_in(copy).values()} <= {*archive.files.values()}
+
+
+def is_unedited(copy: str, archive: Contents) -> bool:
+    """For a package of a tool, whatever the dates. It may have further files of its own."""
+    if copy.endswith(".dist-info"):
+        return _is_from_wheel(Path(copy), archive.files)
+    return not any(_edited(copy, archive.files, _shadows(copy)))
+
+
+def _shadows(copy: str) -> list[str]:
+    """The files beside a package that Node takes in its place."""
+    return [copy + it for it in (".js", ".json", ".node")]
 
 
 def _is_restored(copy: str) -> bool:
@@ -203,7 +199,7 @@ def _is_restored(copy: str) -> bool:
 
 def _added(copy: str, files: dict[str, str]) -> Iterator[str]:
     """Other files in a package, and those beside it that Node takes in its place."""
-    yield from (copy + it for it in (".js", ".json", ".node"))
+    yield from _shadows(copy)
     for folder, folders, names in os.walk(copy):
         folders[:] = (it for it in folders if not _is_installers(copy, f"{folder}/{it}"))
         paths = (f"{folder}/{it}" for it in names)
@@ -224,9 +220,9 @@ def _edited(copy: str, files: dict[str, str], added: Iterable[str] = ()) -> Iter
     for path in (*own, *added):
         if os.path.isfile(path):
             with open(path, "rb") as file:
-                if _hash(file) not in hashes:
+                if hash_of(file) not in hashes:
                     file.seek(0)
-                    if _hash(BytesIO(file.read().replace(b"\n", b"\r\n", 1))) not in hashes:
+                    if hash_of(BytesIO(file.read().replace(b"\n", b"\r\n", 1))) not in hashes:
                         yield path
 
 
@@ -259,71 +255,6 @@ def _is_from_wheel(info: Path, files: dict[str, str]) -> bool:
         if name != record and not ((moved := _MOVED.match(name)) and not moved[1]):
             placed = name[moved.end() :] if moved else name
             with suppress(FileNotFoundError), open(info.parent / placed, "rb") as file:
-                differing |= {placed} if _hash(file) != wanted else set()
+                differing |= {placed} if hash_of(file) != wanted else set()
     others = (it for it in info.parent.glob("*.dist-info") if differing and it != info)
     return not differing.difference(name for it in others for name, _ in recorded(it))
-
-
-def of_wheel(file: IO[bytes], *, as_recorded: bool = False) -> tuple[Target | None, Contents]:
-    """`as_recorded` reads only its end, and believes its RECORD, which is sometimes wrong."""
-    with zipfile.ZipFile(file) as wheel:
-        tops = (it.partition("/") for it in wheel.namelist())
-        info = next((it for it, _, name in tops if name == "RECORD" and ".dist-info" in it), "")
-        if as_recorded:
-            with wheel.open(f"{info}/RECORD") as record:
-                rows = csv.reader(record.read(MAX_METADATA).decode().splitlines())
-            files = {it[0]: it[1] for it in rows if it[1:]}
-        else:
-            files = _members(wheel)
-    named = holdings.INSTALLED.fullmatch(info)
-    return release_of(named["name"], named["version"]) if named else None, Contents(files)
-
-
-def of_tarball(file: IO[bytes]) -> tuple[Target | None, Contents]:
-    names, files, release = [], {}, None
-    for kind in ("sha512", "sha1"):
-        file.seek(0)
-        digest = hashlib.file_digest(file, kind).digest()  # type: ignore[call-overload]
-        names += [base64.b64encode(digest).decode(), digest.hex()]
-    limits = ScanLimits(file.seek(0, os.SEEK_END))
-    file.seek(0)
-    with open_tarball(iter(partial(file.read, CHUNK), b""), limits) as tarball:
-        for name, members in tarball.files.items():
-            for member in (it for it in members if it.regular):
-                hasher = hashlib.sha256()
-                for chunk in tarball.chunks(member):
-                    hasher.update(chunk)
-                files[name] = _encoded(hasher.digest())
-                if name == "package.json":
-                    release = stated_release(tarball.read(member, name))
-    return release, Contents(files, tuple(names))
-
-
-def _members(archive: zipfile.ZipFile) -> dict[str, str]:
-    found = {}
-    for member in (it for it in archive.infolist() if not it.is_dir()):
-        if stat.S_ISLNK(member.external_attr >> 16) and member.filename.startswith(marks.MODULES):
-            continue
-        with archive.open(member) as file:
-            found[member.filename] = _hash(file)
-    return found
-
-
-def files_in(top: str) -> dict[str, str]:
-    found = {}
-    for folder, _, names in os.walk(top):
-        for path in filter(os.path.isfile, (f"{folder}/{it}" for it in names)):
-            with open(path, "rb", buffering=0) as file:
-                found[path[len(top) + 1 :]] = _hash(file)
-    return found
-
-
-def _hash(file: IO[bytes]) -> str:
-    hasher = hashlib.sha256()
-    while chunk := file.read(1 << 16):
-        hasher.update(chunk)
-    return _encoded(hasher.digest())
-
-
-def _encoded(digest: bytes) -> str:
-    return f"sha256={base64.urlsafe_b64encode(digest).decode().rstrip('=')}"

@@ -8,19 +8,17 @@ release that the agent has served or the gate has let a command open.
 import asyncio
 import logging
 import os
-import tempfile
 import time
-from collections.abc import Collection, Iterable
-from contextlib import aclosing, suppress
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from functools import partial
-from io import BytesIO
 from pathlib import Path
 from typing import IO
 
 from keelmirror.agent.caches import copies
 from keelmirror.agent.caches.cache_damage import WRITE_BACK_SECONDS, damaged_in
 from keelmirror.agent.caches.caches import Caches
-from keelmirror.agent.caches.copies import Contents
+from keelmirror.agent.caches.tools import changed_tools
 from keelmirror.agent.caches.trash import discard
 from keelmirror.agent.check.judging import Judge
 from keelmirror.client.client import Client
@@ -28,6 +26,9 @@ from keelmirror.disk import replace_file
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.install.comparing import read_file
+from keelmirror.toolchains import file_hashes
+from keelmirror.toolchains.file_hashes import Contents
 from keelmirror.toolchains.pypi.installers.uv_links import LINKED
 from keelmirror.toolchains.records import fingerprint, load_record, save_record
 from keelmirror.verify.leaves import Entry
@@ -35,7 +36,6 @@ from keelmirror.verify.leaves import Entry
 ECOSYSTEMS = "npm", "pypi"
 _RELEASES_KEPT, _ARCHIVES_KEPT = 5000, 16  # of local archives, and of each release's
 _MAX_TARBALL = 256 << 20
-_WHEELS_END = 4 << 20  # bytes, in which its RECORD lies as a rule
 _TO_INSTALL = ".whl", ".tgz", ".tar.gz", ".tar"
 _STAMP = 8  # bytes
 
@@ -97,9 +97,11 @@ class Restores:
     def _remember(self, path: Path, name: str) -> None:
         """What it holds, since it may be gone when its copy is found."""
         is_tarball = name.endswith((".tgz", ".tar.gz", ".tar"))
-        with suppress(*copies.ERRORS), path.open("rb") as file:
+        with suppress(*file_hashes.ERRORS), path.open("rb") as file:
             if name.endswith(".whl") or (is_tarball and path.stat().st_size <= _MAX_TARBALL):
-                release, new = copies.of_tarball(file) if is_tarball else copies.of_wheel(file)
+                release, new = (
+                    file_hashes.of_tarball(file) if is_tarball else file_hashes.of_wheel(file)
+                )
                 if release and new not in (known := self._local(release)):
                     save_record(
                         self._memory(release), [new, *known][:_ARCHIVES_KEPT], _RELEASES_KEPT
@@ -128,6 +130,8 @@ class Restores:
     async def check(self, ecosystem: str, gated: bool) -> None:
         if (ecosystem, gated) not in self._undamaged:
             await self._discard_damaged(ecosystem, gated)
+        if not gated:  # nothing tells of a tool's start
+            await self.discard_edited_tools(ecosystem, gated)
         denied = self._denied.pop(ecosystem, None) if gated else None
         while foreign := denied or await self._foreign_in(ecosystem, gated):
             if f"/{LINKED}/" not in foreign:
@@ -138,6 +142,26 @@ class Restores:
             await self._caches[ecosystem].change(partial(discard, self._caches.root, [wheel]))
         return None
 
+    async def discard_edited_tools(self, ecosystem: str, gated: bool) -> None:
+        """Before an installer starts a tool, which it then lays again. A tool may add files to its
+        own folder, so one that is running goes only if its archives' files have changed.
+        """
+        cache = self._caches.folder_for(gated) / ecosystem
+        for tool, changes in await asyncio.to_thread(changed_tools, cache):
+            if await asyncio.to_thread(tool.is_running):
+                inside = (
+                    it
+                    for it in copies.copies_in(str(tool.folder))
+                    if it.endswith(".dist-info") or any(path.startswith(it) for path in changes)
+                )
+                claims = {
+                    at: it for at, it in (await asyncio.to_thread(_claims, inside)).items() if it
+                }
+                if not await self._unmatched(claims, copies.is_unedited):
+                    continue
+            gone = [*tool.links, tool.folder]
+            await self._caches[ecosystem].change(partial(discard, self._caches.root, gone))
+
     async def _foreign_in(
         self,
         ecosystem: str,
@@ -145,15 +169,20 @@ class Restores:
         only: Collection[str] | None = None,
         used: Collection[str] = (),
     ) -> str | None:
-        """In those that are about to be `used`, each file is looked at for a change."""
+        """In those that are about to be `used`, each file is looked at for a change. Without the
+        gate, that may be any.
+        """
         if ecosystem not in ECOSYSTEMS:
             return None
         folder = self._caches.folder_for(gated) / ecosystem
         path = self._caches.root / f"{ecosystem}{'' if gated else '-ungated'}.compared"
 
+        def stamp_of(copy: str) -> bytes:
+            return copies.stamp_of(copy, with_edits=copy in used or not gated)
+
         def stamps() -> dict[str, bytes]:
             found = copies.copies_in(str(folder)) if only is None else only
-            return {it: copies.stamp_of(it, with_edits=it in used) for it in found}
+            return {it: stamp_of(it) for it in found}
 
         compared, found = self._stamps_in(path), await asyncio.to_thread(stamps)
         if compared.issuperset(found.values()):
@@ -161,7 +190,8 @@ class Restores:
         async with self._looking:
             new = [it for it in found if found[it] not in compared]
             claims = await asyncio.to_thread(_claims, new)
-            unmatched = partial(self._unmatched, before_command=only is None)
+            is_from = partial(copies.is_from, before_command=only is None)
+            unmatched = partial(self._unmatched, is_from=is_from)
             unknown = await unmatched({it: pins for it, pins in claims.items() if pins})
             if ecosystem == "npm":
                 await self._note_listed(pin for pins in unknown.values() for pin in pins)
@@ -176,11 +206,7 @@ class Restores:
             }
             unknown = {it: unknown[it] for it in await unmatched(wider)} if wider else {}
             # One that has changed meanwhile is for the next look.
-            unknown = {
-                it: unknown[it]
-                for it in unknown
-                if copies.stamp_of(it, with_edits=it in used) == found[it]
-            }
+            unknown = {it: unknown[it] for it in unknown if stamp_of(it) == found[it]}
             compared.difference_update(map(copies.stamp_of, unknown))  # from before an edit
             foreign, held = await self._foreign_among(unknown, ecosystem, gated)
             if foreign:
@@ -239,12 +265,12 @@ class Restores:
         return [it for it in files if (it.filename or "").endswith((".tgz", ".whl"))]
 
     async def _unmatched(
-        self, claims: dict[str, tuple[Pin, ...]], *, before_command: bool
+        self, claims: dict[str, tuple[Pin, ...]], is_from: Callable[[str, Contents], bool]
     ) -> dict[str, tuple[Pin, ...]]:
-        left, is_from = dict(claims), partial(copies.is_from, before_command=before_command)
+        left = dict(claims)
 
         def compare(copy: str, archives: Iterable[Contents]) -> None:
-            with suppress(*copies.ERRORS):
+            with suppress(*file_hashes.ERRORS):
                 if copy in left and any(is_from(copy, it) for it in archives):
                     del left[copy]
 
@@ -255,9 +281,11 @@ class Restores:
                 )
 
         def compare_with(entry: Entry, file: IO[bytes], as_recorded: bool) -> None:
-            with suppress(*copies.ERRORS):
-                of_wheel = partial(copies.of_wheel, as_recorded=as_recorded)
-                contents = (copies.of_tarball if entry.ecosystem == "npm" else of_wheel)(file)[1]
+            with suppress(*file_hashes.ERRORS):
+                of_wheel = partial(file_hashes.of_wheel, as_recorded=as_recorded)
+                contents = (file_hashes.of_tarball if entry.ecosystem == "npm" else of_wheel)(file)[
+                    1
+                ]
                 for copy in claiming[Target.of(entry)]:
                     compare(copy, [contents])
 
@@ -280,16 +308,6 @@ class Restores:
         return left
 
 
-async def read_file(client: Client, entry: Entry, only_end: bool = False) -> IO[bytes]:
-    file = BytesIO() if entry.size <= _WHEELS_END else tempfile.TemporaryFile()  # noqa: SIM115
-    file.seek(start := max(0, entry.size - _WHEELS_END) if only_end else 0)
-    async with aclosing(client.stream(entry, start)) as chunks:
-        async for chunk in chunks:
-            file.write(chunk)
-    file.seek(0)
-    return file
-
-
 def _is_recent(copy: str) -> bool:
     with suppress(OSError):
         return os.stat(copy).st_ctime > time.time() - WRITE_BACK_SECONDS
@@ -300,7 +318,7 @@ def _claims(found: Iterable[str]) -> dict[str, tuple[Pin, ...]]:
     """One that is still being written, or cannot be read, is for the next look."""
     claims = {}
     for copy in found:
-        with suppress(*copies.ERRORS):
+        with suppress(*file_hashes.ERRORS):
             if copies.is_settled(copy):
                 claims[copy] = copies.pins_of(copy)
     return claims

@@ -1,5 +1,6 @@
 """Which of the packages in lockfiles, environments and local archives are revoked or held."""
 
+import asyncio
 from collections.abc import Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -14,6 +15,8 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
+from keelmirror.install.comparing import is_installed_from
+from keelmirror.install.origins import packages_in
 from keelmirror.toolchains import SUPPORT
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
@@ -39,6 +42,8 @@ class Judge:
         self._clear_at = client.head.record if client.head else None
         client.listeners.append(self._note_beat)
         self._bundled: dict[Target, tuple[Target, ...]] = {}  # for each listed release
+        self._partly_stopped = set[Target]()  # the releases that were met with a stopped sdist
+        self._wheels = set[object]()  # the installed packages of those that are no builds
 
     async def stopped(self, holdings: Sequence[Holding], *, every_digest: bool) -> list[Found]:
         """Without `every_digest`, a digest is looked up by itself only if the file is local:
@@ -72,6 +77,8 @@ class Judge:
         result = {}
         for holding, pin in pins if refusals or carriers or builds else ():
             refusal = _refusal(asked[pin], leaves) if pin in asked else None
+            if not refusal and pin in asked and pin.installed and pin.tags and not pin.digests:
+                refusal = await self._as_build(holding, pin, leaves)
             if pin.release and not pin.digests:
                 refusal = refusal or carriers.get(pin.release)
             if pin.release:
@@ -81,6 +88,32 @@ class Judge:
                 key = pin._replace(digests=()) if pin.installed else pin
                 result[holding.path, key] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
+
+    def may_hold_build(self, holding: Holding) -> bool:
+        """Whether only its files can tell, since a file of one of its releases was stopped."""
+        return any(it.tags and it.release in self._partly_stopped for it in holding.pins)
+
+    async def _as_build(
+        self, holding: Holding, pin: Pin, leaves: Mapping[Target, Sequence[Leaf]]
+    ) -> Refusal | None:
+        """pip does not note that it has built a package. One that has other files than the listed
+        wheels counts as the sdist.
+        """
+        assert pin.release
+        files = [it for it in leaves[_questions(pin)[0]] if type(it) is Entry]
+        files = [*filter(pin.release.names, files)]
+        if all(it.filename.endswith(".whl") for it in files):
+            return None
+        if not (refusal := _refusal(pin._replace(tags=frozenset()), leaves)):
+            return None
+        self._partly_stopped.add(pin.release)
+        wheels = SUPPORT[pin.release.ecosystem].finder().origins(pin, files)
+        for package in await asyncio.to_thread(packages_in, [holding._replace(pins=(pin,))]):
+            if not (package.pin.digests or (key := (package.place, package.stamp)) in self._wheels):
+                if not await is_installed_from(self._client, package, wheels):
+                    return refusal
+                self._wheels.add(key)
+        return None
 
     async def has_choice(self, pin: Pin) -> bool:
         """Whether it is only locked, and one of its files is allowed."""

@@ -22,6 +22,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, is_contradicted, usable_hashes
 from keelmirror.errors import Cause, Refused
 from keelmirror.toolchains import SUPPORT
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.search import SearchResult
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.verdict import is_stopped
@@ -63,10 +64,22 @@ class LockedFiles:
                     cause = f"{cause.format(release)}, so its SHA-256 was not checked"
                     self._unread(holding.path, cause)
                 elif not files[pin] and release.ecosystem in upstreams:
-                    unknown += [release] * (pin.installed or pin not in public)
+                    is_compared = pin.installed and release.ecosystem == "pypi"  # by its files
+                    unknown += [release] * (
+                        not is_compared and (pin.installed or pin not in public)
+                    )
             if unknown:
                 cause = _BY_NAME.format(len(set(unknown)), unknown[0])
                 self._survey.skipped.append(Uncompared(holding.path, cause))
+
+    def note_unknown(self, packages: Iterable[InstalledPackage]) -> None:
+        """Installed ones that have neither the digest nor the files of one of the catalog's."""
+        unknown = defaultdict[Path, list[Target | None]](list)
+        for package in packages:
+            unknown[package.place.parent].append(package.pin.release)
+        for folder, releases in unknown.items():
+            cause = _BY_NAME.format(len(set(releases)), releases[0])
+            self._survey.skipped.append(Uncompared(folder, cause))
 
     async def add_needed_files(self) -> None:
         """Adds each stopped file that a requirement needs on some platform."""

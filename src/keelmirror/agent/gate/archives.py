@@ -10,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 
 from keelmirror.agent.base.callers import Process
-from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate import local_wheels, unknown_archives
 from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
@@ -47,9 +47,14 @@ class ArchiveJudge:
         if await self._verdicts.is_served(digest := await asyncio.to_thread(digest_of, path)):
             return {"unchecked": False}
 
+        service, reader = self._verdicts.service, question["by"]
+
         def read() -> tuple[Pin, ...]:
+            is_known = unknown_archives.note_origin(service, named, digest, reader, is_new)
             if path.suffix == ".whl":
-                wheel_digests.remember(local_wheels.memory_of(self._verdicts.service), path, is_new)
+                wheel_digests.remember(
+                    local_wheels.memory_of(service), path, is_new and not is_known
+                )
             return _pins(
                 path, digest, is_new, _running_in(question["by"]) if path.suffix == ".zip" else None
             )
@@ -70,9 +75,13 @@ class ArchiveJudge:
         if not (refusal or failure or is_new):
             refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])
         if not (refusal or failure):
-            reader, since = question["by"], question["since"]
             refusal = await self._vetting.of_archive(
-                named, digest, reader, question["proxy"], since, is_new
+                named, digest, reader, question["proxy"], question["since"], is_new
+            )
+        is_local = not is_new and unknown_archives.may_be_local_package(service, named)
+        if is_local and not (refusal or question["allows unknown"]):
+            refusal = await unknown_archives.refusal_if_unknown(
+                service, holding, path, digest, reader
             )
         if (restores := self._verdicts.service.restores) and not refusal:
             await restores.opened(path, named.name, pins)
@@ -89,7 +98,7 @@ class ArchiveJudge:
         answer = {"stops": stops, "unchecked": bool(failure), "record": self._verdicts.record}
         if bool(stops) and await asyncio.to_thread(would_be_deleted, named, pins, question["by"]):
             return answer | {"ends": True}
-        if may_be_yarns(named) or self._vetting.may_vet(named):
+        if is_local or may_be_yarns(named) or self._vetting.may_vet(named):
             return answer | {"only for": "bystanders" if is_bystander(question["by"]) else "reader"}
         return answer
 

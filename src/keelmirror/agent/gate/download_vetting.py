@@ -8,7 +8,6 @@ from pathlib import Path
 
 from keelmirror.agent.caches import copies
 from keelmirror.agent.caches.caches import OTHER
-from keelmirror.agent.caches.restores import read_file
 from keelmirror.agent.gate import downloads
 from keelmirror.agent.gate.cached_archives import download_at, is_in_a_cache
 from keelmirror.agent.gate.downloads import Download, call_of_reader, is_taking, taker_of
@@ -16,7 +15,8 @@ from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
-from keelmirror.toolchains import SUPPORT
+from keelmirror.install.comparing import read_file
+from keelmirror.toolchains import SUPPORT, file_hashes
 from keelmirror.toolchains.cargo.scan.edits import edits_in, undo_edits
 from keelmirror.verify.leaves import Entry, Project
 
@@ -58,7 +58,7 @@ class DownloadVetting:
             call = call_of_reader(pid, proxy)
         if not (call and is_taking(call, taker)):
             return False, None
-        with suppress(*copies.ERRORS):  # it is still being written
+        with suppress(*file_hashes.ERRORS):  # it is still being written
             download = await asyncio.to_thread(downloads.unpacked_download, holding, call)
         refusal = await self._refusal(place, download)
         if taker == "cargo" and holding.pins[0].digests and not refusal:
@@ -130,7 +130,7 @@ class DownloadVetting:
                 return True
             for file in files:
                 if download.is_from and not file.filename.endswith((".mod", ".info")):
-                    with await read_file(client, file) as content, suppress(*copies.ERRORS):
+                    with await read_file(client, file) as content, suppress(*file_hashes.ERRORS):
                         if await asyncio.to_thread(download.is_from, content):
                             self._sound = self._sound if len(self._sound) < _REMEMBERED else set()
                             self._sound.add(stamp)

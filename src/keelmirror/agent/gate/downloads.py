@@ -19,6 +19,7 @@ from keelmirror.ecosystems.golang.paths import DOWNLOADS, file_of, matches, path
 from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of, read_bytes
 from keelmirror.run.launcher import PROXY
+from keelmirror.toolchains import file_hashes
 from keelmirror.toolchains.cargo.scan.edits import archive_of
 from keelmirror.toolchains.golang.installers.settings import GoSettings
 from keelmirror.toolchains.golang.proxies import folders_among
@@ -84,13 +85,15 @@ def unpacked_download(holding: Holding, call: Invocation) -> Download | None:
             if remote["type"] == "tarball" and remote["reference"].startswith("http"):
                 return Download(pin._replace(digests=(digest_of(place / ".yarn-tarball.tgz"),)))
         case "bun":
-            return Download(pin, lambda it: copies.is_from(str(place), copies.of_tarball(it)[1]))
+            return Download(
+                pin, lambda it: copies.is_from(str(place), file_hashes.of_tarball(it)[1])
+            )
         case "uv" if pin.release:
             patterns = (f"wheels-v*/{it}/{pin.release.project}/*.http" for it in ("pypi", "*/*"))
             links = (it.with_suffix("") for each in patterns for it in place.parents[1].glob(each))
             if any(it.is_symlink() and it.readlink().name == place.name for it in links):
                 info = str(next(place.glob("*.dist-info")))
-                return Download(pin, lambda it: copies.is_from(info, copies.of_wheel(it)[1]))
+                return Download(pin, lambda it: copies.is_from(info, file_hashes.of_wheel(it)[1]))
     return None
 
 

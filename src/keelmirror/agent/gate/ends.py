@@ -39,6 +39,8 @@ class EndJudge:
         found = [
             Found(it, pin, stopped[pin]) for it in holdings for pin in it.pins if pin in stopped
         ]
+        clear = (it._replace(pins=(*(p for p in it.pins if p not in stopped),)) for it in holdings)
+        found += await self._verdicts.builds_among([*clear])
         found = [it for it in found if f"refused {it.refusal.package}" not in question["told"]]
         kept = await asyncio.to_thread(take_out, service.home, found, since / 1e9)
         own = ((it.refusal, it.holding._replace(pins=(it.pin,))) for it in found)

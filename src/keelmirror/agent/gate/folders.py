@@ -13,7 +13,8 @@ from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.downloads import taker_of
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.ecosystems.pins import Holding
-from keelmirror.errors import Refused, error_lines
+from keelmirror.errors import Refusal, Refused, error_lines
+from keelmirror.install.origins import Origins, packages_in, refusal_of
 from keelmirror.toolchains.installers.installer import unsafe
 from keelmirror.toolchains.scan.unpacked import (
     Content,
@@ -65,12 +66,23 @@ class FolderJudge:
             clear = [
                 it for it in packages if it.holding.pins and not first_stop(stopped, it.holding)
             ]
-            unjudged |= await restores.foreign_among([it.holding.path for it in clear], laid)
+            paths = [it.holding.path for it in clear]
+            copied = laid if left else {*map(str, _just_laid_by_uv(paths, since))}
+            unjudged |= await restores.foreign_among(paths, copied)
         for holding in (it.holding for it in new if not failure):
             if _is_from_own_store(holding, question) and (
                 no := await self._vetting.of_laid(holding)
             ):
                 unjudged[holding.path] = no
+
+        if not failure:
+            passed = [it.holding for it in packages if not first_stop(stopped, it.holding)]
+            unjudged |= {
+                it.holding.path: it.refusal for it in await self._verdicts.builds_among(passed)
+            }
+            if left and not left["allows unknown"]:
+                fresh = [it.holding for it in new if not first_stop(stopped, it.holding)]
+                unjudged = await self._of_unknown_origin(fresh) | unjudged
 
         def told(found: list[Content]) -> Message:
             refused = [
@@ -104,6 +116,23 @@ class FolderJudge:
         record = self._verdicts.record if pins else None
         return {"folders": list(map(told, folders)), "unchecked": bool(failure), "record": record}
 
+    async def _of_unknown_origin(self, laid: list[Holding]) -> dict[Path, Refusal]:
+        """An installer may take a local archive from its cache unopened, or be unknown to keel."""
+        service = self._verdicts.service
+        local = [
+            it
+            for it in laid
+            for digest in {digest for pin in it.pins for digest in pin.digests}
+            if not (service.caches and service.caches.served_as(digest))
+        ]
+        packages = await asyncio.to_thread(packages_in, local) if local else []
+        packages = [it for it in packages if it.pin.digests]
+        try:
+            unknown = await Origins(service.client, service.home).unknown_among(packages)
+        except Refused as error:
+            return {it.place: error.refusals[0] for it in packages}
+        return {it.place: refusal_of(it) for it in unknown}
+
     async def vet(self, question: Message) -> Message:
         """A process is about to use a package that may be a cached download. Most packages that
         the gate asks about are only the neighbours of one, so they are not vetted before this.
@@ -132,6 +161,14 @@ class FolderJudge:
                     told_stop(refusal, holding) | {"place": str(holding.path), "foreign": True}
                 )
         return {"stops": stops, "vetted": is_vetted, "unchecked": False}
+
+
+def _just_laid_by_uv(packages: list[Path], since: int) -> Iterator[Path]:
+    """It may run them at once, so its cache is compared before their first use."""
+    for info in (it for it in packages if it.suffix == ".dist-info"):
+        with suppress(OSError):
+            if info.stat().st_ctime_ns >= since and (info / "INSTALLER").read_bytes()[:2] == b"uv":
+                yield info
 
 
 def _is_from_own_store(holding: Holding, question: Message) -> bool:

@@ -21,6 +21,7 @@ from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.ends import EndJudge
 from keelmirror.agent.gate.folders import FolderJudge
 from keelmirror.agent.gate.mount_views import sees_as
+from keelmirror.agent.gate.outputs import judge_written, note_built
 from keelmirror.agent.gate.starts import Start, is_installing
 from keelmirror.agent.gate.verdicts import Source, Verdicts
 from keelmirror.agent.state.commands import Command, Commands
@@ -134,6 +135,8 @@ class GateServer:
                 "archive": ArchiveJudge(verdicts, vetting, self._asker).judge,
                 "starting": partial(self._start, verdicts),
                 "installs": EndJudge(verdicts, self._asker).judge,
+                "built": partial(note_built, verdicts),
+                "written": partial(judge_written, verdicts),
             }
         return self._judges[service]
 
@@ -188,6 +191,9 @@ class GateServer:
                 await verdicts.catch_up()
             if catches_up and self._vet_caches:
                 await self._vet_caches(question["pid"] or question["gate"])
+            if start.installer and start.runs_tool and (restores := verdicts.service.restores):
+                with suppress(Refused):  # without fresh metadata, what is installed goes on running
+                    await restores.discard_edited_tools(start.installer.ecosystem, gated=True)
             if start.builds:
                 found = await start.refusal_to_build(verdicts, install, question["since"])
         except Refused as error:
@@ -233,6 +239,7 @@ def _paths_in(question: Message) -> Iterator[str]:
     yield from (at for _, at in question.get("folders", ()))
     yield from question.get("using", ())[1:]
     yield from (at for it in question.get("installs", ()) for at in it["folders"])
+    yield from map(os.path.dirname, (*question.get("built", ()), *question.get("written", ())))
     if "archive" in question:
         yield os.path.dirname(question["archive"])
     if "starting" in question:

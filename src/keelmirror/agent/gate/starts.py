@@ -68,6 +68,10 @@ class Start:
         return bool(self.installer and self.installer.installs(self.call))
 
     @property
+    def runs_tool(self) -> bool:
+        return bool(self.installer and self.installer.may_run_tool(self.call))
+
+    @property
     def builds(self) -> bool:
         return bool(self.installer and self.installs and self.installer.ecosystem not in INSTALLED)
 

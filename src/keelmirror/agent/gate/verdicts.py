@@ -5,18 +5,20 @@ import time
 from collections.abc import Awaitable, Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.caches.caches import Caches
 from keelmirror.agent.caches.restores import Restores
-from keelmirror.agent.check.judging import Judge
+from keelmirror.agent.check.judging import Found, Judge
 from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
+
+T = TypeVar("T")
 
 _FIRST_LOOK, _FOR_A_BEAT, _FOR_PROOFS = 10.0, 2.5, 10.0  # seconds that installed code may wait
 _REMEMBERED = 200_000
@@ -78,6 +80,16 @@ class Verdicts:
         with installs.part_of(install or installs.NO_INSTALL):
             return await self._patiently(self._stopped(pins, since), bool(install)) if pins else {}
 
+    async def builds_among(self, holdings: Sequence[Holding]) -> list[Found]:
+        """Of the packages that `on` has cleared, those whose files show them to be the build of
+        a stopped sdist.
+        """
+        if doubted := [*filter(self.service.judge.may_hold_build, holdings)]:
+            with installs.part_of(installs.NO_INSTALL), suppress(Refused):  # they are installed
+                work = self.service.judge.stopped(doubted, every_digest=False)
+                return await self._patiently(work, False)
+        return []
+
     async def require_fresh(self, install: int) -> None:
         try:
             with installs.part_of(install):
@@ -110,9 +122,7 @@ class Verdicts:
         """The stops that this machine has met, for when it can get no verdict."""
         return self._known.on(pins)
 
-    async def _patiently(
-        self, work: Awaitable[dict[Pin, Refusal]], to_install: bool
-    ) -> dict[Pin, Refusal]:
+    async def _patiently(self, work: Awaitable[T], to_install: bool) -> T:
         client, task = self._client, asyncio.ensure_future(work)
         is_fresh = client.is_fresh(client.head)
         has_just_tried = time.monotonic() < self._tried_in_vain + self.service.config.max_age / 3

@@ -14,6 +14,7 @@ from urllib.parse import SplitResult, unquote, urlsplit
 from keelmirror.agent.base import socks
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.base.namespaces import NAMESPACE
+from keelmirror.agent.base.pipes import is_piped_code
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.proxy.passing import reset_on_close, retried, unreachable
 from keelmirror.agent.proxy.stray_uploads import is_stray_upload
@@ -55,6 +56,9 @@ async def is_forwarded(
         return False
     caller.reuses = False  # its next request may be for another host
     caller.wants_only_packages = False
+    caller.pipes_code = await asyncio.to_thread(is_piped_code, caller.process)
+    if caller.pipes_code:
+        return False
     if host not in _NO_REGISTRIES and service.addresses.is_source(host, port):
         return False
     named = await asyncio.to_thread(lambda: caller.indexes)

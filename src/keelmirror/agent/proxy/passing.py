@@ -70,7 +70,8 @@ async def retried(
 async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamResponse:
     """With its own login. An archive goes out only once its digest is known not to be stopped."""
     url = URL(origin_of(request) + request.rel_url.raw_path_qs, encoded=True)
-    is_archive = request.method == "GET" and request.path.lower().endswith(ARCHIVES)
+    is_code = caller.pipes_code or request.path.lower().endswith(ARCHIVES)
+    is_archive = request.method == "GET" and is_code
     dropped = ["accept-encoding"]  # so that an archive is hashed as it is stored
     dropped += _RANGE * is_archive
     if "Content-Encoding" in request.headers:  # aiohttp has decoded the body
@@ -112,6 +113,10 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
                 await response.prepare(request)
                 await response.write(chunk)
             return response
+    except Refused:
+        if caller.pipes_code and request.transport:  # or a shell would run the refusal's text
+            request.transport.abort()
+        raise
     except (aiohttp.ClientError, OSError, ValueError) as error:
         request[SERVICE].withheld.refused(unreachable(origin_of(request), error))
         if request.transport:

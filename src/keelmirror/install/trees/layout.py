@@ -62,6 +62,7 @@ class InstallRequest(NamedTuple):
     only: tuple[str, ...] = ()  # the ecosystems to install, if not all
     has_ended: bool = False  # the installers have run, and only what they have left is judged
     environments: Mapping[str, Sequence[str]] = {}  # those of their commands
+    began: int = 0  # with `has_ended`: when the first of them started, as files are dated
     # Planning calls it with a tree's root before it looks into that, or hands the install over.
     lock: Callable[[Path], None] = _no_lock
     # Planning may call it with what an empty tree needs, before the rest is worked out or checked.

@@ -217,6 +217,10 @@ class Installer:
         """Whether a call may fetch packages, and so needs keel's proxy."""
         return self.installs(call) or self.verb(call) in self.downloading
 
+    def may_run_tool(self, call: Invocation) -> bool:
+        """Whether it may start a program from its cache, as `npx` and `npm init` do."""
+        return self.verb(call) in (*self.downloading, "init")
+
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         """Where an install that is about to start will put its packages."""
         return ()

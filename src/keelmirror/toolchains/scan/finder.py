@@ -1,13 +1,14 @@
 """What an ecosystem knows of the places on a machine that hold its packages."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
 from keelmirror.ecosystems.pins import Holding, Pin, Reader
 from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.verify.leaves import Entry
 
 START = 4096  # how much of a file is read to tell what it is
@@ -92,6 +93,10 @@ class Finder(ABC):
     def origins(self, pin: Pin, entries: Sequence[Entry]) -> Sequence[Entry]:
         """Which of its release's files something at hand may be a copy or a build of."""
         return entries
+
+    def installed_packages(self, holding: Holding) -> Iterable[InstalledPackage]:
+        """Those of a folder's packages whose origin only a digest or their files can show."""
+        return ()
 
     def listed(self, release: Target, entry: ListEntry) -> list[Pin]:
         """What an entry of a CycloneDX or SPDX list stands for, whose URL names this release."""

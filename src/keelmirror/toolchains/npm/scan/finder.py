@@ -23,7 +23,7 @@ from keelmirror.ecosystems.pins import (
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, usable_hashes
 from keelmirror.errors import KeelError
-from keelmirror.toolchains.npm.scan import checking, holdings
+from keelmirror.toolchains.npm.scan import checking, holdings, installed_files
 from keelmirror.toolchains.npm.scan.installed import (
     CACHED,
     STORES,
@@ -36,6 +36,7 @@ from keelmirror.toolchains.npm.scan.pnpm_lock import release_in
 from keelmirror.toolchains.npm.scan.pnpm_store import is_store, pnpm_store
 from keelmirror.toolchains.npm.scan.specs import release_in_url
 from keelmirror.toolchains.scan.finder import ArchiveReader, Finder, InstallFolder
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.known import unknown
 from keelmirror.toolchains.scan.settings_files import configured
 
@@ -123,6 +124,9 @@ class NpmFinder(Finder):
         if not _PACKAGE.search(str(real)):
             return None
         return self._node_modules if real.name.startswith("@") else _installed_package
+
+    def installed_packages(self, holding: Holding) -> Iterable[InstalledPackage]:
+        return installed_files.packages_in(holding)
 
     def cached_copy(self, lockfile: Path, pin: Pin) -> Sequence[Pin]:
         """npm takes a tarball from its cache by the hash alone, whatever the entry is called."""

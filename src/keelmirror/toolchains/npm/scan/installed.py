@@ -73,6 +73,12 @@ def installed_releases(
     return tuple(map(Pin, dict.fromkeys(found))), notes
 
 
+def packages_below(folder: Path) -> Iterator[tuple[str, Target]]:
+    """The real folder of each package that states a release."""
+    found = _walk(folder, set())
+    return ((os.path.dirname(path), it) for path, it in found if isinstance(it, Target))
+
+
 def _walk(
     folder: Path, seen: set[tuple[int, int]]
 ) -> Iterator[tuple[str, Target | KeelError | OSError | None]]:

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from configparser import ConfigParser
 from configparser import Error as ConfigError
 from contextlib import suppress
@@ -25,11 +25,12 @@ from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.pypi.filenames import file_target, filename_in, release_of, wheel_tags
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.toolchains.pypi.scan import checking, holdings
+from keelmirror.toolchains.pypi.scan import checking, holdings, installed_files
 from keelmirror.toolchains.pypi.scan.lockfiles import digests_in, is_lockfile
 from keelmirror.toolchains.pypi.scan.origins import indexes, with_indexes
 from keelmirror.toolchains.pypi.scan.suffixes import COMING, GOING
 from keelmirror.toolchains.scan.finder import ArchiveReader, Finder, InstallFolder
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.verify.leaves import Entry
 
 _LISTS = (".txt", ".in", ".pip", ".lock")  # the usual suffixes of a requirement file
@@ -176,6 +177,9 @@ class PyPIFinder(Finder):
         sdists = [it for it in entries if not it.filename.endswith(".whl")]
         renamed = [it for it in entries if _may_be_renamed(pin.tags, wheel_tags(it.filename))]
         return wheels or (sdists + renamed if sdists else entries)
+
+    def installed_packages(self, holding: Holding) -> Iterable[InstalledPackage]:
+        return installed_files.packages_in(holding)
 
     def sources(
         self, path: Path, env: Mapping[str, str], searched: Sequence[Path]

@@ -34,7 +34,7 @@ INSTALLED = re.compile(
     rf"\.(dist-info|egg-info|egg|{GOING[1:]}|{COMING[1:]})",
     re.IGNORECASE,
 )
-_BUILD_MARKS = ("uv_build.json", "keel_build")  # on what an installer built from source
+BUILT_BY_UV, BUILT_BELOW_GATE = _BUILD_MARKS = "uv_build.json", "keel_build"  # in a .dist-info
 _DIGEST_MARK = "keel_sha256"  # on what an installer took from a folder of links
 _HREF = re.compile(r"""href\s*+=\s*+["']?([^"'>#?]+)""", re.IGNORECASE)
 

@@ -88,9 +88,20 @@ def mark(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> Non
     """For a .dist-info that has just been installed."""
     with suppress(*READ_ERRORS):
         if wheel := _origin(memory, info, opened_since):
-            mode = (record := info / "RECORD").stat().st_mode & 0o777
-            name = _MARK if wheel.digest else _BUILT
-            # In that order, an uninstall never leaves it behind. The RECORD may be a cache's too.
-            lines = read_bytes(record).rstrip(b"\r\n") + f"\n{info.name}/{name},,\n".encode()
-            replace_file(record, lines, sync=False, mode=mode)
-            replace_file(info / name, wheel.digest.hex().encode(), sync=False, mode=mode)
+            _add_note(info, _MARK if wheel.digest else _BUILT, wheel.digest.hex())
+        elif _is_uvs_build(info):
+            _add_note(info, _BUILT, "")
+
+
+def _is_uvs_build(info: Path) -> bool:
+    """Of a registry's sdist. uv's own note does not say whether keel saw that."""
+    notes = (info / it for it in (_BUILT, "direct_url.json"))
+    return (info / holdings.BUILT_BY_UV).exists() and not any(map(Path.exists, notes))
+
+
+def _add_note(info: Path, name: str, text: str) -> None:
+    mode = (record := info / "RECORD").stat().st_mode & 0o777
+    # In that order, an uninstall never leaves it behind. The RECORD may be a cache's too.
+    lines = read_bytes(record).rstrip(b"\r\n") + f"\n{info.name}/{name},,\n".encode()
+    replace_file(record, lines, sync=False, mode=mode)
+    replace_file(info / name, text.encode(), sync=False, mode=mode)

@@ -1,0 +1,9 @@
+# run-streamed-download-is-not-judged
+
+The remainder of [run-other-sites-download-runs-revoked](../bugs/run-other-sites-download-runs-revoked.md). A program fetches revoked bytes over TLS from a site that is no source of packages, and unpacks or runs them
+without ever saving them. Python's `tarfile` on a response does, and so does `curl -k URL | sh`.
+
+The bytes exist only inside the encrypted connection and in the memory of the command's own processes. The gate pauses no read, and the unpacked files have other digests. Only the proxy could see them, by decrypting.
+It does that for a piped curl or wget that trusts keel's CA. For any other program it cannot know which certificates that trusts or presents, so decrypting would fail valid connections.
+
+A program that comes out of such a download is still judged by its own digest before it starts.

@@ -1,0 +1,57 @@
+# Code of unknown origin
+
+## The problem
+
+A revocation of a digest finds only what can be tied to those bytes. pip notes no digest for a wheel from an index or a folder, so a package that keel could not identify was judged by its name and
+called verified. Four bugs had that cause: `install-verifies-beside-importable-revoked`, `check-passes-linked-namesake-wheel`, `check-passes-build-of-revoked-sdist` and
+`run-unlisted-local-archive-installs`. Three had been given up, each since its fix also refused some sound case. This entry takes the other side of that trade: where a sound case and a leak
+look alike, keel refuses and names the option.
+
+## The rule
+
+A package needs a digest that the catalog lists, keel's record of having built it, or files equal to the catalog's. `keel install` and `keel run` refuse any other with exit 5, and `keel check` exits 1.
+`--allow-unknown-files` passes it unless it is stopped. Running what is installed is never denied for its origin.
+
+These work with no option, and each has a test: a fresh environment's pip, an editable project, a source folder, a git dependency, a wheel or tarball that was built under `keel run` (in the same command or an earlier
+one, also after a copy), an sdist that was built under keel, a repacked copy of a listed wheel, and a public package that was installed without keel.
+
+These now need the option: an archive that was built without keel or on another machine, a compiled build of an sdist without keel, a distribution's patched packages, and a package that was edited before keel first saw it.
+
+## Telling a build from a copy
+
+The earlier attempt refused every wheel that its installer had not just written, and so refused `uv build` followed by an install.
+
+| Option | Why not, or why |
+|---|---|
+| Pause each open that creates a file | It would add a pause for every file that an installer writes, and says only who wrote, which still needs the next rows |
+| Whatever was written below the gate counts as built | `cp` and `curl` would make anything known |
+| The same, less the digests that the gate has seen being read | A download is never read |
+| Keep the times at which builders ran, and compare an archive's date | No search is needed, but on a machine with many jobs some builder always runs, and a copy loses the date |
+| **Follow builders, and hash the packages that are new when one has ended** | Chosen |
+
+The gate already sees each program start. It looks for ended builders before it lets the next program start, so `uv build; cp other.whl dist/` cannot slip in, and no thread has to wait for an exit.
+A builder is known by a word such as `build` or `pack`, and its output by searching. No option of any builder is listed. One that keel does not know costs a refusal, not a leak.
+A process that writes an archive into the same folder while a builder runs is taken for that builder.
+
+## Refusing at the open, and again at the end
+
+Only an installer is refused, since `cp`, `twine` and a virus scanner must read such files. It is refused at the open, before an sdist's build or a tarball's script can run. uv installs a wheel a second time from its cache
+without opening it, and an installer may be unknown to keel, so what was laid from an unknown digest is also refused at the end. `uv run` opens a project's path wheel only to read its metadata, and may, if that wheel is installed.
+
+## Comparing files
+
+- The earlier patch compared RECORD with RECORD. pip copies a wheel's RECORD unchecked, so a wheel with an edited module and its old RECORD passes that. The installed files are hashed instead. The catalog's side is its RECORD, from the
+  last 4 MiB, and the whole wheel only if that differs.
+- Hashes are compared as sets. Paths would need each installer's rules for `.data` folders and each backend's for `src/`, and sets let a pure build be matched with its sdist.
+- Python's own pip is compared with the wheel in `ensurepip`, since Debian patches it and a cluster may have no upstream. There RECORDs are compared, because every fresh environment would pay for the hashing.
+- An install remembers each package by its inode and date, and so compares it once. The check always compares.
+- A package with other files than the listed wheels counts as the sdist. So a revoked sdist's build is denied below the gate. That comparison happens only where an sdist is stopped.
+
+## Private names
+
+An install that had intake list unknown packages once sent private names upstream. Now it asks for a project only if upstream's own list of names has it, which intake already reads for another purpose. The request has a
+prefix that an earlier intake cannot parse, so that one answers "absent" and asks nobody: no format changes. npm's registry has no such list, so a public tarball that the catalog has never listed is unknown until something fetches it.
+A private name that a stranger has registered is asked for.
+
+A first version admitted upstream's file in order to compare a local archive with it, which [ties the name to that upstream](comparing-without-admitting.md). Now a package with a known digest has a file admitted only if
+that has the same bytes. One without a digest can be compared only with admitted bytes, so there the stranger's file is still admitted.

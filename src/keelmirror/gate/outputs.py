@@ -1,0 +1,161 @@
+"""The files that a build or a download has written.
+
+The gate pauses no write. So it notes where such a program was started, and looks there once that
+has ended, before any further program can start and write something else.
+"""
+
+from __future__ import annotations
+
+import _thread
+import os
+import stat
+import time
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+
+    Tell = Callable[[list[str]], None]  # gets the files
+
+BUILD, DOWNLOAD = "build", "download"
+FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
+PACKAGES = ".whl", ".tar.gz", ".tgz", ".zip"
+_DOWNLOADERS = "curl", "wget", "aria2c"
+_INTERPRETERS = "sh", "dash", "bash", "zsh", "python", "pypy", "node", "perl", "ruby", "php"
+# The programs that make Python's and npm's packages, and one of the words that tell them to.
+_FOR_PYTHON = "python", "pypy", "uv", "hatch", "rye"
+_PYTHON_WORDS = {
+    "build",
+    "pyproject-build",
+    "wheel",
+    "sdist",
+    "bdist_wheel",
+    "repair",
+    "_backend.py",
+}
+_FOR_NPM = "node", "nodejs", "bun", "pnpm"
+_PASSED_OVER = "node_modules", ".git", "site-packages", "__pycache__"
+_DEPTH, _MOST_FOLDERS, _MOST_PLACES = 3, 5000, 10_000
+
+
+class _Writer:
+    def __init__(self, kind: str, pid: int, words: list[str], tell: Tell) -> None:
+        self.tell = tell
+        self.kind, self.pid, self.since = kind, pid, time.clock_gettime_ns(FILE_CLOCK)
+        self.began, cwd = _start_of(pid), os.readlink(f"/proc/{pid}/cwd")
+        named = (part for it in words[1:] for part in (it, it.partition("=")[2], it[2:]))
+        self.folders = [cwd, *(os.path.join(cwd, it) for it in named if it and "://" not in it)]
+        self.places = {os.path.realpath(f"/proc/{pid}/fd/1")}
+
+    def files(self) -> list[str]:
+        """Its words may name any file or folder. A build's may lie deeper, as in a workspace."""
+        depth = _DEPTH if self.kind == BUILD else 0
+        found = {it for top in {*self.folders} for it in _files_in(top, depth)}
+        found.update(it for top in [*self.places] for it in _files_in(top, 0))
+        if self.kind == BUILD:
+            found = {it for it in found if it.endswith(PACKAGES)}
+        return [*filter(self._is_new, found)]
+
+    def _is_new(self, path: str) -> bool:
+        """A downloader may give it the server's date. A link or a rename builds nothing."""
+        try:
+            status = os.stat(path)
+        except OSError:
+            return False
+        dates = status.st_ctime_ns, status.st_mtime_ns if self.kind == BUILD else self.since
+        return stat.S_ISREG(status.st_mode) and min(dates) >= self.since
+
+
+class Outputs:
+    def __init__(self) -> None:
+        self._writers, self._settling = dict[int, _Writer](), _thread.allocate_lock()
+
+    def follow(self, kind: str, words: list[str], pid: int, tell: Tell) -> None:
+        """A program that is about to start."""
+        try:
+            self._writers.setdefault(pid, _Writer(kind, pid, words, tell))
+        except (FileNotFoundError, ProcessLookupError, PermissionError):  # it is killed, or hidden
+            return
+
+    def made(self, path: str) -> None:
+        """A folder, or the target of a rename."""
+        for writer in [*self._writers.values()]:
+            if len(writer.places) < _MOST_PLACES:
+                writer.places.add(path)
+
+    def settle(self, *, with_running_builds: bool = False) -> None:
+        """A program such as tox keeps its build backend running while it installs."""
+        if not self._writers:
+            return
+        with self._settling:
+            for writer in [*self._writers.values()]:
+                has_ended = _start_of(writer.pid) != writer.began
+                is_due = has_ended or (with_running_builds and writer.kind == BUILD)
+                try:
+                    if is_due and (files := writer.files()):
+                        writer.tell(files)
+                finally:
+                    if has_ended:
+                        del self._writers[writer.pid]
+
+
+def kind_of(program: str, words: list[str]) -> str:
+    """BUILD, DOWNLOAD or nothing."""
+    if (name := _plain_name(program)) in _DOWNLOADERS:
+        return DOWNLOAD
+    own = {it.rpartition("/")[2] if it.endswith(("-build", ".py")) else it for it in words[1:]}
+    if name in _FOR_PYTHON and "install" not in own:
+        return BUILD if own & _PYTHON_WORDS else ""
+    is_packing = name in _FOR_NPM and "pack" in own
+    return BUILD if is_packing or name == "maturin" else ""
+
+
+def written_code(program: str, words: list[str], pid: int, since: int) -> list[str]:
+    """A starting program's file and its script, if they have changed since that time."""
+    scripts = [it for it in words[1:4] if it and not it.startswith("-")]
+    is_interpreter, found = _plain_name(program) in _INTERPRETERS, []
+    for at, path in enumerate([program, *(os.path.join(f"/proc/{pid}/cwd", it) for it in scripts)]):
+        try:
+            status = os.stat(path)
+            if status.st_ctime_ns < since or not stat.S_ISREG(status.st_mode):
+                continue
+            if not at or (at == 1 and is_interpreter) or _is_script_of(path, words[0]):
+                found.append(os.path.realpath(path))
+        except OSError:  # it is no file
+            continue
+    return found
+
+
+def _is_script_of(path: str, interpreter: str) -> bool:
+    with open(path, "rb", buffering=0) as file:
+        start = file.read(256)
+    return start.startswith(b"#!") and start[2:].split()[:1] == [os.fsencode(interpreter)]
+
+
+def _plain_name(program: str) -> str:
+    return program.rpartition("/")[2].partition(".")[0].rstrip("0123456789")
+
+
+def _start_of(pid: int) -> bytes:
+    """Empty once it has ended."""
+    try:
+        with open(f"/proc/{pid}/stat", "rb") as file:
+            fields = file.read().rpartition(b")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return b""
+    return b"" if fields[0] in (b"Z", b"X") else fields[19]
+
+
+def _files_in(top: str, depth: int) -> Iterator[str]:
+    yield top
+    folders = [(top, depth)]
+    for folder, left in folders:
+        try:
+            with os.scandir(folder) as entries:
+                for entry in entries:
+                    if not entry.is_dir(follow_symlinks=False):
+                        yield entry.path
+                    elif left and entry.name not in _PASSED_OVER and len(folders) < _MOST_FOLDERS:
+                        folders.append((entry.path, left - 1))
+        except OSError:
+            continue

@@ -1,0 +1,100 @@
+"""Comparing the files of a local archive or an installed package with those of the catalog's."""
+
+import asyncio
+import tempfile
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import aclosing, suppress
+from io import BytesIO
+from pathlib import Path
+from typing import IO
+
+from keelmirror.client.client import Client
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import Cause, Refused
+from keelmirror.toolchains import file_hashes
+from keelmirror.toolchains.pypi.scan.installed_files import ENTRY_POINTS
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
+from keelmirror.verify.leaves import Entry
+from keelmirror.verify.verdict import is_stopped
+
+_WHEELS_END = 4 << 20  # bytes, in which its RECORD lies as a rule
+
+
+async def read_file(client: Client, entry: Entry, only_end: bool = False) -> IO[bytes]:
+    file = BytesIO() if entry.size <= _WHEELS_END else tempfile.TemporaryFile()  # noqa: SIM115
+    file.seek(start := max(0, entry.size - _WHEELS_END) if only_end else 0)
+    async with aclosing(client.stream(entry, start)) as chunks:
+        async for chunk in chunks:
+            file.write(chunk)
+    file.seek(0)
+    return file
+
+
+async def is_installed_from(
+    client: Client, package: InstalledPackage, files: Iterable[Entry]
+) -> bool:
+    """Whether it has no other code than one of them that is allowed. Raises Refused if that cannot
+    be told.
+    """
+    if not (files := [*files]):
+        return False
+    try:
+        own = await asyncio.to_thread(package.read)
+    except file_hashes.ERRORS:
+        return False
+    if not own:
+        return not all(map(is_stopped, files))
+    sources = {name: it for name, it in own.items() if name != ENTRY_POINTS}
+
+    def matches(entry: Entry, hashes: Mapping[str, str]) -> bool:
+        is_sdist = entry.ecosystem == "pypi" and not entry.filename.endswith(".whl")
+        return package.is_among(hashes, sources if is_sdist else own)
+
+    return await _any_matches(client, files, matches)
+
+
+async def is_repacked_from(client: Client, archive: Path, files: Iterable[Entry]) -> bool:
+    """Likewise, whether it has just the files of one."""
+    if not (files := [*files]):
+        return False
+    try:
+        with archive.open("rb") as file:
+            own = _code(await asyncio.to_thread(_hashes, file, archive.name, False))
+    except file_hashes.ERRORS:
+        return False
+    return await _any_matches(client, files, lambda _, hashes: _code(hashes) == own)
+
+
+def _code(hashes: Mapping[str, str]) -> dict[str, str]:
+    return {name: it for name, it in hashes.items() if not name.endswith(".dist-info/RECORD")}
+
+
+async def _any_matches(
+    client: Client, files: list[Entry], matches: Callable[[Entry, Mapping[str, str]], bool]
+) -> bool:
+    for listed in files:
+        if not (found := await allowed(client, listed)):
+            continue
+        entry = found[0]
+        for as_recorded in (True, False) if entry.filename.endswith(".whl") else (False,):
+            with await read_file(client, entry, as_recorded) as file, suppress(*file_hashes.ERRORS):
+                hashes = await asyncio.to_thread(_hashes, file, entry.filename, as_recorded)
+                if matches(entry, hashes):
+                    return True
+    return False
+
+
+async def allowed(client: Client, file: Entry) -> list[Entry]:
+    """It alone, or nothing. Intake admits it, if it has yet to."""
+    try:
+        return (await client.allowed([Target.of(file)]))[0]
+    except Refused as error:
+        if error.cause not in (Cause.REVOKED, Cause.UNLISTED):
+            raise
+    return []
+
+
+def _hashes(file: IO[bytes], name: str, as_recorded: bool) -> dict[str, str]:
+    if name.endswith((".whl", ".zip")):
+        return file_hashes.of_wheel(file, as_recorded=as_recorded)[1].files
+    return file_hashes.of_tarball(file)[1].files

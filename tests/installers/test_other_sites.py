@@ -1,0 +1,92 @@
+"""Below `keel run`, stopped bytes do not run, whichever site has them."""
+
+import os
+import shutil
+import ssl
+import sys
+import threading
+from functools import partial
+from http.server import ThreadingHTTPServer
+
+import pytest
+
+from tests.support.packages import tar_bytes
+from tests.support.paths import REASON, _Quiet
+from tests.support.pythons import sha256
+
+FETCH = f"{sys.executable} -c 'import sys, urllib.request as it; it.urlretrieve(*sys.argv[1:])'"
+
+
+@pytest.fixture
+def maker(trial):
+    """The address of a site with TLS, which has the files of `trial.dist`."""
+    key, certificate = trial.folder / "key", trial.folder / "certificate"
+    new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=maker"
+    names = "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate
+    trial.plain("openssl", *new.split(), *names)
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, key)
+    trial.env |= dict.fromkeys(("SSL_CERT_FILE", "CURL_CA_BUNDLE"), str(certificate))
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(_Quiet, directory=trial.dist)) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        yield f"https://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def offer(trial):
+    """A script, a program and an archive, whose bytes no other test has."""
+    (trial.dist / "script").write_text(script := f"#!/bin/sh\necho {trial.name} ran\n")
+    (trial.dist / "latest").write_bytes(tar_bytes({"tool": script}))
+    with open(shutil.copy("/bin/echo", trial.dist / "program"), "ab") as program:
+        program.write(os.urandom(8))
+
+
+def has_run(trial, line):
+    shutil.rmtree(trial.project)
+    trial.project.mkdir()
+    trial.result = trial.run("sh", "-ec", line, code=None)
+    return f"{trial.name} ran\n" in trial.result.stdout
+
+
+STEPS = {
+    "script": [
+        "curl -fsS -o tool {url}/script; chmod +x tool; ./tool",
+        "curl -fsS {url}/script | sh",
+        "curl -fsSO {url}/script; . ./script",
+        "curl -fsS {url}/latest | tar xz; ./tool",
+        "{fetch} {url}/script tool; sh tool",
+    ],
+    "program": [
+        "curl -fsS {url}/program >~/tool; chmod +x ~/tool; ~/tool {name} ran",
+        "{fetch} {url}/program tool; chmod +x tool; ./tool {name} ran",
+    ],
+    "latest": ["curl -fsS {url}/latest | tar xz; ./tool", "curl -fsS {url}/latest | cat | tar xzO"],
+}
+
+
+@pytest.mark.parametrize("file", STEPS)
+def test_a_revoked_download_does_not_run(trial, maker, file):
+    offer(trial)
+    lines = [it.format(url=maker, fetch=FETCH, name=trial.name) for it in STEPS[file]]
+    for line in lines:
+        assert has_run(trial, line) and not trial.result.returncode, trial.result.output
+    trial.victim = f"sha256:{sha256(trial.dist / file)}"
+    trial.revoke()
+    for line in lines:
+        assert not has_run(trial, line), line
+        assert REASON in trial.result.stderr or line.endswith("| sh"), trial.result.output
+
+
+def test_nor_is_it_left_for_a_later_step(trial, maker):
+    offer(trial)
+    trial.victim = f"sha256:{sha256(trial.dist / 'script')}"
+    trial.revoke()
+    assert REASON in trial.run("curl", "-fsSo", "tool", f"{maker}/script", code=3).stderr
+    assert not [*trial.project.iterdir()]
+
+
+def test_a_piped_download_may_trust_its_site_in_its_own_way(trial, maker):
+    offer(trial)
+    certificate = trial.env.pop("SSL_CERT_FILE") and trial.env.pop("CURL_CA_BUNDLE")
+    for words in ("-fsSk", f"-fsS --cacert {certificate}"):
+        assert has_run(trial, f"curl {words} {maker}/script | sh"), trial.result.output

@@ -1,0 +1,136 @@
+"""Under `keel run`, an installer takes a local archive only if its origin is known."""
+
+import shutil
+import sys
+import zipfile
+
+import pytest
+
+from tests.installers.test_handed_on import javascript
+from tests.support.nodes import INSTALLERS
+from tests.support.packages import npm_tarball, sdist, wheel
+from tests.support.paths import REASON
+from tests.support.pythons import BIN, Python, sha256
+
+ALLOW = "run", "--allow-unknown-files", "--"
+
+
+def is_refused(result, name):
+    said = result.stderr
+    return result.returncode == 5 and f"/{name}@1.0.0: unlisted" in said and ALLOW[1] in said
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+@pytest.mark.parametrize("make", [wheel, sdist])
+@pytest.mark.parametrize("way", ["path", "links"])
+def test_an_archive_that_the_catalog_lacks_needs_the_option(trial, installer, make, way):
+    py, archive = Python(trial, installer), make(trial.dist, trial.name, "1.0.0")
+    words = [archive] if way == "path" else ["--no-index", "--find-links", trial.dist, py.name]
+    assert is_refused(trial.run(*py.install, *words, code=None), py.name) and not py.has()
+    trial.keel(*ALLOW, *py.install, *words)
+    trial.run(py.python, "-c", f"import {py.name}")
+
+
+@pytest.mark.option("run --allow-unknown-files")
+def test_the_option_counts_for_one_command_and_never_for_what_is_stopped(trial):
+    py, archive = Python(trial, "uv"), wheel(trial.dist, trial.name, "1.0.0")
+    install = *py.install, "--no-index", "--find-links", trial.dist, py.name
+    trial.keel("run", "--allow-unknown-files", "--", "sh", "-c", '"$@"', "-", *install)
+    assert py.has()
+    py.reset()
+    assert is_refused(trial.run(*install, code=None), py.name) and not py.has()  # from its cache
+    trial.run(*trial.cluster.program, *ALLOW, *install)
+    py.reset()
+    trial.victim = f"sha256:{sha256(archive)}"
+    trial.revoke()
+    assert REASON in trial.keel(*ALLOW, *install, code=3).stderr and not py.has()
+
+
+@pytest.mark.parametrize("installer", INSTALLERS)
+def test_a_tarball_that_the_catalog_lacks_needs_it_too(trial, installer):
+    js = javascript(trial, installer)
+    scripts = {"scripts": {"postinstall": f"touch {trial.folder}/ran"}}
+    tarball = npm_tarball(js.project / "vendor", js.name, fields=scripts)
+    js.manifest({js.name: f"file:vendor/{tarball.name}"})
+    assert is_refused(trial.run(*js.install, code=None), js.name)
+    assert not js.versions() and not (trial.folder / "ran").exists()
+    trial.keel(*ALLOW, *js.install, *["--ignore-scripts"] * (js.program == "pnpm"))
+    trial.run("node", "-e", f"require('{js.name}')")
+
+
+def test_a_namesake_is_refused_and_a_repacked_copy_installs(trial):
+    listed = (py := Python(trial, "pip")).bad_wheel()
+    other = wheel(trial.folder / "other", py.name, "1.0.0", script=py.name, files={"more.py": ""})
+    assert is_refused(trial.run(*py.install, other, code=None), py.name)
+    with zipfile.ZipFile(shutil.copy(listed, other), "a") as archive:
+        archive.comment = b"repacked"
+    trial.run(*py.install, other)
+    py.reset()
+    trial.run(*py.install, listed)
+
+
+@pytest.mark.parametrize(
+    "build",
+    ["uv build --wheel -o {out} {tree}", "{pip} wheel -w {out} {tree}", "cd {tree}; uv build"],
+)
+@pytest.mark.parametrize("when", ["same command", "earlier command"])
+def test_a_wheel_that_was_built_under_keel_installs(trial, build, when):
+    tree = (py := Python(trial, "uv")).source_tree(py.name)
+    out = trial.folder / "out" if "{out}" in build else tree / "dist"
+    build = build.format(out=out, tree=tree, pip=f"{py.python} -m pip")
+    build = f"({build} --wheel)" if build.startswith("cd") else build
+    install = f"cp {out}/*.whl ~; uv pip install ~/*.whl"
+    for script in [f"{build}; {install}"] if when == "same command" else [build, install]:
+        trial.run("sh", "-ec", script)
+    assert py.has()
+    trial.plain("sh", "-ec", "rm ~/*.whl")
+    trial.keel("check", py.venv)
+
+
+@pytest.mark.parametrize(
+    "script", ["cp {0} .", "uv build --wheel own; cp {0} .", "{1} wheel {0} || cp {0} ."]
+)
+def test_a_copy_is_no_build(trial, script):
+    (py := Python(trial, "uv")).source_tree("own")
+    script = script.format(wheel(trial.dist, py.name, "1.0.0"), f"{py.python} -m pip")
+    result = trial.run("sh", "-ec", f"{script}; uv pip install *.whl", code=None)
+    assert is_refused(result, py.name) and not py.has()
+
+
+@pytest.mark.parametrize("installer", INSTALLERS)
+def test_a_tarball_that_was_packed_under_keel_installs(trial, installer):
+    js, source = javascript(trial, installer), trial.folder / "source"
+    js.write(source / "package.json", {"name": js.name, "version": "1.0.0"})
+    js.write(source / "index.js", "")
+    trial.run(js.program, *["pm"] * (installer == "bun"), "pack", cwd=source)
+    js.manifest({js.name: f"file:{next(source.glob('*.tgz'))}"})
+    trial.run(*js.install)
+    assert js.versions() == {"1.0.0"}
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_a_projects_own_sources_install(trial, installer):
+    py = Python(trial, installer)
+    trees = [py.source_tree(it) for it in ("editable", "plain", "cloned")]
+    for words in (["init"], ["add", "."], ["commit", "-m", "first"]):
+        trial.plain("git", "-c", "user.name=a", "-c", "user.email=a@b", *words, cwd=trees[2])
+    for _ in range(2):  # the second finds the builds in its cache
+        py.reset()
+        trial.run(*py.install, "-e", trees[0], trees[1], f"git+file://{trees[2]}")
+        assert all(py.has(it.name) for it in trees)
+    trial.keel("check", py.venv)
+
+
+def test_a_fresh_environment_has_its_pip(trial):
+    trial.run(sys.executable, "-m", "venv", "env")
+    trial.run("env/bin/python", "-m", "pip", "--version")
+    trial.keel("check", "env")
+
+
+def test_other_programs_read_such_an_archive_and_what_is_installed_runs(trial):
+    py = Python(trial, "uv")
+    archive = wheel(trial.project, py.name, "1.0.0", script=py.name)
+    py.project(py.name, more=f'[tool.uv.sources]\n{py.name} = {{ path = "{archive.name}" }}\n')
+    trial.plain(BIN / "uv", "sync", "--offline")
+    trial.run(py.python, "-m", "zipfile", "-t", archive)
+    assert py.printed(trial.run("uv", "run", py.name))
