@@ -42,7 +42,7 @@ The loop first reported every mkdir. pnpm and Bun call it on folders that exist,
 A signal that arrives before the loop has received a call makes it fail with EINTR, unless the handler has `SA_RESTART`. Opens for writing and of folders
 are therefore not paused. A thread that is busy for 2 to 4 ms is replaced, so that a slow verdict does not leave other calls waiting to be received.
 
-That does not cure it, and `run-signal-interrupts-paused-call` is open. On ten cores with a load of about 110:
+That does not cure it. [A library now does](restarting-paused-calls.md), for most programs. Before that, on ten cores with a load of about 110:
 
 | Program | Failed |
 |---|---|

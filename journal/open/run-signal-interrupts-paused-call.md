@@ -1,14 +1,16 @@
 # run-signal-interrupts-paused-call
 
-Below the gate, a paused open, mkdir or rename can fail with EINTR.
+Below the gate, a paused open, mkdir, rename or `access` can fail with EINTR.
 
-The kernel's wait can be interrupted until the gate has received the call. The filter already has `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`, which covers only the time after that.
+**[Narrowed](../restarting-paused-calls.md)** to the calls that no library can wrap: those of a static program or one built for musl, and those that glibc makes for itself, as in `dlopen`.
+The program also needs a handler without `SA_RESTART`, which Go, Rust's libraries and the JVM do not install.
+
+The kernel fails the call before the gate has heard of it, so the gate cannot know. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that.
 
 | Option | Why not |
 |---|---|
 | Receive sooner | [Tried, with no measurable gain](../the-gates-loop.md#interrupted-calls). It can only narrow the window |
-| Pause no mkdir and no rename | The gate learns from them what an installer has laid and where a project has gone. [run-moved-folder-keeps-revoked-install](../bugs/run-moved-folder-keeps-revoked-install.md) would return, and opens would still fail |
 | Add `SA_RESTART` to each handler | Python would no longer wake from a blocking call at Ctrl-C |
 | Trace every process, and restart the call | No debugger could attach |
-
-Only the first was built.
+| Wrap `dlopen` | glibc finds the caller by its return address, so the wrapper would change which `RUNPATH` counts |
+| `LD_PRELOAD` for musl, whose loader reads no list | It would hide a script's default for that variable, which is a wrong answer in place of a rare error |

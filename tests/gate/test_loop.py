@@ -348,6 +348,9 @@ def test_the_filter_pauses_just_the_listed_calls_in_each_abi(machine):
             if kind == kernel.START and arch == kernel.X86_64:
                 assert verdict(machine, arch, number, arguments) == kernel.ALLOW
                 arguments[0] = 0x1002
+            if kind == kernel.ACCESS:
+                assert verdict(machine, arch, number, arguments) == kernel.ALLOW
+                arguments[path + 1] = os.R_OK
             fails = number == 425 or (arch, number) == (kernel.X86_64, 0x40000000 + 425)
             wanted = kernel.NOTIFY if pauses else kernel.FAIL if fails else kernel.ALLOW
             assert verdict(machine, arch, number, arguments) == wanted

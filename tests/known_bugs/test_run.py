@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from keelmirror.trust.certificates import issue, new_ca, public_part
+from tests.gate.test_restarting import UNDER_A_TIMER, compiled
 from tests.installers.conftest import trial
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
@@ -82,17 +83,12 @@ def test_a_tarball_at_a_plain_address_installs(trial):
 
 
 @pytest.mark.known_bug("run-signal-interrupts-paused-call")
-def test_a_signal_makes_no_mkdir_fail(trial):
-    """Python's handlers restart no call."""
-    code = """if True:
-        import os, signal
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
-        for _ in range(20000):
-            os.mkdir("new"), os.rmdir("new")
-        signal.setitimer(signal.ITIMER_REAL, 0)
-    """
-    expect_as_without_keel(trial, "python", "-c", code)
+def test_a_signal_fails_no_call_of_a_static_program(trial):
+    """No library can be added to it, and its handler restarts no call."""
+    write(trial.project / "good/code", "")
+    expect_as_without_keel(
+        trial, compiled(trial.project, UNDER_A_TIMER, "-static", "-DROUNDS=9999")
+    )
 
 
 @pytest.mark.known_bug("run-pythonpath-hides-projects-default")

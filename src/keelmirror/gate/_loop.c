@@ -12,13 +12,14 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
-enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM };    /* as in kernel.py */
-enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE }; /* questions, as in loop.py */
+enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS }; /* as in kernel.py */
+enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY }; /* questions, as in loop.py */
 enum { NO, YES, THIS_ONCE, AGAIN };                                    /* answers */
 enum { JOINING = -0x6b65656c, HEAD = 512, SLOTS = 1 << 15, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64 };
 enum { NOT_READING = O_WRONLY | O_TRUNC | O_EXCL | O_DIRECTORY | O_PATH };
 enum { OPENAT2 = 437, IN_ROOT = 0x10, TRUSTED_NS = 10000000, SETTLED_NS = 20000000 };
 static const char GO_STARTS[] = "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"; /* by opening this */
+static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart-before-libasan.so"; /* as in preloading.py */
 
 struct call { uint32_t arch; int32_t number, kind, folder, path; };
 struct magic { uint32_t offset, size; char bytes[24]; };
@@ -37,7 +38,7 @@ static int ask(struct gate *gate, int question, int pid, const char *path, int f
     PyGILState_STATE state = PyGILState_Ensure();
     PyObject *said = PyObject_CallFunction(gate->ask, "iiyi", question, pid, path, fd);
     int answer = said ? PyLong_AsLong(said) : -1;
-    if (PyErr_Occurred()) PyErr_Clear(), answer = question == JOIN ? -1 : NO;
+    if (PyErr_Occurred()) PyErr_Clear(), answer = question == JOIN || question == SUPPLY ? -1 : NO;
     Py_XDECREF(said);
     PyGILState_Release(state);
     if (question == UNSEEN && answer == AGAIN) again = 1;
@@ -208,6 +209,16 @@ static int answer_for(struct gate *gate, int pid, int kind, int folder, char *na
     return answer;
 }
 
+/* Makes that descriptor the result of an open, and closes it. False if there is none. */
+static int give(struct gate *gate, int fd, struct seccomp_notif_resp *reply) {
+    struct add_fd adding = {reply->id, 0, fd, 0, O_CLOEXEC};
+    if (fd < 0) return 0;
+    int theirs = ioctl(gate->listener, _IOW('!', 3, struct add_fd), &adding);
+    *reply = (struct seccomp_notif_resp){reply->id, theirs < 0 ? 0 : theirs, theirs < 0 ? -errno : 0, 0};
+    close(fd);
+    return 1;
+}
+
 static void decide(struct gate *gate, struct seccomp_notif *paused, struct seccomp_notif_resp *reply) {
     const struct call *call = gate->calls.buf, *end = call + gate->calls.len / sizeof *call;
     while (call < end && (call->arch != paused->data.arch || call->number != paused->data.nr)) call++;
@@ -215,20 +226,21 @@ static void decide(struct gate *gate, struct seccomp_notif *paused, struct secco
     const __u64 *arguments = paused->data.args;
     int pid = paused->pid, folder = call->folder < 0 ? AT_FDCWD : (int)arguments[call->folder];
     if (call->kind == READ && folder == JOINING) {
-        int fd = ask(gate, JOIN, pid, "", -1);
-        struct add_fd adding = {paused->id, 0, fd, 0, O_CLOEXEC};
-        if (fd < 0) return;
-        int theirs = ioctl(gate->listener, _IOW('!', 3, struct add_fd), &adding);
-        *reply = (struct seccomp_notif_resp){paused->id, theirs < 0 ? 0 : theirs, theirs < 0 ? -errno : 0, 0};
-        close(fd);
+        give(gate, ask(gate, JOIN, pid, "", -1), reply);
         return;
     }
     uint64_t flags = 0, width = paused->data.arch & 0x80000000 ? UINT64_MAX : UINT32_MAX;
     if (call->kind == READ_HOW) peek(pid, arguments[2] & width, &flags, sizeof flags);
     if (flags & NOT_READING) return;
-    if (call->kind >= START) age++;
+    if (call->kind >= START && call->kind != ACCESS) age++;
     char name[PATH_MAX], here[] = ".";
     int kind = call->kind, answer = YES, error = kind == START ? 0 : read_name(pid, arguments[call->path] & width, name);
+    if (kind == ACCESS) {
+        if (!error && !strcmp(name, LIST) && ask(gate, HAS_LIST, pid, "", -1) == YES) reply->flags = 0;
+        return;
+    }
+    int is_supplied = kind == READ && !error && (!strcmp(name, LIST) || !strcmp(name, LIBRARY));
+    if (is_supplied && give(gate, ask(gate, SUPPLY, pid, name, -1), reply)) return;
     if (kind == START || (!error && !strcmp(name, GO_STARTS))) kind = START, strcpy(name, "/proc/self/exe");
     if (!error) answer = answer_for(gate, pid, kind, folder, name);
     else if (error != EFAULT && error != ENAMETOOLONG) answer = ask(gate, UNSEEN, pid, "", error);

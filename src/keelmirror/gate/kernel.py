@@ -8,7 +8,7 @@ import os
 import struct
 
 # Kinds of call. `openat2` has its flags in a structure, and the last is the other path of a rename.
-READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM = range(7)
+READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS = range(8)
 # An open with one of these reads nothing that was in a file before.
 NOT_READING = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_DIRECTORY | os.O_PATH
 
@@ -28,21 +28,25 @@ _CALLS = {
     # A program sets up its first thread before it runs code of its own, or has a signal handler. On
     # x86 that stands in for `execve`. On ARM64 a static program needs no call for it.
     "arch_prctl, set_thread_area or set_tid_address": (START, -1, 0),
+    # Only with R_OK, by which glibc's loader looks for its list. See preloading.py.
+    "access": (ACCESS, -1, 0),
+    "faccessat": (ACCESS, 0, 1),
 }
 X86_64, I386, ARM64, ARM = 0xC000003E, 0x40000003, 0xC00000B7, 0x40000028
 _X32 = 0x40000000
 # Their numbers in that order, and last that of `io_uring_setup`, whose opens no filter would see.
-_X86_64 = (2, 257, 437, None, 322, 83, 258, 82, 264, 316, 158, 425)
+_X86_64 = (2, 257, 437, None, 322, 83, 258, 82, 264, 316, 158, 21, None, 425)
+_X32_CALLS = (2, 257, 437, None, 545, 83, 258, 82, 264, 316, 158, None, None, 425)
 _SET_THREAD = 0x1002  # the one use of `arch_prctl` that is paused
 ABIS: dict[str, list[tuple[int, tuple[int | None, ...]]]] = {
     "x86_64": [
         (X86_64, _X86_64),
-        (X86_64, tuple(it and _X32 | {322: 545}.get(it, it) for it in _X86_64)),
-        (I386, (5, 295, 437, None, 358, 39, 296, 38, 302, 353, 243, 425)),
+        (X86_64, tuple(it and _X32 | it for it in _X32_CALLS)),
+        (I386, (5, 295, 437, None, 358, 39, 296, 38, 302, 353, 243, None, None, 425)),
     ],
     "aarch64": [
-        (ARM64, (None, 56, 437, 221, 281, None, 34, None, 38, 276, 96, 425)),
-        (ARM, (5, 322, 437, 11, 387, 39, 323, 38, 329, 382, 256, 425)),
+        (ARM64, (None, 56, 437, 221, 281, None, 34, None, 38, 276, 96, None, 48, 425)),
+        (ARM, (5, 322, 437, 11, 387, 39, 323, 38, 329, 382, 256, None, None, 425)),
     ],
 }
 _SECCOMP = {"x86_64": 317, "aarch64": 277}
@@ -81,6 +85,9 @@ def program(machine: str) -> list[tuple[int, int, int, int]]:
             if kind == READ:
                 flags = (_LOAD, 0, 0, _ARGUMENTS + 8 * (path + 1))
                 then[:0] = flags, (_IF_ANY, 0, 1, NOT_READING), (_RETURN, 0, 0, ALLOW)
+            elif kind == ACCESS:
+                mode = (_LOAD, 0, 0, _ARGUMENTS + 8 * (path + 1))
+                then[:0] = mode, (_IF_EQUAL, 1, 0, os.R_OK), (_RETURN, 0, 0, ALLOW)
             elif kind == START and arch == X86_64:
                 use = (_LOAD, 0, 0, _ARGUMENTS)
                 then[:0] = use, (_IF_EQUAL, 1, 0, _SET_THREAD), (_RETURN, 0, 0, ALLOW)

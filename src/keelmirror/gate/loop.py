@@ -15,6 +15,7 @@ import time
 from keelmirror.gate import below, kernel, other_users
 from keelmirror.gate import plain_loop as plain
 from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
+from keelmirror.gate.preloading import Preloader, built_library
 from keelmirror.gate.programs import (
     command_line,
     has_native_verb,
@@ -58,6 +59,7 @@ class Loop:
         self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
         self._seen_starting = set[tuple[bytes, int]]()  # large programs, by first word and size
         self._join, self._threads = join, list[None]()
+        self._preloader = Preloader(library) if (library := built_library("_restart")) else None
 
     def start(self, listener: int) -> None:
         try:  # noqa: SIM105 (contextlib is slow to import)
@@ -97,6 +99,8 @@ class Loop:
     def _ask(self, question: int, pid: int, raw_path: bytes, fd: int) -> int:
         """The judges always work with the gate's own ids."""
         thread, answer = _thread.get_ident(), YES
+        if question in (plain.HAS_LIST, plain.SUPPLY):
+            return self._preload(question, pid, os.fsdecode(raw_path))
         if question == plain.AS_ITS_USER:
             self._taken[thread] = other_users.ids_of(pid)
         elif question == plain.AS_THE_GATE:
@@ -108,6 +112,17 @@ class Loop:
             return self._answer(question, pid, raw_path, fd)
         other_users.take(self._taken.get(thread))
         return answer
+
+    def _preload(self, question: int, pid: int, name: str) -> int:
+        """If that fails, the program starts without the library."""
+        try:
+            if self._preloader and question == plain.SUPPLY:
+                return self._preloader.supply(pid, name)
+            if self._preloader:
+                return self._preloader.has_list(pid)
+        except OSError:
+            pass
+        return -1 if question == plain.SUPPLY else NO
 
     def _answer(self, question: int, pid: int, raw_path: bytes, fd: int) -> int:
         path, judges = os.fsdecode(raw_path), self.judges

@@ -13,6 +13,7 @@ import time
 
 from keelmirror.gate.below import JOINING
 from keelmirror.gate.kernel import (
+    ACCESS,
     EXEC,
     MAKE,
     MOVE,
@@ -23,13 +24,14 @@ from keelmirror.gate.kernel import (
     START,
     libc,
 )
+from keelmirror.gate.preloading import LIBRARY, LIST
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
 FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED = range(9)  # questions
-AS_ITS_USER, AS_THE_GATE = 9, 10
+AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY = range(9, 13)
 NO, YES, THIS_ONCE, AGAIN = range(4)  # answers
 CALL, MAGIC, HEAD = struct.Struct("Iiiii"), struct.Struct("II24s"), 512
 
@@ -40,6 +42,7 @@ _PLACE = os.O_PATH | os.O_CLOEXEC
 _IN_ROOT = struct.pack("QQQ", _PLACE, 0, 0x10)
 _OWN = {b"/proc/self/": b"", b"/proc/thread-self/": b"", b"/dev/fd/": b"fd"}
 _GO_STARTS, _KILL = b"/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", 9
+_SUPPLIED = LIST.encode(), LIBRARY.encode()
 _UNSEEN = errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EOVERFLOW
 _TRUSTED_NS, _SETTLED_NS, _SLOTS = 10_000_000, 20_000_000, 1 << 15
 
@@ -109,21 +112,26 @@ class _Gate:
         kind, folder_at, path_at = self._calls[arch, number]
         folder = _WORKING_FOLDER if folder_at < 0 else ctypes.c_int(arguments[folder_at]).value
         if kind == READ and folder == JOINING:
-            return self._join(call, pid)
+            return self._give(call, self._ask(JOIN, pid, b"", -1))
         width = (1 << (64 if arch & 0x80000000 else 32)) - 1
         try:
             how = peek(pid, arguments[2] & width, 8) if kind == READ_HOW else b""
             if int.from_bytes(how, "little") & NOT_READING:
                 return 0, 0, _GO_ON
-            _age += kind >= START
+            _age += START <= kind < ACCESS
             if kind == START or (name := _read_name(pid, arguments[path_at] & width)) == _GO_STARTS:
                 kind, name = START, b"/proc/self/exe"
+            if kind == ACCESS:
+                has_list = name == _SUPPLIED[0] and self._ask(HAS_LIST, pid, b"", -1)
+                return 0, 0, 0 if has_list else _GO_ON
+            if kind == READ and name in _SUPPLIED and (fd := self._ask(SUPPLY, pid, name, -1)) >= 0:
+                return self._give(call, fd)
             if kind == MOVE:
                 origin = _WORKING_FOLDER if folder_at < 0 else ctypes.c_int(arguments[0]).value
                 moved = _read_name(pid, arguments[folder_at >= 0] & width)
                 self._answer_for(pid, MOVE_FROM, origin, moved)
         except OSError as error:
-            fails = error.errno in (errno.EFAULT, errno.ENAMETOOLONG)
+            fails = kind == ACCESS or error.errno in (errno.EFAULT, errno.ENAMETOOLONG)
             answer = YES if fails else self._ask(UNSEEN, pid, b"", error.errno or 0)
         else:
             answer = self._answer_for(pid, kind, folder, name)
@@ -133,8 +141,8 @@ class _Gate:
             libc.kill(pid, _KILL)
         return (0, -errno.EACCES, 0) if answer == NO else (0, 0, _GO_ON)
 
-    def _join(self, call: int, pid: int) -> tuple[int, int, int]:
-        if (fd := self._ask(JOIN, pid, b"", -1)) < 0:
+    def _give(self, call: int, fd: int) -> tuple[int, int, int]:
+        if fd < 0:
             return 0, 0, _GO_ON
         try:
             adding = bytearray(struct.pack("QIIII", call, 0, fd, 0, os.O_CLOEXEC))

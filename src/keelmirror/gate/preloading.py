@@ -1,0 +1,63 @@
+"""Adding `_restart.c` to each program below the gate, by way of glibc's /etc/ld.so.preload.
+
+The gate answers the loader's calls for that list and for the library with descriptors of its own.
+LD_PRELOAD would be lost below `env -i`, hide a script's default for it, and make the loader complain
+below `chroot` and in a program of another word size. See journal/restarting-paused-calls.md.
+"""
+
+from __future__ import annotations
+
+import os
+
+from keelmirror.gate.kernel import libc
+
+LIST = "/etc/ld.so.preload"
+# No such file exists. AddressSanitizer ends a program unless its first library has such a name.
+LIBRARY = "/keel-gate/restart-before-libasan.so"
+_CLOSE_ON_EXEC = 1
+
+
+class Preloader:
+    def __init__(self, library: str) -> None:
+        """It is held open, so keel may be upgraded or deleted meanwhile."""
+        self._library, self._label = os.open(library, os.O_RDONLY), _label_of("self")
+        self._loading = set[int]()  # those that were told of the list, and have yet to open it
+
+    def has_list(self, pid: int) -> bool:
+        """Not for `ldd`, which runs the loader itself, or for what AppArmor or SELinux confines."""
+        program = os.readlink(f"/proc/{pid}/exe").rpartition("/")[2]
+        if program.startswith("ld-") or _label_of(pid) != self._label:
+            return False
+        self._loading.add(pid)
+        return True
+
+    def supply(self, pid: int, name: str) -> int:
+        """A new descriptor of one of the two files, or -1 if the call is to go on."""
+        if name == LIBRARY:
+            return os.open(f"/proc/self/fd/{self._library}", os.O_RDONLY)
+        if pid not in self._loading:
+            return -1
+        self._loading.discard(pid)
+        if (fd := int(libc.memfd_create(b"ld.so.preload", _CLOSE_ON_EXEC))) >= 0:
+            os.pwrite(fd, _read(f"/proc/{pid}/root{LIST}") + f"\n{LIBRARY}\n".encode(), 0)
+        return fd
+
+
+def _label_of(pid: int | str) -> bytes:
+    return _read(f"/proc/{pid}/attr/current")
+
+
+def _read(path: str) -> bytes:
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return file.read()
+    except OSError:
+        return b""
+
+
+def built_library(name: str) -> str:
+    """The path of one of this folder's. Empty where keel was installed without a C compiler."""
+    from _imp import extension_suffixes
+
+    path = os.path.join(os.path.dirname(__file__), name + extension_suffixes()[0])
+    return path if os.path.exists(path) else ""
