@@ -1,5 +1,7 @@
 # Handing a shell's installers to `keel run`
 
+This now applies only under `--no-gate`: [shells are below the gate](shells-below-the-gate.md), which the last section wrongly rules out.
+
 ## The rule
 
 In a `keel setup` shell, a program with an installer's name is replaced by keel's launcher, which runs it below the gate. The trigger judges nothing and reads no

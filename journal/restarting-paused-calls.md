@@ -40,8 +40,6 @@ exist in the program's root, and another user needs no right to read keel's fold
 
 Without the library, the tests' Python and C programs failed in all six runs. With it, none did.
 
-COST
-
 ## What is left
 
 [A call that does not go through glibc's exported functions](open/run-signal-interrupts-paused-call.md).

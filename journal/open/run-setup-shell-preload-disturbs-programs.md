@@ -1,6 +1,6 @@
 # run-setup-shell-preload-disturbs-programs
 
-In a `keel setup` shell and under `--no-gate`, [the preloaded library disturbs some programs](../bugs/run-setup-shell-preload-disturbs-programs.md).
+**Narrowed:** a `keel setup` shell [is below the gate](../shells-below-the-gate.md), and preloads nothing. Under `--no-gate`, and in a login that cannot have the gate, [the preloaded library disturbs some programs](../bugs/run-setup-shell-preload-disturbs-programs.md).
 
 | Option | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 Below the gate, a paused open, mkdir, rename or `access` can fail with EINTR.
 
-**[Narrowed](../restarting-paused-calls.md)** to the calls that no library can wrap: those of a static program or one built for musl, and those that glibc makes for itself, as in `dlopen`.
+**[Narrowed](../restarting-paused-calls.md)** to the calls that no library can wrap: those of a static program, and those that glibc makes for itself, as in `dlopen`.
 The program also needs a handler without `SA_RESTART`, which Go, Rust's libraries and the JVM do not install.
 
 The kernel fails the call before the gate has heard of it, so the gate cannot know. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that.
@@ -13,4 +13,3 @@ The kernel fails the call before the gate has heard of it, so the gate cannot kn
 | Add `SA_RESTART` to each handler | Python would no longer wake from a blocking call at Ctrl-C |
 | Trace every process, and restart the call | No debugger could attach |
 | Wrap `dlopen` | glibc finds the caller by its return address, so the wrapper would change which `RUNPATH` counts |
-| `LD_PRELOAD` for musl, whose loader reads no list | It would hide a script's default for that variable, which is a wrong answer in place of a rare error |

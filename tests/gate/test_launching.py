@@ -21,7 +21,7 @@ __all__ = ["trial"]
 # A sandbox that has no seccomp listeners, as gVisor, or that lets nobody read a child's memory.
 WITHOUT = """\
 import ctypes, os, struct, sys
-calls = {"listener": (317, 277), "memory": (310, 270)}[sys.argv.pop(1)]
+calls = {"listener": (317, 277), "memory": (310, 270), "ptrace": (101, 117)}[sys.argv.pop(1)]
 number = calls[os.uname().machine == "aarch64"]
 steps = (0x20, 0, 0, 0), (0x15, 0, 1, number), (6, 0, 0, 0x50000 | 22), (6, 0, 0, 0x7FFF0000)
 code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
@@ -160,13 +160,13 @@ def test_a_stopped_wheel_is_refused_on_a_python_without_pidfd_open(trial):
         assert REASON in (trial.project / "log").read_text() and not py.has()
 
 
-def test_a_shell_that_was_set_up_is_below_no_gate_and_its_installers_are(trial):
+def test_a_shell_that_was_set_up_is_below_one_gate_with_its_installers(trial):
     py = Python(trial, "pip")
     (py.site / "status.pth").write_text(
         "import os; print(open('/proc/self/status').read(), file=open('status', 'w'))\n"
     )
     script = f"{SETUP}; env cat /proc/self/status; {py.python} -m pip --version"
-    assert filters(trial.plain("bash", "-ec", script).stdout) == OWN_FILTERS
+    assert filters(trial.plain("bash", "-ec", script).stdout) == OWN_FILTERS + 1
     assert filters((trial.project / "status").read_text()) == OWN_FILTERS + 1
 
 

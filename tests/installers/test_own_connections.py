@@ -13,13 +13,18 @@ from tests.support.tools import CURL
 
 @pytest.mark.parametrize("verify", ["'ca.pem'", "False"])
 def test_a_sessions_own_verify_counts(trial, verify):
+    """Also in a Python that ignores PYTHONPATH, or has been given another."""
     ca, tls = certificates.new_ca(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     (pem := trial.project / "tls.pem").write_bytes(certificates.issue(ca, "own", "127.0.0.1"))
     (trial.project / "ca.pem").write_text(certificates.public_part(ca))
     tls.load_cert_chain(pem)
     url = echo(trial, "hello", tls)[0].replace("http:", "https:")
     code = f"import requests; it = requests.Session(); it.verify = {verify}; it.get({url!r})"
-    trial.run(sys.executable, "-c", code, env={"REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""})
+    trial.env |= {"REQUESTS_CA_BUNDLE": "", "CURL_CA_BUNDLE": ""}
+    starts = "$0", "$0 -I", "PYTHONPATH=src $0"
+    script = "sh", "-ec", "; ".join(f'{it} -c "$1"' for it in starts), sys.executable, code
+    trial.run(*script)
+    trial.keel("run", "--no-gate", "--", *script)
 
 
 @pytest.mark.parametrize("is_source", [False, True])

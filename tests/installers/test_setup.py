@@ -159,7 +159,11 @@ def test_a_shell_without_its_agent_starts_and_installs_nothing(trial, fault):
     start = f"({limit}{shlex.join(trial.cluster.program)} setup --env)" if limit else ""
     start = f'eval "$( {start})"' if start else ". ~/.profile"
     result = trial.plain("sh", "-c", f"{start}; echo started; {'; '.join(installs)}", code=None)
-    assert "started" in result.stdout and "Installs and downloads fail" in result.stderr
+    assert "Installs and downloads fail" in result.stderr
+    assert ("started" in result.stdout) != bool(limit)  # a script's own `eval` ends it
+    if limit:
+        result = trial.plain("sh", "-ic", f"{start}; echo started; {installs[0]}", code=None)
+        assert "started" in result.stdout
     assert result.returncode and not py.has()
     assert "started" not in trial.plain("sh", "-ec", f"{start}; echo started", code=1).stdout
 
@@ -193,11 +197,12 @@ def test_the_lines_of_an_earlier_release_are_replaced(trial):
 
 
 def test_a_keel_with_a_space_in_its_path_preloads_nothing_that_others_could_replace(trial):
-    trial.plain(*installation(trial.folder / "my tools"), "setup", "--yes")
+    trial.plain(*installation(trial.folder / "my tools"), "setup", "--yes", "--no-gate")
     for _ in range(2):
-        link = trial.plain("sh", "-c", '. ~/.profile; printf %s "$LD_PRELOAD"').stdout
-        assert os.path.exists(link) and link.startswith((f"{trial.home}/", "/run/"))
-        shutil.rmtree(os.path.dirname(link))
+        links = trial.plain("sh", "-c", '. ~/.profile; printf %s "$LD_PRELOAD"').stdout
+        for link in links.split(":"):
+            assert os.path.exists(link) and link.startswith((f"{trial.home}/", "/run/"))
+            shutil.rmtree(os.path.dirname(link))
 
 
 def test_installers_of_a_shell_that_had_no_agent_work_once_it_can_start(trial):

@@ -1,4 +1,7 @@
-"""In a `keel setup` shell, installers hand themselves to `keel run`, and nothing else changes."""
+"""In a `keel setup` shell, installers are handed to `keel run`, and nothing else changes.
+
+The shell's gate does that. Under `--no-gate` the preloaded library does.
+"""
 
 import os
 import re
@@ -19,12 +22,12 @@ from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
 from tests.support.tools import CARGO, GO, GRADLE, MVN, NODE, PROGRAMS
 
-SETUP = f'eval "$({BIN}/keel setup --env || echo false)"'
+SETUP = f'eval "$({BIN}/keel setup --env ${{SETUP_OPTION-}} || echo false)"'
 SAYS_WHERE = r"""
 #include <stdio.h>
 #include <stdlib.h>
 int main(int count, char **words) {
-    printf("%s %s\n", getenv("KEEL_GATED") ? "gated" : "plain", words[count - 1]);
+    printf("%s %s\n", getenv("KEEL_RUN") ? "launched" : "plain", words[count - 1]);
     return 7;
 }
 """
@@ -60,6 +63,16 @@ FORMS = [
 ]
 
 
+@pytest.fixture(params=["", "--no-gate"])
+def both(trial, request):
+    trial.env["SETUP_OPTION"] = request.param
+
+
+@pytest.fixture
+def without_gate(trial):
+    trial.env["SETUP_OPTION"] = "--no-gate"
+
+
 def in_shell(trial, line, shell="bash", **options):
     return trial.plain(shell, "-ec", f"{SETUP}; {line}", **options)
 
@@ -78,6 +91,7 @@ def compiled(trial, name, source, *options):
         "python -c 'import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:], env={}))'",
     ],
 )
+@pytest.mark.usefixtures("both")
 def test_an_installer_whose_environment_was_cleared_fails_for_a_revoked_package(trial, start):
     py = Python(trial, "uv")
     line = f"{start} {BIN}/uv pip install --python {py.python} --no-index {py.bad_wheel()}"
@@ -106,6 +120,7 @@ def test_nothing_revoked_installs_after_the_agent_and_all_its_children_are_kille
 
 
 @pytest.mark.parametrize("installer", PROGRAMS)
+@pytest.mark.usefixtures("both")
 def test_each_javascript_installer_is_handed_over_by_its_path(trial, installer):
     trial.victim = f"pkg:npm/{trial.name}@1.0.0"
     js = Js(trial, installer)
@@ -121,6 +136,7 @@ def test_each_javascript_installer_is_handed_over_by_its_path(trial, installer):
 
 
 @pytest.mark.parametrize("installer", ["npm", "yarn1", "pnpm10"])
+@pytest.mark.usefixtures("both")
 def test_an_installers_script_is_handed_over_under_a_links_name(trial, installer):
     trial.victim = f"pkg:npm/{trial.name}@1.0.0"
     js = Js(trial, installer)
@@ -134,6 +150,7 @@ def test_an_installers_script_is_handed_over_under_a_links_name(trial, installer
     assert REASON in in_shell(trial, "./manager install", code=3).stderr and not js.versions()
 
 
+@pytest.mark.usefixtures("both")
 def test_a_renamed_uv_takes_nothing_revoked_from_its_own_cache(trial):
     py = Python(trial, "uv")
     py.bad_wheel()
@@ -148,6 +165,7 @@ def test_a_renamed_uv_takes_nothing_revoked_from_its_own_cache(trial):
 
 
 @pytest.mark.parametrize("installer", ["bun", "pnpm"])
+@pytest.mark.usefixtures("both")
 def test_a_native_installer_is_handed_over_under_any_name(trial, installer):
     trial.victim = f"pkg:npm/{trial.name}@1.0.0"
     js = Js(trial, installer)
@@ -164,14 +182,16 @@ def test_a_native_installer_is_handed_over_under_any_name(trial, installer):
     assert REASON in in_shell(trial, "./manager install", code=3).stderr and not js.versions()
 
 
+@pytest.mark.usefixtures("both")
 def test_an_application_that_bun_has_compiled_is_no_installer(trial):
-    write(trial.project / "todo.js", "console.log(process.env.KEEL_GATED ? 'gated' : 'plain')")
+    write(trial.project / "todo.js", "console.log(process.env.KEEL_RUN ? 'launched' : 'plain')")
     trial.plain(PROGRAMS["bun"]["bun"], "build", "--compile", "todo.js", "--outfile", "todo")
     assert in_shell(trial, "./todo add milk").stdout == "plain\n"
     trial.run("env", "-i", "./todo", "add", "milk")
 
 
-@pytest.mark.parametrize(("text", "where"), [("UV_KEYRING_PROVIDER", "gated"), ("UV_", "plain")])
+@pytest.mark.parametrize(("text", "where"), [("UV_KEYRING_PROVIDER", "launched"), ("UV_", "plain")])
+@pytest.mark.usefixtures("both")
 def test_a_static_program_is_taken_for_uv_by_its_content_and_its_verb(trial, text, where):
     compiled(trial, "bin/tool", f'{SAYS_WHERE} const char rest[9 << 20] = "{text}";', "-static")
     for start in ("env bin/tool", "env PATH=bin tool"):
@@ -179,11 +199,12 @@ def test_a_static_program_is_taken_for_uv_by_its_content_and_its_verb(trial, tex
     assert in_shell(trial, "env bin/tool '' , syn syncs", code=7).stdout == "plain syncs\n"
 
 
+@pytest.mark.usefixtures("both")
 def test_every_form_of_exec_hands_over_a_static_installer(trial):
     compiled(trial, "bin/uv", SAYS_WHERE, "-static")
     for form in FORMS:
         starter = compiled(trial, "starter", STARTS.format(form))
-        assert in_shell(trial, starter, code=7).stdout == "gated a b\n", form
+        assert in_shell(trial, starter, code=7).stdout == "launched a b\n", form
     compiled(trial, "bin/uv", SAYS_WHERE)
     for form in (
         "fexecve(open(path, O_RDONLY), words, none)",
@@ -191,9 +212,10 @@ def test_every_form_of_exec_hands_over_a_static_installer(trial):
         """status = pclose(popen("uv 'a b'", "w"))""",
     ):
         starter = compiled(trial, "starter", STARTS.format(form))
-        assert in_shell(trial, starter, code=7).stdout == "gated a b\n", form
+        assert in_shell(trial, starter, code=7).stdout == "launched a b\n", form
 
 
+@pytest.mark.usefixtures("without_gate")
 def test_a_uv_that_no_library_reaches_installs_nothing_and_says_why(trial):
     py = Python(trial, "uv")
     result = in_shell(trial, f"LD_PRELOAD= {BIN}/uv pip install {py.bad_wheel()}", code=2)
@@ -201,14 +223,15 @@ def test_a_uv_that_no_library_reaches_installs_nothing_and_says_why(trial):
 
 
 @pytest.mark.parametrize("own", ["local", None])
+@pytest.mark.usefixtures("both")
 def test_go_hands_itself_over_and_gets_the_users_own_toolchain(trial, own):
     go = f"{trial.plain(GO, 'env', 'GOROOT').stdout.strip()}/bin/go"
-    text = 'println(os.Getenv("KEEL_GATED") + os.Getenv("GOTOOLCHAIN"))'
+    text = 'e := os.Getenv; println(e("KEEL_RUN") != "", e("KEEL_GATED") + e("GOTOOLCHAIN"))'
     write(trial.project / "main.go", f'package main\nimport "os"\nfunc main() {{ {text} }}\n')
     env = {"GOTOOLCHAIN": own} if own else {}
     for line in (go, f"PATH={os.path.dirname(go)}:$PATH; go"):
         result = in_shell(trial, f"{line} run main.go", env=env | {"GOPROXY": "off"})
-        assert result.stderr == f"1{own or ''}\n"
+        assert result.stderr == f"true 1{own or ''}\n"
 
 
 @pytest.mark.parametrize(
@@ -218,9 +241,10 @@ def test_go_hands_itself_over_and_gets_the_users_own_toolchain(trial, own):
         *((it, False) for it in ("other.py pip", "-m other pip", "-c __import__('other') pip")),
     ],
 )
+@pytest.mark.usefixtures("both")
 def test_an_interpreter_is_handed_over_only_if_it_runs_an_installer(trial, words, is_installer):
     for name in ("pip", "pip3.12", "pip.py", "other.py"):
-        write(trial.project / name, "import os, sys; print('KEEL_GATED' in os.environ, sys.prefix)")
+        write(trial.project / name, "import os, sys; print('KEEL_RUN' in os.environ, sys.prefix)")
     said = in_shell(trial, shlex.join([sys.executable, *words.split()])).stdout
     assert said == f"{is_installer} {sys.prefix}\n"
 
@@ -237,6 +261,7 @@ def test_an_interpreter_is_handed_over_only_if_it_runs_an_installer(trial, words
         "./sanitized x || echo $?",
     ],
 )
+@pytest.mark.usefixtures("both")
 def test_other_programs_are_as_without_keel(trial, line):
     if "sanitized" in line:
         compiled(trial, "sanitized", SAYS_WHERE, "-fsanitize=address")
@@ -244,6 +269,7 @@ def test_other_programs_are_as_without_keel(trial, line):
     assert in_shell(trial, line).output == trial.plain("bash", "-ec", line).output
 
 
+@pytest.mark.usefixtures("both")
 def test_below_keel_run_the_users_own_values_are_back(trial):
     own = {"LD_PRELOAD": "libm.so.6", "UV_INDEX_STRATEGY": "first-index"}
     show = "sh -c 'echo $LD_PRELOAD $UV_INDEX_STRATEGY $UV_KEYRING_PROVIDER $KEEL_TRIGGER'"
@@ -260,6 +286,7 @@ def test_the_library_asks_for_no_particular_c_library():
         assert b"libc.so" not in file.read()
 
 
+@pytest.mark.usefixtures("both")
 def test_a_refusal_stays_in_a_log(trial):
     py = Python(trial, "uv")
     write(trial.project / "ci.sh", f"#!/bin/bash -e\n{SETUP}\n{BIN}/uv pip install $1\necho done\n")
@@ -270,6 +297,7 @@ def test_a_refusal_stays_in_a_log(trial):
 
 
 @pytest.mark.parametrize("installer", ["npm", "pnpm", "yarn1", "yarn4", "bun"])
+@pytest.mark.usefixtures("without_gate")
 def test_without_the_library_one_works_by_name_and_fails_by_its_path(trial, installer, monkeypatch):
     trial.victim = f"pkg:npm/{trial.name}@1.0.0"
     js = Js(trial, installer)
@@ -288,6 +316,7 @@ def test_without_the_library_one_works_by_name_and_fails_by_its_path(trial, inst
 
 
 @pytest.mark.parametrize("line", ["sh gradle.sh", "python pip.py"])
+@pytest.mark.usefixtures("both")
 def test_a_script_that_is_named_like_an_installer_keeps_its_arguments(trial, line):
     write(trial.project / "gradle.sh", 'echo "$@"')
     write(trial.project / "pip.py", "import sys; print(*sys.argv[1:])")
@@ -296,6 +325,7 @@ def test_a_script_that_is_named_like_an_installer_keeps_its_arguments(trial, lin
     assert said == "install\n", said
 
 
+@pytest.mark.usefixtures("without_gate")
 def test_without_the_library_a_build_by_its_path_fails_with_any_cache(trial, monkeypatch):
     write(trial.project / "Cargo.toml", '[package]\nname = "a"\n[lib]\npath = "Cargo.toml"\n')
     usual = dict(it.split("=", 1) for it in in_shell(trial, "env -0").stdout.split("\0") if it)
@@ -308,6 +338,7 @@ def test_without_the_library_a_build_by_its_path_fails_with_any_cache(trial, mon
     assert trigger.lifted(env)["GRADLE_OPTS"] == usual["GRADLE_OPTS"]
 
 
+@pytest.mark.usefixtures("without_gate")
 def test_a_program_that_imports_pip_installs_only_what_is_valid(trial):
     py = Python(trial, "pip")
     words = ["install", "--no-index", str(py.bad_wheel())]

@@ -1,4 +1,4 @@
-"""Open bugs of programs that no shim starts: below `keel run`, and in a `keel setup` shell."""
+"""Open bugs of programs that no shim starts: below `keel run`, and under `--no-gate`."""
 
 import pytest
 
@@ -17,6 +17,7 @@ int main(void) { return 0; }
 
 @pytest.mark.known_bug("run-setup-shell-preload-disturbs-programs")
 def test_a_sanitized_program_with_defaults_of_its_own_starts(trial):
+    trial.env["SETUP_OPTION"] = "--no-gate"
     compiled(trial, "sanitized", WITH_OWN_DEFAULTS, "-fsanitize=address")
     in_shell(trial, "KEEL_TRIGGER= LD_PRELOAD= setarch -R ./sanitized")
     result = in_shell(trial, "setarch -R ./sanitized", code=None)
@@ -24,10 +25,12 @@ def test_a_sanitized_program_with_defaults_of_its_own_starts(trial):
 
 
 @pytest.mark.known_bug("run-setup-shell-refuses-pip-as-library")
-def test_an_isolated_python_that_imports_pip_installs_a_valid_wheel(trial):
+def test_a_program_that_uses_pips_commands_installs_a_valid_wheel(trial):
+    trial.env["SETUP_OPTION"] = "--no-gate"
     py = Python(trial, "pip")
-    words = ["install", "--no-index", str(py.bad_wheel())]
-    py.write("job.py", f"import pip, sys; sys.exit(pip.main({words}))")
+    words = ["--no-index", str(py.bad_wheel())]
+    start = "from pip._internal.commands import create_command"
+    py.write("job.py", f"{start}; exit(create_command('install').main({words}))")
     result = in_shell(trial, f"{py.python} -I job.py", code=None)
     expect_fixed(py.has(), result.output)
 

@@ -7,6 +7,7 @@ import pytest
 from keelmirror.trust.certificates import issue, new_ca, public_part
 from tests.gate.test_restarting import UNDER_A_TIMER, compiled
 from tests.installers.conftest import trial
+from tests.support.installations import installation
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
 from tests.support.nodes import Js
@@ -91,31 +92,18 @@ def test_a_signal_fails_no_call_of_a_static_program(trial):
     )
 
 
-@pytest.mark.known_bug("run-pythonpath-hides-projects-default")
-@pytest.mark.parametrize(
-    "script",
-    [
-        pytest.param("sh build.sh", id="make-in-a-script"),
-    ],
-)
-def test_a_projects_default_for_pythonpath_applies(trial, script):
-    """The program lacks its module, since keel does not leave the variable empty."""
-    py = Python(trial, "uv")
-    py.write("src/mine.py", "print('mine')\n")
-    py.write("Makefile", "export PYTHONPATH ?= src\nall:\n\t@python3 -c 'import mine'\n")
-    py.write("build.sh", "make -s\n")
-    expect_as_without_keel(trial, "bash", "-ec", script)
-
-
 @pytest.mark.known_bug("run-bundle-overrides-ca-without-hook")
-def test_a_sessions_own_ca_counts_in_a_python_that_ignores_pythonpath(trial):
+def test_a_sessions_own_ca_counts_under_a_keel_that_was_built_without_a_compiler(trial):
     """TLS fails, since requests lets the bundle in keel's variables outrank `session.verify`."""
     for name in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
         trial.env.pop(name, None)
     write(trial.project / "ca.pem", public_part(ca := new_ca()))
     write(trial.project / "server.pem", issue(ca, "server", "127.0.0.1").decode())
     program = write(trial.project / "call.py", CALLS_WITH_ITS_OWN_CA)
-    expect_as_without_keel(trial, sys.executable, "-I", program)
+    keel = installation(folder := trial.folder / "plain")
+    next(folder.rglob("_restart.*.so")).unlink()
+    result = trial.plain(*keel, "run", "--", sys.executable, program, code=None)
+    expect_fixed(result.stdout == "200\n", result.output)
 
 
 @pytest.mark.known_bug("run-closed-port-looks-reset")

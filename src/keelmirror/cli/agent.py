@@ -38,8 +38,12 @@ def agent(stop: bool) -> None:
 
 def _stop() -> None:
     """A shell from `keel setup` has no other way to the network than the agent's port."""
+    from keelmirror.gate import outside
     from keelmirror.run.launcher import COMMAND, PROXY
 
+    # What it leaves on that port becomes the agent, which must not be below the shell's gate.
+    if (code := outside.run_keel(["agent", "--stop"], dict(os.environ))) is not None:
+        raise SystemExit(code)
     running, config = control.find(home_path()), None
     if running and os.environ.get(PROXY) == running.url and COMMAND not in os.environ:
         with suppress(KeelError):  # the stop matters more

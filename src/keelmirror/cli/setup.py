@@ -6,6 +6,7 @@ import signal
 import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -14,7 +15,8 @@ from keelmirror.cli.report import say
 from keelmirror.cli.run import start_agent
 from keelmirror.config import config_path, home_path, load_client_config
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.run import launcher, profiles
+from keelmirror.gate import below
+from keelmirror.run import launcher, profiles, shell_script
 
 PATIENCE = 15  # seconds, for which the agent may hold up a new shell
 _CLOSED = (
@@ -28,7 +30,16 @@ _CLOSED = (
 @click.option("--yes", is_flag=True, help="Do not ask.")
 @click.option("--dry-run", is_flag=True, help="Only show what would change.")
 @click.option("--file", "files", type=FILE, multiple=True, help="Instead of your shells' files.")
-@click.option("--env", "show_env", is_flag=True, help="Print the variables, for `eval`.")
+@click.option(
+    "--env", "show_env", is_flag=True, help="Print a script for `eval`, which protects that shell."
+)
+# Lets a shell go on where there can be no gate. Off, since an installer that keel does not know
+# can then take a stopped package from its own cache. See journal/shells-below-the-gate.md.
+@click.option(
+    "--no-gate",
+    is_flag=True,
+    help="Leave shells outside the gate. Only installers that keel recognises are then judged.",
+)
 @click.option(
     "--containers",
     type=FOLDER,
@@ -49,13 +60,14 @@ def setup(
     dry_run: bool,
     files: Sequence[Path],
     show_env: bool,
+    no_gate: bool,
     containers: Path | None,
     strict: bool,
 ) -> None:
     """Give every new shell the protection of `keel run`, by a few lines in its start-up files."""
     if containers:
-        if undo or dry_run or files or show_env:
-            raise UsageError("--containers takes no --undo, --dry-run, --file or --env")
+        if undo or dry_run or files or show_env or no_gate:
+            raise UsageError("--containers takes no --undo, --dry-run, --file, --env or --no-gate")
         from keelmirror.cli.containers import set_up  # every new shell waits for this file
 
         set_up(containers, strict)
@@ -65,9 +77,9 @@ def setup(
     if show_env:
         if undo or dry_run or files:
             raise UsageError("--env changes no file, so it takes no --undo, --dry-run or --file")
-        _print_environment()
+        _print_script(not no_gate and os.environ.get(below.NO_GATE) != "1")
         return
-    command = None if undo else _command()
+    command = None if undo else _command(not no_gate)
     paths = _distinct(files or profiles.usual_files())
     planned = [profiles.edit(path, command) for path in paths]
     for each in planned if undo else ():
@@ -106,33 +118,43 @@ def _distinct(paths: Sequence[Path]) -> list[Path]:
     return list({identity(path): path for path in paths}.values())
 
 
-def _command() -> str:
+def _command(gated: bool) -> str:
     from keelmirror.run.without_agent import closing_script
 
     load_client_config()  # so that a missing one is reported now, and not by every shell
     variables = {"KEEL_CONFIG": str(config_path()), "KEEL_HOME": str(home_path())}
     variables |= {name: it for name in profiles.PASSED_ON if (it := os.environ.get(name))}
-    return profiles.command(variables, closing_script())
+    return profiles.command(variables, closing_script(), gated)
 
 
 class _OutOfTime(BaseException):
     """No Exception, so that nothing on its way tries again."""
 
 
-def _print_environment() -> None:
+def _print_script(gated: bool) -> None:
     """`eval` ignores this command's exit code, so a failure has to be in what it prints."""
-    own = dict(os.environ)
+    own, in_profile = dict(os.environ), profiles.CALL in " ".join(sys.orig_argv)
+    if outer := below.join():
+        outer.close()
+    asked = {name: value for name, value in own.items() if name != launcher.GATED}
     try:
-        wanted = _from_agent(own)
+        answer = _from_agent(asked | ({launcher.GATED: "1"} if gated or outer else {}))
     except BaseException as error:
         from keelmirror.run.without_agent import closed
 
-        sys.stdout.buffer.write(os.fsencode(_changes(own, closed(own)) + "false\n"))
+        script = shell_script.changes(own, closed(asked)) + shell_script.failure(1, in_profile)
+        sys.stdout.buffer.write(os.fsencode(script))
         raise KeelError(f"{_cause(error)}\n{_CLOSED}") from None
-    sys.stdout.buffer.write(os.fsencode(_changes(own, wanted)))
+    if gated and not outer:
+        script = shell_script.joining(
+            own, answer["env"], answer["closed"], answer["gate"], in_profile
+        )
+    else:
+        script = shell_script.changes(own, answer["env"])
+    sys.stdout.buffer.write(os.fsencode(script))
 
 
-def _from_agent(own: Mapping[str, str]) -> dict[str, str]:
+def _from_agent(own: Mapping[str, str]) -> dict[str, Any]:
     def give_up(*_: object) -> None:
         raise _OutOfTime(f"the agent has not answered in {PATIENCE} s; try `keel agent --stop`")
 
@@ -143,20 +165,10 @@ def _from_agent(own: Mapping[str, str]) -> dict[str, str]:
     finally:
         signal.alarm(0)
     agent.close()
-    return dict(agent.answer["env"])
+    return agent.answer
 
 
 def _cause(error: BaseException) -> str:
     if isinstance(error, launcher.CommandRefused):
         return "\n".join(error.args[1]).removeprefix("keel: ")
     return str(error) or repr(error)
-
-
-def _changes(own: Mapping[str, str], wanted: Mapping[str, str]) -> str:
-    lines = [f"unset {name}" for name in own if name not in wanted and name.isidentifier()]
-    lines += [
-        f"export {name}={shlex.quote(value)}"
-        for name, value in wanted.items()
-        if own.get(name) != value and name.isidentifier()
-    ]
-    return "".join(f"{line}\n" for line in lines)

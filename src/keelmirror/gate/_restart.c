@@ -3,6 +3,8 @@
  * A paused call fails with EINTR if a signal comes before the gate has received it. It has then
  * done nothing, so these wrappers make it again.
  *
+ * In a Python, they also run the file that KEEL_PYTHON_HOOK names.
+ *
  * It names no C library, so it loads under any version. The wrappers may run in a signal handler.
  */
 #define _GNU_SOURCE
@@ -21,6 +23,30 @@
 
 #pragma weak dlsym /* which before glibc 2.34 only some programs have */
 FILE *_IO_fopen(const char *, const char *) __attribute__((weak));
+
+int Py_IsInitialized(void) __attribute__((weak));
+int Py_AddPendingCall(int (*)(void *), void *) __attribute__((weak));
+int PyRun_SimpleStringFlags(const char *, void *) __attribute__((weak));
+int PySys_AddAuditHook(void *, void *) __attribute__((weak)); /* which 3.8 was the first to have */
+
+static int run_hook(void *unused) {
+    PyRun_SimpleStringFlags(
+        "exec('import posix, sys\\n"
+        "try:\\n"
+        " __file__ = posix.environ[b\"KEEL_PYTHON_HOOK\"].decode(errors=\"surrogateescape\")\\n"
+        " with open(__file__, \"rb\") as file: sys.flags.no_site or exec(file.read())\\n"
+        "except (OSError, KeyError): pass', {'__name__': 'keel_imports'})", NULL);
+    return 0;
+}
+
+/* A Python's first open after its start comes before any import from a file. It holds no lock of
+ * Python's then, so its main thread is asked to do the work. */
+static void hook_python(void) {
+    static bool is_done;
+    if (is_done || !PySys_AddAuditHook || !Py_IsInitialized()) return;
+    is_done = true;
+    if (getenv("KEEL_PYTHON_HOOK")) Py_AddPendingCall(run_hook, NULL);
+}
 
 /* Opening a pipe or a device may wait by itself, and a signal must still end that. */
 static bool may_wait(int folder, const char *path) {
@@ -61,6 +87,7 @@ CALL(execv, (const char *path, char *const *argv), syscall(SYS_execve, path, arg
 #endif
 
 #define OPENING(name, at, mode, ...)                                                               \
+    hook_python();                                                                                 \
     RESTARTING(name, -1, !may_wait(at, path), syscall(SYS_openat, at, path, flags, mode), __VA_ARGS__)
 
 #define READ_MODE                                                                                  \

@@ -16,7 +16,8 @@ else:  # its wrapper takes milliseconds to build enums
 
 # An open relative to this descriptor, which no process can have, gives a socket to the gate.
 JOINING = -0x6B65656C
-GATE_NAME, OWN_NAME = b"keel (gate)", b"keel (own)"  # of processes, as `ps -e` shows them
+# Of processes, as `ps -e` shows them.
+GATE_NAME, KEEPER_NAME, OWN_NAME = b"keel (gate)", b"keel (keeper)", b"keel (own)"
 NO_GATE = "KEEL_NO_GATE"
 _HEAD, _INT, MOST_DESCRIPTORS = 4, 4, 250
 

@@ -55,7 +55,8 @@ _OLDEST = (5, 9)  # which can hand a descriptor to a paused process
 ALLOW, NOTIFY, FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
 _LOAD, _IF_EQUAL, _IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
 _NUMBER, _ARCH, _ARGUMENTS = 0, 4, 16  # offsets in struct seccomp_data
-_SET_FILTER, _NO_NEW_PRIVILEGES = 1, 38
+_RULE = struct.Struct("HBBI")
+_SET_FILTER, _CHILD_SUBREAPER, _NO_NEW_PRIVILEGES = 1, 36, 38
 _KEEP_SPECULATION, _NEW_LISTENER, _UNINTERRUPTED_ONCE_RECEIVED = 4, 8, 32
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -99,14 +100,19 @@ def program(machine: str) -> list[tuple[int, int, int, int]]:
     return [*rules, (_RETURN, 0, 0, FAIL)]
 
 
-def install() -> int:
-    """Put this process, and all that it starts, below a new filter. Gives the listener."""
+def packed_program() -> bytes:
+    return b"".join(_RULE.pack(*it) for it in program(os.uname().machine))
+
+
+def install() -> tuple[int, int, bool]:
+    """Put this process, and all that it starts, below a new filter. Gives the listener, the flags
+    that the kernel took, and whether the process had to give up gaining privileges.
+    """
     machine, release = os.uname().machine, os.uname().release
     if machine not in ABIS or struct.calcsize("P") != 8:
         raise NoGate("keel has one only for a 64-bit Python on x86-64 or ARM64")
-    rules = program(machine)
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in rules))
-    described = struct.pack("HP", len(rules), ctypes.addressof(code))
+    code = ctypes.create_string_buffer(rules := packed_program())
+    described = struct.pack("HP", len(rules) // _RULE.size, ctypes.addressof(code))
     flags = _KEEP_SPECULATION | _NEW_LISTENER | _UNINTERRUPTED_ONCE_RECEIVED
     may_gain_privileges = True
     while (listener := int(libc.syscall(_SECCOMP[machine], _SET_FILTER, flags, described))) < 0:
@@ -124,7 +130,12 @@ def install() -> int:
     if (major + minor).isdecimal() and (int(major), int(minor)) < _OLDEST:
         os.close(listener)
         raise NoGate(f"it needs Linux {_OLDEST[0]}.{_OLDEST[1]}, and this is {release}")
-    return listener
+    return listener, flags, not may_gain_privileges
+
+
+def adopt_orphans() -> None:
+    """Among this process's descendants."""
+    prctl(_CHILD_SUBREAPER, 1)
 
 
 def prctl(option: int, value: int) -> None:

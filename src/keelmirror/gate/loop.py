@@ -14,8 +14,9 @@ import time
 
 from keelmirror.gate import below, kernel, other_users
 from keelmirror.gate import plain_loop as plain
+from keelmirror.gate.libraries import built_library
 from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
-from keelmirror.gate.preloading import Preloader, built_library
+from keelmirror.gate.preloading import Preloader
 from keelmirror.gate.programs import (
     command_line,
     has_native_verb,
@@ -50,8 +51,13 @@ _UNREADABLE = (
 
 
 class Loop:
-    def __init__(self, join: Callable[[int], int]) -> None:
-        """`join` gives the descriptor for a process that asks for the gate."""
+    def __init__(
+        self, join: Callable[[int], int], tell: Callable[[int, str], None] | None = None
+    ) -> None:
+        """`join` gives the descriptor for a process that asks for the gate. `tell` takes each
+        failure to its process, where no launcher will report them.
+        """
+        self._tell, self._told = tell, (0, "")
         self.judges: list[Judge] = []  # all must agree. Call `forget` after adding one
         self.unseen: dict[str, None] = {}  # programs that went on unjudged
         self.failures: dict[str, None] = {}  # of calls that were denied for want of an answer
@@ -150,9 +156,15 @@ class Loop:
                 return all(judge.may_open_archive(path, fd, pid) for judge in judges)
             return all(judge.may_run_in(path, pid) for judge in judges)
         except Exception as error:
-            if len(self.failures) < _MOST_NOTES:
-                self.failures[f"{path or 'a file'}: {error!r}"] = None
+            self._note_failure(pid, f"{path or 'a file'}: {error!r}")
             return -1 if question == plain.JOIN else NO
+
+    def _note_failure(self, pid: int, text: str) -> None:
+        if self._tell and self._told != (pid, text):
+            self._told = pid, text
+            self._tell(pid, text)
+        elif len(self.failures) < _MOST_NOTES:
+            self.failures[text] = None
 
     def _may_be_unread_installer(self, pid: int, *, is_read: bool) -> bool:
         """Only its file shows that a program is none. One that hides later has shown it by then."""
@@ -162,7 +174,7 @@ class Loop:
         if is_read:
             self._seen_starting.add(program)
         if is_unread := program not in self._seen_starting:
-            self.failures[_UNREADABLE.format(os.fsdecode(below.name_of(pid)))] = None
+            self._note_failure(pid, _UNREADABLE.format(os.fsdecode(below.name_of(pid))))
         return is_unread
 
     def _note_unseen(self, pid: int, name: str, error: int) -> int:
@@ -176,7 +188,7 @@ class Loop:
         ):
             return AGAIN
         if error == errno.EPERM and loads_packages(name, command_line(pid)):
-            self.failures[_HIDDEN.format(name)] = None
+            self._note_failure(pid, _HIDDEN.format(name))
             return NO
         if error == errno.EPERM and self._may_be_unread_installer(pid, is_read=False):
             return NO

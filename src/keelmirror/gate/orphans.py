@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import os
 
-_ADOPT_ORPHANS = 36  # PR_SET_CHILD_SUBREAPER
-
 
 def adopt() -> None:
     """The gate's children become this process's once the gate has gone."""
@@ -13,7 +11,7 @@ def adopt() -> None:
         from keelmirror.gate import kernel
     except ImportError:  # then there is no gate either, and its process says so
         return
-    kernel.prctl(_ADOPT_ORPHANS, 1)
+    kernel.adopt_orphans()
 
 
 def end_those_of_gate(command: int) -> None:

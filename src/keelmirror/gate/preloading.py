@@ -1,8 +1,8 @@
 """Adding `_restart.c` to each program below the gate, by way of glibc's /etc/ld.so.preload.
 
 The gate answers the loader's calls for that list and for the library with descriptors of its own.
-LD_PRELOAD would be lost below `env -i`, hide a script's default for it, and make the loader complain
-below `chroot` and in a program of another word size. See journal/restarting-paused-calls.md.
+LD_PRELOAD would be lost below `env -i`, hide a script's default for it, and make the loader
+complain below `chroot` and in a 32-bit program. See journal/restarting-paused-calls.md.
 """
 
 from __future__ import annotations
@@ -53,11 +53,3 @@ def _read(path: str) -> bytes:
             return file.read()
     except OSError:
         return b""
-
-
-def built_library(name: str) -> str:
-    """The path of one of this folder's. Empty where keel was installed without a C compiler."""
-    from _imp import extension_suffixes
-
-    path = os.path.join(os.path.dirname(__file__), name + extension_suffixes()[0])
-    return path if os.path.exists(path) else ""

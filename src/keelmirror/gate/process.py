@@ -27,9 +27,6 @@ if TYPE_CHECKING:
 else:
     import _signal as signal
 
-_ADOPT_ORPHANS = 36
-_CLUSTER = "KEEL_HOME", "KEEL_CONFIG"
-
 
 class GateProcess:
     def __init__(self, launcher: Channel, make_judge: JudgeMaker) -> None:
@@ -37,6 +34,7 @@ class GateProcess:
         self._launcher, self._make_judge = launcher, make_judge
         self._judges: dict[tuple[str | None, ...], Judge] = {}
         self._running: list[Judge] = []  # once for each command
+        self._launchers = set[int]()  # of the nested commands
         self._changing, self._sending = _thread.allocate_lock(), _thread.allocate_lock()
         self._concluded, self._parent = _thread.allocate_lock(), os.getppid()
 
@@ -46,13 +44,17 @@ class GateProcess:
             return
         program, argv, env, mask, stdin = order
         os.dup2(stdin, 0)
-        kernel.prctl(_ADOPT_ORPHANS, 1)
+        kernel.adopt_orphans()
         ours, theirs = Channel.pair()
         if not (command := os.fork()):
             _become_command(theirs, program, argv, env, mask)
         theirs.close()
         cwd = os.getcwd()
-        _detach({ours.fd, self._launcher.fd})
+        os.setsid()
+        while signal.sigtimedwait(PASSED, 0):  # sent to the whole job
+            pass
+        below.take_name(below.GATE_NAME)
+        let_go_of_caller({ours.fd, self._launcher.fd})
         kind, *rest = ours.receive()
         try:
             if kind != "listener":
@@ -114,7 +116,7 @@ class GateProcess:
     ) -> tuple[Judge, object]:
         """A nested command may be of another cluster, whose stops then count too."""
         with self._changing:
-            if not (judge := self._judges.get(key := tuple(map(env.get, _CLUSTER)))):
+            if not (judge := self._judges.get(key := cluster_of(env))):
                 judge = self._judges[key] = self._make_judge(env, self._loop.forget)
             is_new = judge not in self._running
             self._running.append(judge)
@@ -135,7 +137,7 @@ class GateProcess:
             if kind == "conclude":
                 code, lines = self._conclude(judge, judged, rest[0])
                 if failures := [*self._loop.failures]:
-                    lines += [f"keel: could not judge {_plain(it)}" for it in failures]
+                    lines += map(could_not_judge, failures)
                     code = code or (1 if rest[0] == 0 else None)
                 if unseen := _plain(", ".join([*self._loop.unseen])):
                     lines.append(
@@ -163,12 +165,14 @@ class GateProcess:
                 self._tell("outside", fds=[nested.fd])
             elif kind == "begin":
                 judge, judged = self._begin(rest[0], rest[1], rest[2], pid)
+                self._launchers.add(pid)
                 try:
                     nested.send("begun")
                     kind, *rest = nested.receive()
                     if kind == "conclude":
                         nested.send("concluded", *self._conclude(judge, judged, rest[0]))
                 finally:
+                    self._launchers.discard(pid)
                     with self._changing:
                         self._running.reverse()  # the outermost stays first
                         self._running.remove(judge)
@@ -184,7 +188,7 @@ def _become_command(
     gate: Channel, program: str, argv: list[str], env: dict[str, str], mask: list[int]
 ) -> None:
     try:
-        gate.send("listener", fds=[listener := kernel.install()])
+        gate.send("listener", fds=[listener := kernel.install()[0]])
         os.close(listener)  # or it would wait for ever for a gate that has died
         become_when_told(gate, program, argv, env, mask)
     except kernel.NoGate as error:
@@ -206,12 +210,12 @@ def _require_sight(command: int) -> None:
         raise kernel.NoGate(f"keel may not read its own child's memory: {reason}") from None
 
 
-def _detach(kept: set[int]) -> None:
+def cluster_of(env: dict[str, str]) -> tuple[str | None, ...]:
+    return env.get("KEEL_HOME"), env.get("KEEL_CONFIG")
+
+
+def let_go_of_caller(kept: set[int]) -> None:
     """Whoever reads the command's output, or unmounts its folder, must not wait for the gate."""
-    os.setsid()
-    while signal.sigtimedwait(PASSED, 0):  # sent to the whole job
-        pass
-    below.take_name(below.GATE_NAME)
     os.chdir("/")
     nowhere = os.open(os.devnull, os.O_RDWR)
     for fd in range(3):
@@ -233,6 +237,10 @@ def _is_confined_only_by_gate(pid: int) -> bool:
     theirs, ours = ([os.readlink(f"/proc/{of}/{it}") for it in links] for of in (pid, "self"))
     filters = [sum(map(int, _facts(of, b"Seccomp_filters"))) for of in (pid, "self")]
     return theirs == ours and filters[0] == filters[1] + 1
+
+
+def could_not_judge(failure: str) -> str:
+    return f"keel: could not judge {_plain(failure)}"
 
 
 def _plain(text: str) -> str:

@@ -52,9 +52,12 @@ def replace_process(program: str, argv: list[str], env: dict[str, str], mask: li
     os.execve(_SHELL, [_SHELL, program, *argv[1:]], env)
 
 
-def gains_privileges(program: str) -> bool:
-    """Whether it is one of those, and would for this user."""
-    if not os.geteuid() or os.path.basename(program) not in PRIVILEGED.split():
+def gains_privileges(program: str, *, any_setuid: bool = False) -> bool:
+    """Whether it is one of those, and would for this user. A shell's gate lets any other out too,
+    but for ssh-agent, which needs no privileges and would take its command along.
+    """
+    name = os.path.basename(program)
+    if not os.geteuid() or not (name != "ssh-agent" if any_setuid else name in PRIVILEGED.split()):
         return False
     try:
         mode = os.stat(program).st_mode

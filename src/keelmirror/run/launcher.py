@@ -33,7 +33,12 @@ ISOLATED, GATED, TRIGGER = "KEEL_ISOLATED", "KEEL_GATED", "KEEL_TRIGGER"
 PROXY = "KEEL_PROXY"  # the agent's address, wherever the baseline applies
 GUESSED = "KEEL_CONFIG_GUESSED"  # a shim has put back the KEEL_CONFIG of the latest command
 COMMAND = "KEEL_RUN"  # the same for everything below one `keel run`
+CLOSED = "KEEL_SHELL_CLOSED"  # in a shell that could not be put below the gate
 _REVIVALS = 3
+_IN_CLOSED_SHELL = [
+    "refused this installer: unsafe (its shell could not be put below the gate)",
+    "next: put `keel run --` in front of it, or start the shell with `keel run -- sh`",
+]
 _WITHOUT_GATE = (
     "keel: without the gate, only downloads, keel's caches and what is left at the end are judged."
     " A stopped package that is already on this machine can run."
@@ -265,15 +270,24 @@ def run(
     from keelmirror.gate import below, launching, starting
 
     env = starting.first_environment() | (variables or {})
-    if "KEEL_HOME" not in env:  # it was cleared in a `keel setup` shell
+    if "KEEL_HOME" not in env:  # it was cleared, with no gate above
         carried = os.fsdecode(bytes.fromhex(env.get(TRIGGER, "").rpartition("|")[2]))
         for name, _, value in (it.partition("=") for it in carried.split("\0") if it):
             os.environ[name] = env.setdefault(name, value)
     env.update({} if gated else {below.NO_GATE: "1"})
+    if not gated and COMMAND not in env:  # as in a `keel setup` shell
+        from keelmirror.gate import outside
+
+        arguments = ["run", "--no-gate"] + ["--isolate"] * (how == "isolate") + ["--", *argv]
+        if (ended := outside.run_keel(arguments, env)) is not None:
+            return starting.end_as(ended)
     if outer := below.join():
         gate: Ungated = launching.Joined(outer, concludes)
     elif env.get(below.NO_GATE) == "1":
         gate = launching.Ungated()
+    elif how == "shim" and CLOSED in env:
+        tell(_IN_CLOSED_SHELL)
+        return 3
     else:
         gate = launching.Outermost(_judge_maker)
     is_gated = type(gate) is not launching.Ungated
@@ -339,7 +353,7 @@ def tell(lines: list[str]) -> None:
 if __name__ == "__main__":  # a shim
     try:
         sys.path.append(os.path.dirname(os.path.dirname(os.path.dirname(__file__))))
-        if sys.argv[1] == "--handed":  # by the trigger
+        if sys.argv[1] == "--handed":  # by a shell's gate, or by the trigger
             sys.exit(run(sys.argv[3:], "shim", start_elsewhere, program=sys.argv[2]))
         sys.exit(run(sys.argv[1:], "shim", start_elsewhere))
     except KeyboardInterrupt:

@@ -30,7 +30,7 @@ _WORD = r"""(?:[\w@%+=:,./-]+|'[^'\n]*'(?:"'"'[^'\n]*')*)"""  # as shlex quotes 
 _EXPORT = rf"export KEEL_CONFIG={_WORD} KEEL_HOME={_WORD}(?: (?:{'|'.join(PASSED_ON)})={_WORD})*"
 _EVAL = (
     rf'eval "\$\((?:{_WORD} {CALL}(?: \|\| echo false)?'
-    rf'|k=\$\({_WORD} {CALL}\) \|\| \[ "\$k" \] \|\| k={_WORD}; printf %s "\$k")\)"'
+    rf'|k=\$\({_WORD} {CALL}(?: --no-gate)?\) \|\| \[ "\$k" \] \|\| k={_WORD}; printf %s "\$k")\)"'
 )
 _EOL = r"(?:\r?\n|\Z)"
 # Users delete some of these lines, and put their own between them. An `export` is ours only
@@ -114,12 +114,12 @@ def usual_files() -> list[Path]:
     return [home / ".profile", *logins, home / ".bashrc", *([zsh] if uses_zsh else [])]
 
 
-def command(variables: Mapping[str, str], fallback: str) -> str:
+def command(variables: Mapping[str, str], fallback: str, gated: bool) -> str:
     """The shell runs `fallback` if keel fails without having printed anything."""
     exports = " ".join(f"{name}={shlex.quote(value)}" for name, value in variables.items())
     if "\n" in exports:
         raise KeelError("one of keel's variables has a line break, so it cannot be written down")
-    call = f"k=$({shlex.quote(sys.executable)} {CALL})"
+    call = f"k=$({shlex.quote(sys.executable)} {CALL}{'' if gated else ' --no-gate'})"
     printed = f'{call} || [ "$k" ] || k={shlex.quote(fallback)}; printf %s "$k"'
     return f'export {exports}\neval "$({printed})"'
 

@@ -1,4 +1,4 @@
-"""How installers hand themselves to `keel run` in a `keel setup` shell, and under `--no-gate`.
+"""How installers hand themselves to `keel run` where there is no gate to do it for them.
 
 One that is started by its name meets a shim. For any other, the shell preloads `_trigger.c`. A
 static program that the shell itself starts loads no library, so it meets `Installer.in_shell`.
@@ -15,9 +15,10 @@ from importlib.util import find_spec
 from pathlib import Path
 from shutil import which
 
+from keelmirror.gate.libraries import built_library
 from keelmirror.run.environment import cache_settings, changed
 from keelmirror.run.installers import INSTALLERS, INTERPRETERS
-from keelmirror.run.launcher import COMMAND, SHIMS, TRIGGER
+from keelmirror.run.launcher import CLOSED, COMMAND, SHIMS, TRIGGER
 from keelmirror.run.profiles import PASSED_ON
 from keelmirror.toolchains.installers.installer import (
     LAUNCHER,
@@ -31,7 +32,7 @@ from keelmirror.toolchains.installers.installer import (
 )
 
 _PRELOAD = "LD_PRELOAD"
-_OURS = re.compile(r":?[^:\s]*/_trigger\.[^:\s/]*so")
+_OURS = re.compile(r":?[^:\s]*/_(trigger|restart)\.[^:\s/]*so")
 # Without the library, these lists of options get one more, which ends an installer.
 _NODES_GUARD = str(LAUNCHER.with_name("not_handed_over.cjs"))
 _NODE, _JAVA = "NODE_OPTIONS", ("MAVEN_DEBUG_OPTS", "GRADLE_OPTS")
@@ -39,7 +40,7 @@ _OUR_OPTION = re.compile(rf" ?(--require=\S*/not_handed_over\.cjs|{NO_OPTION})")
 _LAUNCHER_ID = "KEEL_LAUNCHER"
 _IDENTITY = ("KEEL_IDENTITY_FILE", "KEEL_IDENTITY_TOKEN", "KEEL_MACHINE")
 # Across a cleared environment.
-_CARRIED = ("KEEL_HOME", "KEEL_CONFIG", "KEEL_NO_GATE", COMMAND, *_IDENTITY, *PASSED_ON)
+_CARRIED = ("KEEL_HOME", "KEEL_CONFIG", "KEEL_NO_GATE", CLOSED, COMMAND, *_IDENTITY, *PASSED_ON)
 _IN_SHELL = {name: value for it in INSTALLERS for name, value in it.in_shell.items()}
 _WITHOUT_LIBRARY = {name: value for it in INSTALLERS for name, value in it.without_library.items()}
 
@@ -49,6 +50,29 @@ def armed(env: Mapping[str, str], folder: Path) -> dict[str, str]:
     if COMMAND in env:  # the shell is below `keel run` already
         return dict(env)
     return _armed(env, folder, _IN_SHELL)
+
+
+def for_gate() -> dict[str, str]:
+    """What a shell's gate must know in order to hand installers over by itself."""
+    lists = (",".join(sorted(it)) for it in (_names(), INTERPRETERS, _CARRIED))
+    return {"KEEL_HANDING_OVER": "|".join([str(LAUNCHER), *lists])}
+
+
+def for_musl(env: Mapping[str, str], folder: Path) -> dict[str, str]:
+    """The gate can add its library only through glibc's loader."""
+    if os.path.exists("/etc/ld.so.cache") or not any(Path("/lib").glob("ld-musl-*")):
+        return {}
+    libraries = (without_spaces(it, folder) for it in [built_library("_restart")] if it)
+    return {_PRELOAD: ":".join(filter(None, [env.get(_PRELOAD), *libraries]))}
+
+
+def _names() -> set[str]:
+    return {
+        name + suffix
+        for it in INSTALLERS
+        for name in (*it.commands, *it.also_named)
+        for suffix in ("", *(f".{each}" for each in it.suffixes))
+    }
 
 
 def armed_without_gate(
@@ -75,14 +99,9 @@ def _armed(env: Mapping[str, str], folder: Path, guards: Changes) -> dict[str, s
         for name, option in (options | dict.fromkeys(_JAVA, NO_OPTION)).items():
             changes[name] = f"{env.get(name, '')} {option}".lstrip()
         return changed(env, changes)
-    library = without_spaces(library, folder)
-    names = {
-        name + suffix
-        for it in INSTALLERS
-        for name in (*it.commands, *it.also_named)
-        for suffix in ("", *(f".{each}" for each in it.suffixes))
-    }
-    lists = (f",{','.join(sorted(it))}," for it in (names, INTERPRETERS))
+    both = filter(None, (library, built_library("_restart")))  # the second for Python's hook
+    library = ":".join(without_spaces(it, folder) for it in both)
+    lists = (f",{','.join(sorted(it))}," for it in (_names(), INTERPRETERS))
     carried = "\0".join(f"{it}={env[it]}" for it in _CARRIED if it in env)
     fields = library, sys.executable, str(LAUNCHER), *lists, os.fsencode(carried).hex()
     changes[TRIGGER] = "|".join(fields)
@@ -103,7 +122,7 @@ def lifted(env: Mapping[str, str]) -> dict[str, str]:
     """With the user's own values again. What a script has set since then stays."""
     ours = [it for it, to in (_IN_SHELL | _WITHOUT_LIBRARY).items() if to in (None, env.get(it))]
     changes: Changes = {it: own_value(env, it) for it in ours}
-    changes |= dict.fromkeys([TRIGGER, _LAUNCHER_ID, *map(kept_name, ours)])
+    changes |= dict.fromkeys([TRIGGER, CLOSED, _LAUNCHER_ID, *map(kept_name, ours)])
     for name in (_NODE, *_JAVA):
         if _OUR_OPTION.search(options := env.get(name, "")):
             changes[name] = _OUR_OPTION.sub("", options) or None

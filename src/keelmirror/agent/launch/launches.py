@@ -35,7 +35,7 @@ from keelmirror.ecosystems.pins import open_regular
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
 from keelmirror.gate.below import NO_GATE
-from keelmirror.run import environment, exemptions, gate_shims, launcher, pythonpath, trigger
+from keelmirror.run import environment, exemptions, gate_shims, launcher, trigger
 from keelmirror.run.installers import (
     installer_in,
 )
@@ -246,11 +246,30 @@ class LaunchServer:
         self._guard.commands.latest = environment.changed(env, {COMMAND: None})
         if command.launcher:
             return await self._launch(request, service, command, env)
+        return await self._shell(request, service, env)
+
+    async def _shell(self, request: Request, service: Service, env: dict[str, str]) -> Message:
+        """Its variables, and for a shell that is to have a gate, those for want of one."""
+        folder, caches = self._access.folder, self._guard.caches
+        if launcher.GATED not in env and service.config.require_gate:
+            raise Refused([_GATE_REQUIRED])
         with suppress(KeelError, TimeoutError):
-            async with asyncio.timeout(0 if self._guard.caches.is_open else _SETUP_PATIENCE):
-                await service.client.refresh()
+            async with asyncio.timeout(_SETUP_PATIENCE):
+                await service.client.refresh(current=True)
                 await self._guard.check(service)
-        return {"env": trigger.armed(env, self._access.folder)}
+        if launcher.GATED not in env:
+            return {"env": trigger.armed(env, folder)}
+        closed = environment.changed(env, {launcher.GATED: None, COMMAND: None})
+        closed = environment.baseline(
+            closed, self._access, caches.link_for(False), Path(request.cwd)
+        )
+        return {
+            "env": env
+            | {"PATH": gate_shims.for_command(env, folder)}
+            | trigger.for_musl(env, folder),
+            "closed": trigger.armed(closed | {launcher.CLOSED: "1"}, folder),
+            "gate": trigger.for_gate(),
+        }
 
     async def _launch(
         self, request: Request, service: Service, command: Command, env: dict[str, str]
@@ -298,10 +317,7 @@ class LaunchServer:
         if plan.program:
             program, word = plan.program, str(plan.program)
         env = environment.changed(env, plan.env)
-        if not command.installs:
-            env = environment.changed(
-                env, await asyncio.to_thread(pythonpath.giving_way, words, env, cwd)
-            )
+        env |= trigger.for_musl(env, self._access.folder) if command.gated else {}
         if not (command.gated or command.installs or (installer and installer.manages(call))):
             env = trigger.armed_without_gate(env, self._access.folder, installer, launched)
         return {

@@ -22,7 +22,7 @@ from keelmirror.toolchains.scan.settings_files import stated
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
 _REPLACED = ("--cache-dir", "--proxy")
-HOOK = Path(__file__).with_name("hook")  # what goes on PYTHONPATH
+HOOK = Path(__file__).with_name("hook")
 
 
 class Pip(Installer, NeedsProxy):
@@ -52,8 +52,11 @@ class Pip(Installer, NeedsProxy):
         yield from all_but(cache / "pip", "http-v2")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
+        """Any value in PYTHONPATH would hide a project's default for it."""
+        no_builds = {"PYTHONPATH": in_front(HOOK, env.get("PYTHONPATH", ""))}
         return {
-            "PYTHONPATH": in_front(HOOK, env.get("PYTHONPATH", "")),
+            **(no_builds if env.get("KEEL_PIP_NO_BUILDS") else {}),
+            "KEEL_PYTHON_HOOK": str(HOOK / "imports.py"),
             "PIP_PROXY": access.url,
             "PIP_CERT": env["SSL_CERT_FILE"],
             "PIP_DISABLE_PIP_VERSION_CHECK": "1",

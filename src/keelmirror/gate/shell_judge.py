@@ -1,0 +1,137 @@
+"""The judge of a shell's gate, below which most programs have no launcher to speak for them.
+
+A shell may last for weeks, so each such program counts as a command of its own. It hears of a
+denial at once, on its standard error, and what it has installed is judged as soon as it ends.
+"""
+
+from __future__ import annotations
+
+import _thread
+import os
+import select
+
+from keelmirror.gate import marks, telling
+from keelmirror.gate.handing_over import HandOver
+from keelmirror.gate.judge import Command, GateJudge
+from keelmirror.gate.programs import command_line
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Collection
+
+    from keelmirror.gate.folders import Stop
+
+_MOST_PROGRAMS, _KILL = 2000, 9
+
+
+class ShellJudge(GateJudge):
+    def __init__(
+        self,
+        home: str,
+        env: dict[str, str],
+        forget: Callable[[], None],
+        shell: int,
+        launchers: Collection[int],
+    ) -> None:
+        """`launchers` has the process of each command that is running, of any cluster."""
+        super().__init__(home, env, forget)
+        self._first = Command(shell, env.get("KEEL_PROXY", ""))
+        self._launchers, self._hand_over = launchers, HandOver(env)
+        self._programs: dict[int, Command] = {}
+        self._followed: dict[Command, object] = {}  # those whose end is awaited
+
+    def may_start(self, program: str, pid: int) -> bool:
+        is_alone = not self._launchers_above(pid)
+        try:
+            if self._hand_over.to_outside(program, pid):
+                return True
+            if is_alone and self._hand_over.to_launcher(program, pid):
+                return True
+        except (FileNotFoundError, ProcessLookupError):  # it has been killed
+            return True
+        self._programs.pop(pid, None)  # an earlier one had this id
+        may_start = super().may_start(program, pid)
+        self._follow(pid)
+        return may_start
+
+    def made(self, path: str, pid: int) -> None:
+        super().made(path, pid)
+        if marks.holder_of(path) or path.endswith(f"/{marks.MODULES}"):
+            self._follow(pid)
+
+    def may_open(self, path: str, pid: int) -> bool:
+        """No launcher will change its exit code, so one that has laid a stopped package dies."""
+        folder = path.rpartition("/")[0]
+        if self._followed and (program := self._programs.get(_process_of(pid))):
+            stop = self._stop_of(path, folder, pid) if folder in program.made else None
+            if stop and self._deny(stop, pid):
+                os.kill(program.pid, _KILL)
+                return False
+        return super().may_open(path, pid)
+
+    def _deny(self, stop: Stop, pid: int) -> bool:
+        if self._launchers_above(pid) & {it.pid for it in self._commands}:
+            return super()._deny(stop, pid)
+        if stop.lines not in (denied := self._command(pid).denied):
+            denied[stop.lines] = stop
+            telling.tell(pid, [*stop.lines])
+        if marks.DAEMON in command_line(pid):  # which may be working for any command
+            self._agent.ask_briefly({"denied": {"code": stop.code, "lines": stop.lines}})
+        return True
+
+    def _commands_above(self, pid: int) -> list[Command]:
+        launchers = self._launchers_above(pid)
+        if launched := [it for it in self._commands if it.pid in launchers]:
+            return launched
+        if not (program := self._programs.get(process := _process_of(pid))):
+            if len(self._programs) > _MOST_PROGRAMS:
+                running = {*os.listdir("/proc")}
+                self._programs = {
+                    at: it for at, it in [*self._programs.items()] if str(at) in running
+                }
+            program = Command(process, self._first.proxy)
+            program.since = self._first.since
+            program = self._programs.setdefault(process, program)
+        return [program]
+
+    def _launchers_above(self, pid: int) -> set[int]:
+        found = set[int]()
+        try:
+            while pid and self._launchers:
+                process, pid = telling.ids_of(pid)
+                found.update([process] if process in self._launchers else [])
+        except OSError:
+            pass
+        return found
+
+    def _follow(self, pid: int) -> None:
+        """Its standard error is held, so whoever reads that waits for the judgement too."""
+        program, mine = self._programs.get(_process_of(pid)), object()
+        has_work = program and (program.made or program.installs)
+        if program and has_work and self._followed.setdefault(program, mine) is mine:
+            ends = telling.handle_of(program.pid), telling.stream_of(program.pid)
+            _thread.start_new_thread(self._conclude_program, (program, *ends))
+
+    def _conclude_program(self, program: Command, handle: int, stream: int) -> None:
+        if handle >= 0:
+            (ended := select.poll()).register(handle, select.POLLIN)
+            ended.poll()
+            os.close(handle)
+        said, program.denied = {line for it in program.denied for line in it}, {}
+        try:
+            lines = [it for it in self.conclude(program, 0)[1] if it not in said]
+        except Exception as error:
+            lines = [f"keel: what a program has installed could not be judged: {error!r}"]
+        telling.write(stream, lines)
+        del self._followed[program]
+
+    def is_busy(self) -> bool:
+        """Whether a program has ended whose installs are yet to be judged."""
+        return bool(self._followed)
+
+
+def _process_of(pid: int) -> int:
+    try:
+        return telling.ids_of(pid)[0]
+    except OSError:
+        return pid

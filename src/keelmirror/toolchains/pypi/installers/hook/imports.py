@@ -1,0 +1,56 @@
+"""Undoes what keel's variables change for requests, urllib and pip, once one of those is imported.
+
+It judges nothing. `gate/_restart.c` runs it in each Python from 3.8 on, even under `-I`, while that
+is still starting. So it imports nothing yet, and needs no PYTHONPATH.
+"""
+
+# mypy: allow-untyped-defs, allow-untyped-calls
+
+import sys
+
+
+class Imports:
+    @staticmethod
+    def find_spec(name, path=None, target=None):
+        if name == "requests.sessions":
+            return _changed(name, path, _load("http_libraries").keep_own_ca)
+        if name == "urllib.request":
+            return _changed(name, path, _load("http_libraries").report_closed_ports)
+        if name == "pip._internal.cli.main" and _pip_needs_handing_over():
+            return _changed(name, path, _load("imported_pip").install_apart)
+        return None
+
+
+def _load(name):
+    from importlib.machinery import SourceFileLoader
+
+    sys.modules[f"keel_{name}"] = module = type(sys)(f"keel_{name}")
+    SourceFileLoader(module.__name__, f"{__file__.rsplit('/', 2)[0]}/{name}.py").exec_module(module)
+    return module
+
+
+def _pip_needs_handing_over():
+    from os import environ
+
+    return environ.get("KEEL_TRIGGER") and "keel" in environ.get("PIP_UPGRADE_STRATEGY", "")
+
+
+def _changed(name, path, change):
+    """A module's spec, by which `change` gets the module once it has run."""
+    from importlib.machinery import PathFinder
+
+    spec = PathFinder.find_spec(name, path)
+    if not (spec and spec.loader and hasattr(spec.loader, "exec_module")):
+        return None
+    load = spec.loader.exec_module
+
+    def exec_module(module):
+        load(module)
+        if module.__name__ == name:  # a loader may serve other modules too
+            change(module)
+
+    spec.loader.exec_module = exec_module  # type: ignore[method-assign]
+    return spec
+
+
+sys.meta_path.insert(0, Imports)
