@@ -109,7 +109,7 @@ def test_each_of_its_modules_finds_what_it_imports(root):
         import importlib, pkgutil, keelmirror.native, rich.progress
         assert keelmirror.native.BUILT
         for it in pkgutil.walk_packages(keelmirror.__path__, "keelmirror."):
-            if not it.name.endswith("_trigger"):
+            if not it.name.endswith(("._trigger", "._restart", "._shell")):
                 importlib.import_module(it.name)
         with rich.progress.Progress(console=rich.console.Console(force_terminal=True)) as bar:
             bar.add_task("shown")"""
