@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from tests.containers.test_runtimes import Node, build, node, pulled, site
+from tests.containers.test_runtimes import Node, build, node, outage, pulled, site
 from tests.images.test_copies import manifest
 from tests.support.cluster import eventually
 from tests.support.containers import container_host
@@ -77,10 +77,11 @@ def test_in_an_outage_only_a_pushed_fix_starts_on_a_revoked_base(node):
     node.set_up()
     node.cluster.keel("agent", "--stop", home=node.home)
 
-    done = build(node, "child", f"FROM {bad}\n{COPY}\n{SHOW}")
-    assert "mines coins" in done.stderr and text not in done.stdout
-    assert "mines coins" in node.refusal(built(node, "unrun", bad, COPY))
-    assert node.output("fix") == node.output(built(node, "later", "fix", COPY, SHOW)) == text
+    with outage(node):
+        done = build(node, "child", f"FROM {bad}\n{COPY}\n{SHOW}")
+        assert "mines coins" in done.stderr and text not in done.stdout
+        assert "mines coins" in node.refusal(built(node, "unrun", bad, COPY))
+        assert node.output("fix") == node.output(built(node, "later", "fix", COPY, SHOW)) == text
 
 
 @pytest.mark.parametrize(

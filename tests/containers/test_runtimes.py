@@ -1,6 +1,7 @@
 """Real Podman and containerd, with the settings of `keel setup --containers`."""
 
 import os
+from contextlib import contextmanager, nullcontext
 
 import pytest
 
@@ -182,7 +183,27 @@ def test_in_an_outage_only_the_stops_on_disk_refuse_a_start(node):
     finally:
         node.cluster.resume(*node.cluster.names())
     node.set_up("--strict")
-    assert "no fresh verdict" in node.refusal(good)
+    with outage(node):
+        assert "no fresh verdict" in node.refusal(good)
+
+
+@contextmanager
+def outage(node):
+    node.cluster.pause(*node.cluster.names())
+    try:
+        yield
+    finally:
+        node.cluster.resume(*node.cluster.names())
+
+
+def test_without_an_agent_the_hook_asks_the_mirrors(node):
+    node.set_up()
+    (bad, _, digest), (good, text, _) = pulled(node), pulled(node, "good")
+    node.cluster.keel("agent", "--stop", home=node.home)
+    node.cluster.revoke(digest, reason="mines coins")
+    assert "mines coins" in node.refusal(bad) and node.output(good) == text
+    with outage(node):
+        assert "mines coins" in node.refusal(bad)
 
 
 def test_the_settings_for_kubernetes_call_the_hook_too(node):
@@ -261,8 +282,9 @@ def test_an_image_from_another_machines_archive_is_stopped(node, has_agent):
     if not has_agent:
         eventually((node.home / "images/doubted").exists, 120)
         node.cluster.keel("agent", "--stop", home=node.home)
-    assert ("mines coins" if has_agent else "revoked or held") in node.refusal("bad:1")
-    assert node.output("good:1") not in ("", text)
+    with nullcontext() if has_agent else outage(node):
+        assert ("mines coins" if has_agent else "revoked or held") in node.refusal("bad:1")
+        assert node.output("good:1") not in ("", text)
 
 
 def test_the_agent_saves_the_stop_of_an_image_that_only_the_store_shows(node):
@@ -275,7 +297,8 @@ def test_the_agent_saves_the_stop_of_an_image_that_only_the_store_shows(node):
     node.cluster.revoke(digest, reason="mines coins")
     eventually((node.home / "images/stopped" / digest[7:]).exists, 120)
     node.cluster.keel("agent", "--stop", home=node.home)
-    assert "mines coins" in node.refusal(name)
+    with outage(node):
+        assert "mines coins" in node.refusal(name)
 
 
 @pytest.mark.parametrize("node", ["podman"], indirect=True)
@@ -335,3 +358,23 @@ def test_a_user_with_a_registries_conf_gets_the_drop_in(node, tmp_path):
         words = SKOPEO, "inspect", "--tls-verify=false", f"docker://{name}"
         done = node.host.run(*words, env={"HOME": str(tmp_path / user)}, code=None)
         assert "mines coins" in done.stderr
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_no_other_drop_in_takes_a_registry_from_keel_unnoticed(node, tmp_path):
+    (drop_ins := tmp_path / ".config/containers/registries.conf.d").mkdir(parents=True)
+    table = '[[registry]]\nprefix = "{0}"\nlocation = "{0}"\ninsecure = true\n'
+    (drop_ins / "proxy.conf").write_text(table.format(node.upstream))
+    words = *node.cluster.program, "setup", "--containers", node.host.settings
+    run(words, env=(env := node.cluster.environment(node.home) | {"HOME": str(tmp_path)}))
+    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
+    node.agent.revoke(digest, reason="mines coins")
+    done = node.host.run(
+        SKOPEO, "inspect", f"docker://{name}", env={"HOME": str(tmp_path)}, code=None
+    )
+    assert "mines coins" in done.stderr
+
+    (drop_ins / "acme.conf").write_text(table.format(f"{node.upstream}/acme"))
+    (drop_ins / "zzz.conf").write_text(table.format(node.upstream))
+    said = run(words, env=env, code=1).stderr
+    assert "acme.conf" in said and "zzz.conf" in said and "proxy.conf" not in said

@@ -5,12 +5,11 @@ import time
 import pytest
 
 from tests.containers.test_derived import built, publish
-from tests.containers.test_runtimes import node, site
+from tests.containers.test_runtimes import build, node, pulled, site
 from tests.images.conftest import agent, new_repository, repository, token
 from tests.images.test_copies import CHART, manifest
 from tests.images.test_pull_through import Hub, hub, theirs
 from tests.support.agent import RunningAgent
-from tests.support.cluster import eventually
 from tests.support.images import Content, Repository, docker_registry, image, index, layer
 from tests.support.known_bugs import expect_fixed
 
@@ -27,37 +26,14 @@ def test_an_index_that_is_revoked_unread_stops_a_platforms_copy(agent, repositor
 @pytest.mark.known_bug("image-local-copy-starts")
 @pytest.mark.mounts
 @pytest.mark.parametrize("node", ["podman"], indirect=True)
-def test_what_was_made_here_of_a_revoked_image_does_not_start(node):
+def test_what_a_build_copies_from_a_revoked_image_does_not_start(node):
     node.set_up()
-    text, digest, _ = node.push(name := f"{node.own}/{node.repository}:1")
-    node.pull(name)
-    (folder := node.host.folder / "copy").mkdir()
-    container = node.host.podman("create", name).stdout.strip()
-    node.host.podman("export", "--output", archive := folder.with_suffix(".tar"), container)
-    node.host.run("tar", "-xf", archive, "-C", folder)
-    words = ["--rootfs", folder, "/bin/cat", "/text"]
-    node.cluster.revoke(digest, reason="mines coins")
-    eventually((node.home / "images/stopped" / digest[7:]).exists, 120)
-    assert "mines coins" in node.refusal(name)
-    node.host.podman("rmi", "--force", name)
-    done = node.host.podman("run", "--rm", *words, code=None)
-    expect_fixed(done.stdout != text, done.output)
-
-
-@pytest.mark.known_bug("image-docker-falls-back-upstream")
-@pytest.mark.mounts
-@pytest.mark.parametrize("node", ["podman"], indirect=True)
-def test_a_runtime_that_has_keel_as_a_mirror_gets_no_revoked_image(node):
-    """Podman stands in for Docker and BuildKit, which offer no other setting."""
-    (node.host.settings / "registries.conf").write_text(
-        f'[[registry]]\nlocation = "{node.upstream}"\ninsecure = true\n[[registry.mirror]]\n'
-        f'location = "{node.own}/{node.upstream.replace(":", "_")}"\ninsecure = true\n'
-    )
-    _, digest, _ = node.push(name := f"{node.upstream}/{node.repository}:1")
+    (bad, text, digest), (good, *_) = pulled(node), pulled(node, "good")
     node.agent.revoke(digest, reason="mines coins")
-    ours = Repository(node.agent, f"{node.upstream}/{node.repository}")
-    assert "mines coins" in ours.refusal("manifests/1")
-    expect_fixed(node.pull(name, code=None).returncode, "it came from upstream")
+    assert "mines coins" in node.refusal(bad)
+    build(node, "copy", f"FROM {good}\nCOPY --from={bad} /text /text")
+    done = node.host.podman("run", "--rm", "--pull=never", "copy", code=None)
+    expect_fixed(done.stdout != text, done.output)
 
 
 @pytest.mark.known_bug("image-revoked-child-stops-its-base")

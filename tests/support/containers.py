@@ -14,7 +14,9 @@ from functools import cache
 from pathlib import Path
 
 from tests.support.cluster import clean_environment, eventually, run
-from tests.support.tools import CONTAINERD, PODMAN, RUNTIME_FOLDERS
+from tests.support.tools import CONTAINERD, PODMAN, RUNTIME_FOLDERS, VENV
+
+DOCKERD, DOCKER = VENV / "dockerd/dockerd", VENV / "dockerd/debian/usr/bin/docker"
 
 # What the runtimes write outside their folders goes to memory, and they can make no cgroup. This is
 # process 1, so all processes and mounts end when its input does, even if the test is killed.
@@ -112,6 +114,34 @@ class Host:
         file = self._write("containerd.toml", config)
         self.run("sh", "-c", '"$0" --config "$1" > "$1.log" 2>&1 &', CONTAINERD, file)
         eventually(lambda: self.ctr("version", code=None).returncode == 0, 120)
+
+    def start_docker(self, driver):
+        """On this host's containerd, with the proxy, mirror and certificates of `settings`."""
+        self.env["PATH"] += f"{os.pathsep}{DOCKER.parent}"
+        self.env["DOCKER_HOST"] = "unix:///run/docker.sock"
+        config = json.loads((self.settings / "docker/daemon.json").read_text()) | {
+            "data-root": str(self.folder / "docker"),
+            "storage-driver": driver,
+            "containerd": self.env["CONTAINERD_ADDRESS"],
+            "hosts": [self.env["DOCKER_HOST"]],
+            "group": "0",
+            "bridge": "none",
+            **dict.fromkeys(("iptables", "ip-forward", "ip-masq"), False),
+        }
+        file = self._write("daemon.json", json.dumps(config))
+        service = (self.settings / "docker/service.conf").read_text()
+        proxies = dict(it.split("=") for it in service.partition("Environment=")[2].split())
+        # It reads certificates only in /etc/docker, so this host's namespace gets its own /etc.
+        start = """mkdir /run/etc /run/etc/docker && cp /etc/passwd /etc/group /run/etc
+            touch /run/etc/hosts /run/etc/resolv.conf; ln -s "$2" /run/etc/docker/certs.d
+            cp -a /etc/ld.so.cache /etc/alternatives /run/etc; mount --bind /run/etc /etc
+            "$0" --config-file "$1" > "$1.log" 2>&1 &"""
+        self.run("sh", "-c", start, DOCKERD, file, self.settings / "docker/certs.d", env=proxies)
+        eventually(lambda: self.docker("version", code=None).returncode == 0, 120)
+
+    def docker(self, *words, **options):
+        program = DOCKER if DOCKER.exists() else "docker"
+        return self.run(program, "--host", self.env["DOCKER_HOST"], *words, **options)
 
     def ctr(self, *words, **options):
         return self.run("ctr", *words, **options)

@@ -16,6 +16,7 @@ from keelmirror.agent.base.ca import certificate
 from keelmirror.agent.base.callers import CALLER, Launches, ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
 from keelmirror.agent.base.namespaces import accept_each
+from keelmirror.agent.proxy.docker import DOCKER
 from keelmirror.agent.proxy.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
 from keelmirror.agent.state.service import Service
 
@@ -85,7 +86,10 @@ class ProxyListener:
             host = (asked["thost"] or asked["host"]).decode().lower().strip("[]").rstrip(".")
             port = int(asked["tport"] or asked["port"] or (443 if asked["secure"] else 80))
             for_us = _FROM_INSTALLER in head or (port == own[1] and is_loopback_host(host))
-            if not for_us and await is_forwarded(self._service(), caller, head, host, port):
+            if DOCKER.is_asked(head):
+                if await DOCKER.take(self._service(), connection, head, host, port):
+                    return
+            elif not for_us and await is_forwarded(self._service(), caller, head, host, port):
                 scheme = "https" if asked["tunnel"] or asked["secure"] else "http"
                 proxy = caller.proxy_for(scheme, f"{host}:{port}")
                 # Some clients open no tunnel for an https address, and leave its TLS to the proxy.

@@ -6,30 +6,57 @@ import logging
 import marshal
 import random
 import re
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any, TypedDict
 
+import msgspec
+import uvloop
 from msgspec.structs import replace
 
-from keelmirror.agent.base.control import Folder
+from keelmirror.agent.base.control import Folder, encode_settings
 from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.refusals import refusal_of
-from keelmirror.containers.image import SOCKET, UNREADABLE, Image, patience, sha256_of
+from keelmirror.config import ClientConfig
+from keelmirror.containers.image import SETTINGS, SOCKET, UNREADABLE, Image, patience, sha256_of
 from keelmirror.containers.judging import Answers, Images
-from keelmirror.containers.known import KnownImages, remember, remember_allowed, remember_store
+from keelmirror.containers.known import (
+    KnownImages,
+    remember,
+    remember_allowed,
+    remember_settings,
+    remember_store,
+)
 from keelmirror.ecosystems.linked import BLOB, in_any_compression, links_in, manifests_with_config
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
 from keelmirror.install.known_stops import known_stops, message
 from keelmirror.toolchains.oci.verdict import image_targets
+from keelmirror.trust.tokens import IDENTITY_SOURCE
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
 from keelmirror.verify.records import DOUBT_BYTES
+
+
+class _Question(msgspec.Struct):
+    """The hook's."""
+
+    images: list[dict[str, Any]]
+    store: str
+    strict: bool
+    bases: list[dict[str, Any]] = []
+
+
+class Verdict(TypedDict, total=False):
+    refusal: str  # empty if the container may start
+    unlisted: bool  # then its bases count too
+    trouble: str  # why there is no verdict
 
 
 class StoredImages:
@@ -52,17 +79,19 @@ class StoredImages:
         stops = [known.stop_of(it, answers) for it in images]
         return stops, all(known.is_listed(it, answers) for it in images)
 
-    async def for_hook(
-        self, images: Sequence[Image], bases: Sequence[Image], store: str, *, strict: bool
-    ) -> dict[str, str | bool]:
+    async def for_hook(self, question: bytes, *, connected: bool = True) -> Verdict:
         """In an outage, only the first start waits for an answer that does not come."""
-        remember_store(self._home, store)
-        if (head := self._client.head) and head == self._unanswered_at and not strict:
+        asked = msgspec.convert(marshal.loads(question), _Question)
+        images, bases = ([Image(**it) for it in each] for each in (asked.images, asked.bases))
+        remember_store(self._home, asked.store)
+        if (head := self._client.head) and head == self._unanswered_at and not asked.strict:
             for image in images:
                 remember(self._home, image)
             return {"trouble": "no mirror has answered since the last beat"}
         try:
-            async with asyncio.timeout(patience(strict)):
+            async with asyncio.timeout(patience(asked.strict, connected=connected)):
+                if not connected:
+                    await self._client.locate(1)
                 stops, are_listed = await self.verdicts(images, bases)
         except (KeelError, TimeoutError) as error:
             self._unanswered_at = head
@@ -138,7 +167,7 @@ class StoredImages:
         found = await self._client.lookup(targets, from_upstream=False) if targets else []
         return list(zip(targets, found, strict=True))
 
-    async def keep_current(self, max_age: float) -> None:
+    async def keep_current(self, config: ClientConfig) -> None:
         """Until cancelled, so that stops are on disk before an outage.
 
         What is new or what a beat doubts is judged at once. What a write may have changed without
@@ -163,8 +192,10 @@ class StoredImages:
             try:
                 if time.monotonic() >= due:
                     judged, unsure = judged - unsure, set()
-                    due = time.monotonic() + max_age * random.uniform(0.1, 0.5)
+                    due = time.monotonic() + config.max_age * random.uniform(0.1, 0.5)
                     await asyncio.to_thread(self._known.read_stores)
+                    if not config.token.startswith(IDENTITY_SOURCE):
+                        remember_settings(self._home, encode_settings(config))
                 self._images = await asyncio.to_thread(self._known.images)
                 images = {it.encoded(): it for it in self._images}
                 new = {it for data, it in images.items() if data not in judged}
@@ -213,10 +244,7 @@ async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> No
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         installs.begin()
         with closing(writer), suppress(*UNREADABLE, EOFError):
-            asked = marshal.loads(await reader.read())
-            images, bases = ([Image(**it) for it in asked.get(k, ())] for k in ("images", "bases"))
-            said = await current().for_hook(images, bases, asked["store"], strict=asked["strict"])
-            writer.write(json.dumps(said).encode())
+            writer.write(json.dumps(await current().for_hook(await reader.read())).encode())
 
     loop, talks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
     with folder.listen(SOCKET) as listener:
@@ -230,3 +258,17 @@ async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> No
             streams = await asyncio.open_unix_connection(sock=connection)
             talks.add(talk := asyncio.create_task(answer(*streams)))
             talk.add_done_callback(talks.discard)
+
+
+async def _answer_once(home: Path, question: bytes) -> Verdict:
+    """For the hook, where no agent runs."""
+    installs.begin()
+    client = Client(msgspec.json.decode((home / SETTINGS).read_bytes(), type=ClientConfig), home)
+    try:
+        return await StoredImages(client, home).for_hook(question, connected=False)
+    finally:
+        await client.close()
+
+
+if __name__ == "__main__":
+    print(json.dumps(uvloop.run(_answer_once(Path(sys.argv[1]), sys.stdin.buffer.read()))))

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from keelmirror.agent.base.access import is_loopback_host, peer_user
 from keelmirror.agent.proxy import routing
+from keelmirror.agent.proxy.docker import DOCKER, REGISTRY
 from keelmirror.agent.registry.answers import answer_for
 from keelmirror.agent.registry.requests import PROXIED, SERVICE
 from keelmirror.agent.state.service import Service
@@ -33,6 +34,8 @@ def application(
 
         async def admitted(request: web.Request) -> web.StreamResponse:
             _admit(request, request[SERVICE])
+            if REGISTRY.get():
+                return await DOCKER.answer(request)
             foreign = proxied and not _is_own(request)
             return await (routing.answer if foreign else handler)(request)
 

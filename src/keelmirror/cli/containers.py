@@ -2,22 +2,22 @@
 
 from pathlib import Path
 
-from keelmirror.agent.base import control
+from keelmirror.agent.base import ca, control
 from keelmirror.agent.images import StoredImages
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
-from keelmirror.config import home_path
-from keelmirror.containers import settings
-from keelmirror.containers.known import remember_store
+from keelmirror.config import home_path, load_client_config
+from keelmirror.containers import drop_ins, settings
+from keelmirror.containers.known import remember_settings, remember_store
 from keelmirror.containers.running import running_containers
 from keelmirror.ecosystems.oci import OCI
-from keelmirror.errors import Cause, Refusal
+from keelmirror.errors import Cause, KeelError, Refusal
 
 TIMEOUT = 30
 
 
-def set_up(folder: Path, strict: bool) -> None:
+def set_up(folder: Path, strict: bool, allow_unknown: bool = False) -> None:
     async def upstreams(client: Client, _: Path) -> set[str]:
         await client.locate(1)
         await client.refresh(current=True)
@@ -25,35 +25,48 @@ def set_up(folder: Path, strict: bool) -> None:
         return {it.source for it in known if it.ecosystem == OCI.name}
 
     folder, home = folder.absolute(), home_path().absolute()
-    registries = sorted(run_with_client(upstreams, TIMEOUT) | {"docker.io"})
+    registries = sorted(run_with_client(upstreams, TIMEOUT) | {settings.HUB})
     running = control.find(home)
     port = running.port if running else control.asked_port() or control.DEFAULT_PORT
     agent = f"{control.HOST}:{port}"
-    files = settings.files_for(folder, agent, registries, home, strict=strict)
+    files = settings.files_for(
+        folder, agent, registries, home, strict=strict, allow_unknown=allow_unknown
+    )
     say(*(f"Kept the earlier file as {it}." for it in settings.write(folder, files)))
+    settings.link_certificates(folder, registries, ca.published_at(control.Folder(home).run))
     say(
         f"Wrote the settings with which {', '.join(registries)} and your own images come only from"
         f" the agent, at {agent}. To use them:",
-        f"  Podman      link {folder}/registries.conf into /etc/containers/registries.conf.d",
-        f"              link {folder}/containers.conf into /etc/containers/containers.conf.d",
+        f"  Podman      link {folder}/registries.conf as"
+        f" {drop_ins.SYSTEM}/registries.conf.d/{drop_ins.NAME}",
+        f"              link {folder}/containers.conf as"
+        f" {drop_ins.SYSTEM}/containers.conf.d/{drop_ins.NAME}",
         f'              hooks_dir = ["{folder}/hooks.d"] in containers.conf, for other runtimes',
         f"              link {folder}/profile.sh into /etc/profile.d",
         f"  containerd  link {folder}/bin/* into {settings.PROGRAMS}",
         f"              link {folder}/certs.d into /etc/containerd",
+        f"  Docker      link {folder}/bin/* into {settings.PROGRAMS}",
+        f"              link {folder}/docker/service.conf into {settings.DOCKER_SERVICE}",
+        f"              link {folder}/{settings.DOCKER_CERTS}/* into /etc/docker/certs.d",
+        f"              add {folder}/docker/daemon.json to that in /etc/docker, and restart it",
         f'  Kubernetes  config_path = "{folder}/certs.d" for the registry, in config.toml',
         f'              BinaryName = "{folder}/{settings.RUNC}" among the options of runc there',
         f'              hooks_dir = ["{folder}/hooks.d"] for CRI-O',
         "containers.conf covers `podman build` too. At each login, profile.sh links registries.conf"
-        " into ~/.config/containers for users whose own one hides the system's."
+        " into ~/.config/containers for users who have such settings of their own."
         " bin gives `ctr` the effect of --hosts-dir and --runc-binary.",
     )
-    if link := settings.link_own_drop_in(folder):
-        say(f"Linked {link}, since you have a registries.conf of your own.")
-    if strict:
-        say("With --strict, bin/runc refuses all of Docker's containers.")
+    if link := drop_ins.link_own(folder):
+        say(f"Linked {link}, since you have settings for registries of your own.")
     remember_store(home)
+    remember_settings(home, control.encode_settings(load_client_config()))
     if not running or running.dormant:
-        say("No agent is running. Start `keel agent`, or pulls fail and no new stop is learned.")
+        say("No agent is running. Start `keel agent`, or pulls fail and starts are slower.")
+    if tables := [f"{it} in {file}" for file, it in drop_ins.overriding(folder, registries)]:
+        raise KeelError(
+            f"Podman would not pull through keel, because of the table for {', '.join(tables)}\n"
+            "next: remove that, and run this again"
+        )
 
 
 def check_running(as_json: bool, timeout: float) -> None:

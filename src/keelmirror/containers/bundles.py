@@ -16,13 +16,13 @@ def images_of(
     """
     bundle = os.path.realpath(bundle)
     try:
+        os.listdir(bundle)  # so that a lack of rights is named as such
         if os.path.islink(f"{bundle}/work"):
             return _of_containerd(bundle, home, running)
         from keelmirror.containers import podman
 
-        os.listdir(bundle)  # so that a lack of rights is named as such
         if not podman.is_bundle(bundle):
-            raise UnknownImage("neither Podman nor containerd has made it")
+            return _of_another(bundle)
         try:
             return podman.images_of(bundle)
         except MadeFromFolder:
@@ -33,9 +33,21 @@ def images_of(
         raise UnknownImage(f"{type(error).__name__}: {error}") from None
 
 
-def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], str]:
-    from keelmirror.containers import containerd
+def _of_another(bundle: str) -> tuple[list[Image], str]:
+    from keelmirror.containers import docker, podman
 
+    if not docker.is_build_step(bundle):
+        raise UnknownImage("none of Podman, containerd and Docker has made it")
+    return docker.images_of_step(bundle, podman.lower_folders_at(f"{bundle}/rootfs"))
+
+
+def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], str]:
+    from keelmirror.containers import containerd, docker
+
+    if root := docker.root_of(bundle):
+        return docker.images_of(bundle, root)
+    if docker.is_build_step(bundle):
+        return [], ""
     if running and os.path.exists(f"{bundle}/{_NOTE}"):
         return [Image(**read_json(bundle, _NOTE))], os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
     images, store = containerd.images_of(bundle, home, running=running)
@@ -50,17 +62,29 @@ def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], 
 
 def stored_images(store: str) -> list[Image]:
     """All that a store has. Raises UnknownImage."""
-    from keelmirror.containers import containerd, podman
+    from keelmirror.containers import containerd, docker, podman
 
     try:
         if os.path.exists(f"{store}/{containerd.METADATA}"):
             return containerd.stored_images(store)
+        if os.path.exists(f"{store}/{docker.NAMES}"):
+            return docker.stored_images(store)
         return podman.stored_images(store)
     except UNREADABLE as error:
         raise UnknownImage(f"{type(error).__name__}: {error}") from None
 
 
+def last_change(store: str) -> int:
+    """When its list of images was written."""
+    from keelmirror.containers import containerd, docker
+
+    lists = [f"{store}/{it}" for it in (containerd.METADATA, docker.NAMES, "images.json")]
+    return os.stat(next(filter(os.path.exists, lists), lists[0])).st_mtime_ns
+
+
 def bases_of(images: list[Image], store: str) -> list[Image]:
+    if not images:
+        return []
     keys = {it.key for it in images}
     others = (it for it in stored_images(store) if it.key not in keys)
     return [it for it in others if any(image.has_layers_of(it) for image in images)]

@@ -25,7 +25,7 @@ def images_of(bundle: str, home: str, *, running: bool) -> tuple[list[Image], st
     created, *texts = read(*(("containers", container, it) for it in fields))
     name, snapshotter, snapshot = (it.decode() for it in texts)
     if not (name and snapshot):
-        raise UnknownImage("containerd has no record of its image, as for all of Docker's")
+        raise UnknownImage("containerd has no record of its image")
     now, folder = _named(root, space, name), f"{home}/{KNOWN}"
     for _ in range(2):  # a copy for a user namespace may lie between it and the image's layers
         snapshot = read(("snapshots", snapshotter, snapshot, "parent"))[0].decode()
@@ -58,14 +58,15 @@ def _named(root: str, space: str, name: str) -> list[Image]:
     """One for each platform that the store has."""
     keys = [("v1", space, "images", name, *it) for it in (("target", "digest"), ("updatedat",))]
     target, updated = bolt.values(f"{root}/{METADATA}", keys)
-    images = _platforms(f"{root}/{_BLOBS}", target.decode()) if target else []
+    images = platforms(root, target.decode()) if target else []
     for image in images:
         image.key, image.names = _key_start(name, _chain_id(image.layers)) + updated.hex(), [name]
     return images
 
 
-def _platforms(blobs: str, digest: str) -> list[Image]:
+def platforms(root: str, digest: str) -> list[Image]:
     """Those with the same layers count as one, since a container does not tell them apart."""
+    blobs = f"{root}/{_BLOBS}"
     try:
         if "manifests" not in (manifest := read_json(blobs, *digest.split(":"))):
             config = read_json(blobs, *manifest["config"]["digest"].split(":"))
@@ -75,7 +76,7 @@ def _platforms(blobs: str, digest: str) -> list[Image]:
     except FileNotFoundError:  # another platform's
         return []
     found: dict[tuple[str, ...], Image] = {}
-    for image in (it for each in manifest["manifests"] for it in _platforms(blobs, each["digest"])):
+    for image in (it for each in manifest["manifests"] for it in platforms(root, each["digest"])):
         if (first := found.setdefault(tuple(image.layers), image)) is not image:
             first.manifests += image.manifests
             first.indexes += image.indexes

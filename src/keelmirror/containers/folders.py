@@ -8,8 +8,8 @@ _REPLACED = {"/dev", "/proc", "/sys", "/run", "/etc/hostname", "/etc/hosts", "/e
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 
 
-def has_files_of(root: str, layers: list[str]) -> bool:
-    """Whether it has every regular file of an image, byte for byte, and the image has one.
+def copied_files(root: str, layers: list[str]) -> set[str]:
+    """The paths of an image's regular files, if the folder has every one, byte for byte.
 
     `layers` are the folders of the image's layers, the top one first.
     """
@@ -23,9 +23,22 @@ def has_files_of(root: str, layers: list[str]) -> bool:
             elif entry.is_file(follow_symlinks=False):
                 copy = root + path
                 if not os.path.isfile(copy) or os.path.getsize(copy) != entry.stat().st_size:
-                    return False
+                    return set()
                 files.append((entry.path, copy))
-    return bool(files) and all(cmp(*it, shallow=False) for it in files)
+    return {it for _, it in files} if all(cmp(*it, shallow=False) for it in files) else set()
+
+
+def has_only(root: str, files: set[str]) -> bool:
+    """Of the regular files that are not empty."""
+    folders = [root]
+    for entry in (it for folder in folders for it in os.scandir(folder)):
+        if entry.path in files or entry.path.removeprefix(root) in _REPLACED:
+            continue
+        if entry.is_dir(follow_symlinks=False):
+            folders.append(entry.path)
+        elif entry.is_file(follow_symlinks=False) and entry.stat().st_size:
+            return False
+    return True
 
 
 def _merged(folder: str, layers: list[str]) -> dict[str, tuple[os.DirEntry[str], list[str]]]:

@@ -12,6 +12,7 @@ from keelmirror.containers.image import (
     SOCKET,
     UNREADABLE,
     Image,
+    MadeFromFolder,
     UnknownImage,
     parse_json,
     patience,
@@ -28,13 +29,20 @@ else:  # its wrapper takes milliseconds to build enums
     import _socket as socket
 
 
-def main(home: str, strict: bool, arguments: list[str]) -> None:
+_WAY_OUT = (
+    "run it from an image, which `podman import` makes of a folder,"
+    " or run `keel setup --containers` again with --allow-unknown-images"
+)
+_LOADING_SECONDS = 20  # for a process that asks in the agent's place
+
+
+def main(home: str, strict: bool, arguments: list[str], allow_unknown: bool = False) -> None:
     """Without arguments, an OCI hook. With them, a runtime's command line, which it then runs."""
     if not arguments:
         bundle = parse_json(sys.stdin.buffer.read())["bundle"]
     else:
         bundle = _after("--bundle", arguments)
-    if bundle and (refusal := _refusal(bundle, home, strict)):
+    if bundle and (refusal := _refusal(bundle, home, strict, allow_unknown)):
         if log := _after("--log", arguments):  # from which containerd takes its message
             import json
 
@@ -49,38 +57,56 @@ def _after(option: str, arguments: list[str]) -> str:
     return arguments[arguments.index(option) + 1] if option in arguments else ""
 
 
-def _refusal(bundle: str, home: str, strict: bool) -> str:
+def _refusal(bundle: str, home: str, strict: bool, allow_unknown: bool) -> str:
     try:
         images, store = images_of(bundle, home, by_files=not strict)
     except UnknownImage as error:
-        return f"refused a container whose image is not known: {error}" if strict else ""
+        if isinstance(error, MadeFromFolder) and (
+            stop := _stop(error.images, error.store, home, strict)
+        ):
+            return stop
+        unknown = f"refused a container whose image is not known: {error}; next: {_WAY_OUT}"
+        return "" if allow_unknown else unknown
+    return _stop(images, store, home, strict)
+
+
+def _stop(images: list[Image], store: str, home: str, strict: bool) -> str:
+    if not images:
+        return ""
     question = {"images": [*map(vars, images)], "store": store, "strict": strict}
     answer = {"refusal": ""}
     try:
-        # The agent may be another user, who cannot read the store.
-        if (answer := _ask_agent(question, home, strict))["unlisted"]:
-            bases = [*map(vars, bases_of(images, store))]
-            answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
+        try:
+            # The agent may be another user, who cannot read the store.
+            if (answer := _ask_agent(question, home, strict))["unlisted"]:
+                bases = [*map(vars, bases_of(images, store))]
+                answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
+        except (OSError, EOFError):
+            bases = [*map(vars, _stored_bases(images, store))]
+            answer = _ask_mirrors(question | {"bases": bases}, home, strict)
         return str(answer["refusal"])
-    except (OSError, ValueError, UnknownImage) as error:
+    except (OSError, EOFError, ValueError, UnknownImage) as error:
         trouble = str(error)
     if saved := next(filter(None, (_saved_refusal(it, home) for it in images)), answer["refusal"]):
         return saved
-    if strict and images:
+    if strict:
         name = [*images[0].names, images[0].key][0]
-        return f"refused {name}: stale (no fresh verdict from the agent of {home}: {trouble})"
+        return f"refused {name}: stale (no fresh verdict for {home}: {trouble})"
     doubtful = [it for it in images if not it.was_allowed(home)]
     others = _known_bases(doubtful, store, home) if doubtful else []
     return next(filter(None, (_saved_refusal_of_base(it, others, home) for it in doubtful)), "")
 
 
+def _stored_bases(images: list[Image], store: str) -> list[Image]:
+    try:
+        return bases_of(images, store)
+    except UnknownImage:
+        return []
+
+
 def _known_bases(images: list[Image], store: str, home: str) -> list[Image]:
     """With all that the agent remembers, since a base may have been removed from the store."""
-    try:
-        found = bases_of(images, store)
-    except UnknownImage:
-        found = []
-    folder = f"{home}/{KNOWN}"
+    found, folder = _stored_bases(images, store), f"{home}/{KNOWN}"
     for key in os.listdir(folder) if os.access(folder, os.R_OK) else ():
         try:
             found.append(Image(**read_json(folder, key)))
@@ -139,6 +165,36 @@ def _ask_agent(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
             line += more
     finally:
         connection.close()
+    return _answer_in(line)
+
+
+def _ask_mirrors(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
+    """In a process that does the agent's part once, as the user whose home it is. An agent that
+    was started from here would live in the runtime's namespaces and cgroup.
+    """
+    import subprocess
+
+    owner = os.stat(home)
+    as_owner: dict[str, Any] = {"user": owner.st_uid, "group": owner.st_gid, "extra_groups": ()}
+    try:
+        done = subprocess.run(
+            [sys.executable, "-Im", "keelmirror.agent.images", home],
+            input=marshal.dumps(question, 2),
+            capture_output=True,
+            cwd="/",
+            timeout=patience(strict, connected=False) + _LOADING_SECONDS,
+            **(as_owner if os.geteuid() == 0 != owner.st_uid else {}),
+        )
+    except subprocess.TimeoutExpired:
+        raise ValueError("no agent answers, and no mirror did in time") from None
+    if not done.stdout:
+        raise ValueError(done.stderr.decode(errors="replace").strip().rpartition("\n")[2])
+    return _answer_in(done.stdout)
+
+
+def _answer_in(line: bytes) -> "Any":
+    if not line:
+        raise EOFError("the agent has ended")
     if "trouble" in (answer := parse_json(line)):
         raise ValueError(answer["trouble"])
     return answer

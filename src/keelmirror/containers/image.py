@@ -17,6 +17,7 @@ DOUBTED = (
     "images/doubted"  # the starts of the digests that beats have doubted, and nobody has judged
 )
 DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
+SETTINGS = "images/settings.json"  # the configuration by which the hook asks without an agent
 SOCKET = "starts"  # at which the agent answers the hook
 
 
@@ -25,12 +26,13 @@ class UnknownImage(Exception):
 
 
 class MadeFromFolder(UnknownImage):
-    def __init__(self) -> None:
+    def __init__(self, images: "list[Image] | None" = None, store: str = "") -> None:
         super().__init__("it was made from a folder")
+        self.images, self.store = images or [], store  # that it has the files of, or mounts
 
 
 class Image:
-    """Digests are SHA-256, in hex. Without `manifests`, the runtime no longer has the image."""
+    """Digests are SHA-256, in hex."""
 
     def __init__(
         self,
@@ -128,9 +130,9 @@ class Image:
         return f'{{"key":{quoted(self.key)},{",".join(fields)}}}'.encode()
 
 
-def patience(strict: bool) -> float:
+def patience(strict: bool, *, connected: bool = True) -> float:
     """The seconds for which a start waits for the mirrors."""
-    return 30 if strict else 2
+    return 30 if strict else 2 if connected else 5
 
 
 def sha256_of(digests: list[str]) -> list[str]:

@@ -6,13 +6,13 @@ from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
-from keelmirror.containers.bundles import stored_images
-from keelmirror.containers.containerd import METADATA
+from keelmirror.containers.bundles import last_change, stored_images
 from keelmirror.containers.image import (
     ALLOWED,
     DOUBT_BYTES,
     DOUBTED,
     KNOWN,
+    SETTINGS,
     STORES,
     UNREADABLE,
     Image,
@@ -82,6 +82,14 @@ def remember_store(home: Path, store: str = "") -> None:
             (home / STORES / sha256(os.fsencode(store)).hexdigest()).symlink_to(store)
 
 
+def remember_settings(home: Path, settings: bytes) -> None:
+    """If this machine runs containers."""
+    with suppress(OSError):
+        path = home / SETTINGS
+        if (home / STORES).exists() and not (path.exists() and path.read_bytes() == settings):
+            replace_file(path, settings)
+
+
 def _files(folder: Path) -> list[os.DirEntry[str]]:
     try:
         return [it for it in os.scandir(folder) if not it.name.endswith(".tmp")]
@@ -111,11 +119,10 @@ class KnownImages:
         for each in (data, Path("/var/lib")):
             with suppress(OSError):
                 stores.update(each.glob("containers/storage/*-images"))
+                stores.update(each.glob("docker/image/*"))
         for store in stores:
             with suppress(OSError, UnknownImage):
-                is_podmans = store.name.endswith("-images")
-                changed = (store / ("images.json" if is_podmans else METADATA)).stat().st_mtime_ns
-                if changed != self._stored.get(store, (0,))[0]:
+                if (changed := last_change(str(store))) != self._stored.get(store, (0,))[0]:
                     old = {it.key for it in self._stored.get(store, (0, []))[1]}
                     self._stored[store] = changed, (images := stored_images(str(store)))
                     # A base or a container may outlive its image.

@@ -39,46 +39,48 @@ def images_in_folder(bundle: str, home: str) -> tuple[list[Image], str]:
     """As `images_of`, for a container that was made from a folder.
 
     Its own are those that the folder has all the files of, less the bases of others among them,
-    and less those that only add settings to an allowed one.
+    and less those that only add settings to an allowed one. Raises MadeFromFolder if the folder
+    has other files too.
     """
+    from keelmirror.containers.folders import copied_files, has_only
+
     root, paths = _sources(bundle)
     driver = bundle.rsplit("/", 2)[0].removesuffix("-containers")
-    store, copied = f"{driver}-images", []
+    store, copied, known = f"{driver}-images", [], set[str]()
     parents = {it["id"]: it.get("parent") for it in _records([f"{driver}-layers/layers.json"])}
     for record in _records([f"{store}/images.json"]):
         try:
-            if _is_copy(root, driver, record.get("layer"), parents):
+            if files := copied_files(root, _layers(driver, record.get("layer"), parents)):
                 copied.append(_image(store, record))
+                known |= files
         except (*UNREADABLE, UnknownImage):  # it is being pulled or removed
             continue
     bases = {tuple(it.layers[:count]) for it in copied for count in range(len(it.layers))}
     tops = [it for it in copied if tuple(it.layers) not in bases]
     allowed = [it for it in tops if it.was_allowed(home)]
     own = [it for it in tops if not it.only_configures(allowed)]
-    return own + _images(_images_behind(paths, _mounts())), store
+    images = own + _images(_images_behind(paths, _mounts()))
+    if not has_only(root, known):
+        raise MadeFromFolder(images, store)
+    return images, store
 
 
 def has_empty_root(bundle: str) -> bool:
     """As a pod's own container has, which runs only what it mounts."""
-    folders = [_sources(bundle)[0]]
-    for entry in (it for folder in folders for it in os.scandir(folder)):
-        if entry.is_dir(follow_symlinks=False):
-            folders.append(entry.path)
-        elif entry.is_file(follow_symlinks=False) and entry.stat().st_size:
-            return False
-    return True
+    from keelmirror.containers.folders import has_only
+
+    return has_only(_sources(bundle)[0], set())
 
 
-def _is_copy(root: str, driver: str, top: str | None, parents: dict[str, str | None]) -> bool:
-    from keelmirror.containers.folders import has_files_of
-
+def _layers(driver: str, top: str | None, parents: dict[str, str | None]) -> list[str]:
+    """Their folders, the top one first."""
     if driver.endswith("/vfs"):  # whose layers are whole copies
-        return has_files_of(root, [f"{driver}/dir/{top}"])
+        return [f"{driver}/dir/{top}"]
     layers: list[str] = []
     while top and len(layers) < len(parents):
         layers.append(f"{driver}/{top}/diff")
         top = parents[top]
-    return has_files_of(root, layers)
+    return layers
 
 
 def _sources(bundle: str) -> tuple[str, list[str]]:
@@ -86,7 +88,7 @@ def _sources(bundle: str) -> tuple[str, list[str]]:
     config, paths = read_json(bundle, "config.json"), []
     for mount in config.get("mounts") or ():
         paths += [mount.get("source", ""), *_lower_folders(mount.get("options") or [])]
-    return config["root"]["path"], paths
+    return os.path.normpath(config["root"]["path"]), paths
 
 
 def _images(found: list[tuple[str, str]]) -> list[Image]:
@@ -101,7 +103,10 @@ def _made_from(bundle: str, root: str, mounts: list[list[str]]) -> list[tuple[st
     lists = [path for it in stores for path in _lists(f"{it}/{folder}")]
     if image_id := _record(lists, container)[1].get("image"):
         folder = folder.removesuffix("containers") + "images"
-        return [(_record([f"{it}/{folder}/images.json" for it in stores], image_id)[0], image_id)]
+        # An additional store has the layers below the root, at STORE/DRIVER/LAYER/diff.
+        below = (os.path.realpath(it).rsplit("/", 3)[0] for it in lower_folders_at(root))
+        lists = [f"{it}/{folder}/images.json" for it in dict.fromkeys((*stores, *below))]
+        return [(_record(lists, image_id)[0], image_id)]
     if not (found := _images_behind([root], mounts)):
         raise MadeFromFolder
     return found
@@ -138,6 +143,11 @@ def _lower_folders(options: list[str]) -> list[str]:
     """Of an overlay."""
     lists = (it.partition("=")[2] for it in options if it.startswith(("lowerdir=", "lowerdir+=")))
     return [path for it in lists for path in it.split(":")]
+
+
+def lower_folders_at(point: str) -> list[str]:
+    """Of the overlay that is mounted there, the top one first."""
+    return next((_lower_folders(it[3:]) for it in reversed(_mounts()) if it[2] == point), [])
 
 
 def _images_behind(paths: list[str], mounts: list[list[str]]) -> list[tuple[str, str]]:

@@ -1,4 +1,4 @@
-"""The files that send containerd's and Podman's pulls to the agent alone, and call the hook."""
+"""The files that send the runtimes' pulls to the agent alone, and call the hook."""
 
 import json
 import os
@@ -10,6 +10,7 @@ from itertools import count
 from pathlib import Path
 
 import keelmirror
+from keelmirror.containers import drop_ins
 from keelmirror.disk import replace_file
 from keelmirror.errors import KeelError
 
@@ -17,7 +18,6 @@ HOOK, RUNC = "keel-hook", "keel-runc"
 PROGRAMS = (
     "/usr/local/sbin"  # where links to `bin` go: it is first on the PATH of services and root
 )
-OWN_DROP_IN = ".config/containers/registries.conf.d/keel.conf"
 _MARK = "Written by `keel setup --containers`"
 _USUAL = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 _RUNTIME = """case " $* " in *" --bundle "*) {};; esac
@@ -35,14 +35,21 @@ for word; do
 done
 exec "$real" "$@"
 """
-_PROFILE = """if [ -e "$HOME/.config/containers/registries.conf" ] && [ ! -e "$HOME/{1}" ]; then
-    mkdir -p "$HOME/.config/containers/registries.conf.d" && ln -sf {0} "$HOME/{1}"
-fi
-"""
+HUB = "docker.io"
+# Docker trusts a CA of ours for a mirror, and not for Docker Hub. Only the agent knows this name.
+HUB_MIRROR = "docker.io.keel.invalid"
+DOCKER_LOGIN = "keel-docker:"  # in the proxy's URL, by which the agent knows the daemon
+DOCKER_CERTS, DOCKER_SERVICE = "docker/certs.d", "/etc/systemd/system/docker.service.d"
 
 
 def files_for(
-    folder: Path, agent: str, registries: Iterable[str], home: Path, *, strict: bool
+    folder: Path,
+    agent: str,
+    registries: Iterable[str],
+    home: Path,
+    *,
+    strict: bool,
+    allow_unknown: bool = False,
 ) -> dict[str, str]:
     """`agent` is HOST:PORT. It stands as each registry itself, and never as a mirror: when a
     mirror refuses, both runtimes go on to the registry.
@@ -58,7 +65,8 @@ def files_for(
         files["registries.conf"] += f"\n{table}"
     code = (
         f"import sys; sys.path.append({str(Path(keelmirror.__file__).parent.parent)!a}); "
-        f"from keelmirror.containers.hook import main; main({str(home)!a}, {strict}, sys.argv[1:])"
+        "from keelmirror.containers.hook import main; "
+        f"main({str(home)!a}, {strict}, sys.argv[1:], {allow_unknown})"
     )
     start = f"#!/bin/sh\n# {_MARK}\n"
     files[HOOK] = f'{start}exec {shlex.join([sys.executable, "-ISc", code])} "$@"\n'
@@ -75,9 +83,11 @@ def files_for(
     for name, runtime in runtimes.items():
         paths = json.dumps([str(folder / name)], ensure_ascii=False)
         files["containers.conf"] += f"{runtime} = {paths}\n"
-    files["profile.sh"] = f"# {_MARK}\n" + _PROFILE.format(
-        shlex.quote(str(folder / "registries.conf")), OWN_DROP_IN
-    )
+    files["profile.sh"] = f"# {_MARK}\n" + drop_ins.profile(folder)
+    proxy = f"http://{DOCKER_LOGIN}@{agent}"
+    files["docker/service.conf"] = f"# {_MARK}\n[Service]\n"
+    files["docker/service.conf"] += f"Environment=HTTP_PROXY={proxy} HTTPS_PROXY={proxy}\n"
+    files["docker/daemon.json"] = json.dumps({"registry-mirrors": [f"https://{HUB_MIRROR}"]}) + "\n"
     hook = {"version": "1.0.0", "hook": {"path": str(folder / HOOK)}, "when": {"always": True}}
     files["hooks.d/keel.json"] = json.dumps(hook | {"stages": ["createRuntime"]}, indent=2) + "\n"
     return files
@@ -101,18 +111,17 @@ done
 """
 
 
-def link_own_drop_in(folder: Path) -> Path | None:
-    """A user who has a registries.conf gets none of the system's drop-ins."""
-    link = Path(os.path.expanduser("~"), OWN_DROP_IN)
+def link_certificates(folder: Path, registries: Iterable[str], certificate: Path) -> None:
+    """Docker reads them at each pull, and so follows an agent that has a new CA."""
     try:
-        if not link.parent.with_suffix("").exists() or (link.exists() and not link.is_symlink()):
-            return None
-        link.parent.mkdir(exist_ok=True)
-        link.unlink(missing_ok=True)
-        link.symlink_to(folder / "registries.conf")
+        for host in (HUB_MIRROR if it == HUB else it for it in registries):
+            (link := folder / DOCKER_CERTS / host / "keel.crt").parent.mkdir(
+                parents=True, exist_ok=True
+            )
+            link.unlink(missing_ok=True)
+            link.symlink_to(certificate)
     except OSError as error:
-        raise KeelError(f"cannot write {link}: {error.strerror}") from None
-    return link
+        raise KeelError(f"cannot write {error.filename}: {error.strerror}") from None
 
 
 def write(folder: Path, files: dict[str, str]) -> list[Path]:

@@ -73,9 +73,13 @@ def _keeping_place(home: Path) -> Path:
     return Path(f"/dev/shm/keel-ca-{os.geteuid()}-{name}")
 
 
+def published_at(folder: Path) -> Path:
+    return folder / "trust" / "keel-ca.pem"
+
+
 def publish(folder: Path, pem: bytes) -> Path:
     """Write the certificate over that of any earlier agent."""
-    public = folder / "trust" / "keel-ca.pem"
+    public = published_at(folder)
     public.parent.mkdir(exist_ok=True)
     replace_file(public, pem[: pem.index(b"-----BEGIN PRIVATE KEY")], sync=False)
     return public

@@ -124,7 +124,7 @@ class Services:
                 partial(keep_pruning, service.caches, service.idle, home, config.cache_bytes),
                 partial(keep_erasing, client, home, config.max_age),
                 partial(keep_forgetting_ended_holds, client, home, config.max_age),
-                partial(service.images.keep_current, config.max_age),
+                partial(service.images.keep_current, config),
             )
             tasks = [group.create_task(_restarted(it)) for it in chores]
             while service is self._latest or not service.idle.is_set():

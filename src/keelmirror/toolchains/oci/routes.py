@@ -41,10 +41,10 @@ async def _answer(handler: str, subject: str, exchange: Exchange) -> web.StreamR
     except KeelError as error:
         if exchange.request.writer.output_size:
             raise
-        return _error_answer(error, subject)
+        return error_answer(error, subject)
 
 
-def _error_answer(error: KeelError, subject: str) -> web.Response:
+def error_answer(error: KeelError, subject: str) -> web.Response:
     status, message = http_status(error), re.sub(r"[\x00-\x1f\x7f-\x9f]+", "; ", str(error))
     codes = _CODES | {400: f"{subject}_INVALID", 404: f"{subject}_UNKNOWN"}
     code = error.code if isinstance(error, OciProblem) else codes.get(status, "UNKNOWN")

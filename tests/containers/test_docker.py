@@ -1,0 +1,101 @@
+"""A real Docker daemon, with the settings of `keel setup --containers`."""
+
+import json
+
+import pytest
+
+from tests.containers.test_runtimes import Node, outage
+from tests.support.agent import RunningAgent
+from tests.support.cluster import running_cluster
+from tests.support.containers import container_host
+from tests.support.images import docker_registry
+
+pytestmark = [pytest.mark.mounts, pytest.mark.xdist_group("docker")]
+HOSTS = "docker.io", "registry.keel.invalid"
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with docker_registry(tmp_path_factory.mktemp("upstream")) as upstream:
+        upstreams = [f"oci:{it}={upstream.url}" for it in HOSTS]
+        folder = tmp_path_factory.mktemp("keel")
+        with running_cluster(folder, mirrors=1, workers=1, upstream=upstreams) as cluster:
+            yield cluster, f"127.0.0.1:{upstream.port}"
+
+
+@pytest.fixture
+def node(request, site, tmp_path_factory):
+    with container_host(tmp_path_factory.mktemp("host")) as host:
+        (node := Node(site, host, "containerd")).set_up()
+        host.start_docker(getattr(request, "param", "vfs"))
+        yield node
+
+
+def start(node, name):
+    """Pull first: in a user namespace, a thread of the daemon stays in the container's network."""
+    return node.host.docker("run", "--rm", "--network=none", "--pull=never", name, code=None)
+
+
+def build(node, tag, base, *, buildkit):
+    (folder := node.host.folder / tag).mkdir()
+    (folder / "Dockerfile").write_text(f'FROM {base}\nENV A={tag}\nRUN ["/bin/cat", "/text"]')
+    env = {"DOCKER_BUILDKIT": str(int(buildkit))}
+    return node.host.docker("build", "--network=none", "--tag", tag, folder, env=env, code=None)
+
+
+def pushed(node, host, tag):
+    text, digest, _ = node.push(f"{node.upstream}/{node.repository}:{tag}")
+    return f"{host}/{node.repository}:{tag}", text, digest
+
+
+def test_after_a_refusal_there_is_nothing_to_fall_back_to(node):
+    for host in HOSTS:
+        (bad, _, digest), (good, *_) = pushed(node, host, "bad"), pushed(node, host, "good")
+        node.agent.revoke(digest, reason="mines coins")
+        node.host.docker("pull", good)
+        for name in (bad, f"{host}/{node.repository}@{digest}"):
+            assert "mines coins" in node.host.docker("pull", name, code=1).stderr
+    node.host.docker("tag", good, other := f"{host}/other")
+    assert "another tool" in node.host.docker("push", other, code=1).stderr
+    node.cluster.keel("agent", "--stop", home=node.home)
+    assert "proxyconnect" in node.host.docker("pull", bad, code=1).stderr
+    node.agent.catch_up()  # the next agent has another CA
+    node.host.docker("pull", good)
+
+
+def test_a_stopped_image_does_not_start_and_others_do_in_an_outage(node):
+    (bad, text, digest), (good, other, _) = (pushed(node, HOSTS[0], it) for it in ("bad", "good"))
+    for name in (bad, good):
+        node.host.docker("pull", name)
+    assert start(node, bad).stdout == text
+    node.host.docker("run", "--detach", "--network=none", bad, "/bin/sleep", "3600")
+    node.agent.revoke(digest, reason="mines coins")
+    assert "mines coins" in start(node, bad).stderr and "mines coins" in node.check(code=3).stderr
+    node.cluster.keel("hold", whole := f"pkg:oci/docker.io/{node.repository}", "--reason=a doubt")
+    assert "a doubt" in start(node, good).stderr
+    node.cluster.keel("release", whole, code=None)
+    assert start(node, good).stdout == other
+    with outage(node):
+        assert "mines coins" in start(node, bad).stderr and start(node, good).stdout == other
+
+
+@pytest.mark.parametrize("node", ["overlay2"], indirect=True)
+@pytest.mark.parametrize("buildkit", [False, True])
+def test_a_build_runs_on_a_clean_base_and_not_on_a_revoked_one(node, buildkit):
+    text, digest, _ = node.push(f"{node.upstream}/{node.repository}:1")
+    node.host.docker("pull", base := f"{node.repository}:1")
+    assert (done := build(node, "app", base, buildkit=buildkit)).returncode == 0, done.output
+    assert start(node, "app").stdout == text
+    node.agent.revoke(digest, reason="mines coins")
+    assert "mines coins" in start(node, "app").stderr
+    done = build(node, "late", base, buildkit=buildkit)
+    assert done.returncode and "mines coins" in done.output and text not in done.output
+
+
+def test_a_host_that_is_no_upstream_is_passed_on(site, tmp_path):
+    cluster, registry = site
+    with RunningAgent(cluster, tmp_path).connect() as connection:
+        login = {"Proxy-Authorization": "Basic a2VlbC1kb2NrZXI6"}
+        connection.set_tunnel(registry, headers=login)
+        connection.request("GET", "/v2/_catalog")
+        assert "repositories" in json.load(connection.getresponse())
