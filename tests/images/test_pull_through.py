@@ -12,6 +12,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
+from tests.images.test_copies import recompressed
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
 from tests.support.images import Repository, docker_registry, image, index, layer
@@ -487,7 +488,7 @@ def test_stalled_downloads_of_one_upstream_hold_up_no_other(make_cluster, hub, t
     upstreams = [f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}"]
     agent = RunningAgent(make_cluster(upstream=[*upstreams, f"oci:b.example={hub.registry.url}"]))
     slow, sound = (Repository(agent, f"{it}/{theirs.name}") for it in ("docker.io", "b.example"))
-    large, small = theirs.push(image(*(layer() for _ in range(15)))), theirs.push(image())
+    large, small = theirs.push(image(*(layer() for _ in range(16)))), theirs.push(image())
     assert slow.served(large) and sound.served(small)
     stalled, over = set(), threading.Event()
 
@@ -499,7 +500,7 @@ def test_stalled_downloads_of_one_upstream_hold_up_no_other(make_cluster, hub, t
     monkeypatch.setattr(hub, "instead", stall)
     with ThreadPoolExecutor(16) as pool:
         try:
-            for it in large.within:
+            for it in large.within[1:]:  # its configuration came with its manifest
                 pool.submit(slow.get, it.path)
             eventually(lambda: len(stalled) == 16)
             assert sound.has_whole(small)
@@ -520,3 +521,53 @@ def test_a_running_agent_knows_a_new_upstream_at_once(make_cluster, hub, theirs)
     eventually(lambda: Repository(fresh, name).get(pushed.path).status == 200)
     assert Repository(agent, f"a.example/{theirs.name}").served(theirs.push(image()))  # a new beat
     assert Repository(agent, name).served(theirs.push(image()))
+
+
+def test_an_upstreams_image_is_revoked_with_its_copies_though_nobody_has_pulled_it(
+    agent, theirs, ours, repository
+):
+    whole = theirs.push(index(original := image()), "v1")
+    copy = repository.push(recompressed(original))
+    agent.revoke(f"{ours}@{whole.digest}", reason="a backdoor")
+    assert "a backdoor" in repository.refusal(copy.path)
+
+
+def test_a_revocation_of_a_bare_digest_reads_the_index_or_says_that_it_could_not(
+    make_cluster, hub, theirs
+):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
+    whole, nowhere = theirs.push(index(platform := image())), index(image())
+    assert ours.served(platform)
+    said = cluster.revoke(whole.digest, nowhere.digest, reason="bad")
+    assert [it["target"] for it in said["unread"]] == [nowhere.digest]
+    assert "platforms are not stopped" in said["unread"][0]["cause"]
+    cluster.kill("intake-0")  # so it was done before the command ended
+    agent.catch_up()
+    assert "bad" in ours.refusal(platform.path)
+
+
+def test_an_index_is_found_however_many_digests_are_revoked_after_it(make_cluster, hub, theirs):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours = Repository(RunningAgent(cluster), f"docker.io/{theirs.name}")
+    whole = theirs.push(index(platform := image()))
+    cluster.revoke(whole.digest, reason="a backdoor")
+    cluster.revoke(*(f"sha256:{os.urandom(32).hex()}" for _ in range(100)))
+    ours.get(platform.path)
+    eventually(lambda: not ours.served(platform), 60)
+
+
+def test_one_404_removes_no_tag_and_a_list_says_when_it_is_partial(hub, theirs, ours):
+    pulled = theirs.push(image(), "v1")
+    theirs.push(image(), "v2")
+    assert ours.get("manifests/v1").body == pulled.data
+    hub.failures.append(404)
+    assert ours.get("manifests/v1").body == pulled.data and not hub.failures
+    assert (whole := ours.get("tags/list")).json["tags"] == ["v1", "v2"]
+    hub.failures += [500] * 1000
+    try:
+        partial = ours.get("tags/list")
+    finally:
+        hub.failures.clear()
+    assert partial.json["tags"] == ["v1"] and "Warning" not in whole.headers
+    assert partial.headers["Warning"].startswith('299 - "keel: upstream does not answer')

@@ -7,10 +7,10 @@ import pytest
 from tests.containers.test_derived import built, publish
 from tests.containers.test_runtimes import build, node, pulled, site
 from tests.images.conftest import agent, new_repository, repository, token
-from tests.images.test_copies import CHART, manifest
+from tests.images.test_copies import recompressed
 from tests.images.test_pull_through import Hub, hub, theirs
 from tests.support.agent import RunningAgent
-from tests.support.images import Content, Repository, docker_registry, image, index, layer
+from tests.support.images import Repository, docker_registry, image, index, layer
 from tests.support.known_bugs import expect_fixed
 
 __all__ = ["agent", "hub", "new_repository", "node", "repository", "site", "theirs", "token"]
@@ -52,12 +52,16 @@ def test_a_revoked_image_that_adds_no_layer_spares_its_unlisted_base(node, tmp_p
 
 
 @pytest.mark.known_bug("image-some-copies-outlive-a-stop")
-def test_a_copy_of_an_artifact_of_several_files_is_revoked_with_it(agent, new_repository):
-    parts = Content(CHART, b"{}"), layer(), layer()
-    first, second = new_repository(), new_repository()
-    original, copy = first.push(manifest(*parts)), second.push(manifest(*parts))
-    agent.revoke(original.digest)
-    expect_fixed(not second.served(copy), f"{copy} is served")
+def test_a_layer_that_nobody_has_fetched_is_revoked_in_another_compression(
+    make_cluster, hub, theirs
+):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
+    original = theirs.push(image(part := layer()))
+    assert ours.served(original)
+    assert "another compression" in cluster.keel("revoke", part.digest, "-y", "--reason=x").output
+    agent.catch_up()
+    expect_fixed(not ours.served(theirs.push(recompressed(original))), "its copy is served")
 
 
 @pytest.mark.known_bug("image-slow-first-layer-sends-no-header")

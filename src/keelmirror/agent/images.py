@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -37,7 +38,7 @@ from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
 from keelmirror.install.known_stops import known_stops, message
-from keelmirror.toolchains.oci.verdict import image_targets
+from keelmirror.toolchains.oci.verdict import image_targets, stopped_layers
 from keelmirror.trust.tokens import IDENTITY_SOURCE
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
@@ -106,7 +107,7 @@ class StoredImages:
         """Ask about all that their verdicts rest on, and save the stops."""
         related = {it for image in images for it in known.related(image)}
         answers = await self._ask(related, _names(known.all))
-        answers.of_unpacked = await self._revoked_layers(related)
+        answers.of_unpacked = await self._stopped_layers(related)
         stops = {it.config: known.stop_of_contents(it, answers) for it in related if it.config}
         keys = {it: Target(digest=bytes.fromhex(it)) for each in related for it in each.digests}
         stopped = {keys[digest]: it for digest, it in (stops | answers.stops).items() if it}
@@ -153,14 +154,10 @@ class StoredImages:
                     answers.of_layers.setdefault(frozenset(layers), no)
         return answers
 
-    async def _revoked_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
-        layers = sha256_of([*{it for image in images for it in image.layers}])
-        asked = {Target(digest=in_any_compression(bytes.fromhex(it))): it for it in layers}
-        stops = {}
-        for target, leaves in await self._look_up(asked):
-            if (verdict := target.verdict(leaves)).stopped and (no := refusal_of(target, verdict)):
-                stops[f"sha256:{asked[target]}"] = no._replace(package=f"sha256:{asked[target]}")
-        return stops
+    async def _stopped_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
+        layers = sha256_of([it for image in images for it in image.layers])
+        look_up = partial(self._client.lookup, from_upstream=False)
+        return await stopped_layers(look_up, map(bytes.fromhex, layers))
 
     async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
         targets = list(asked)
@@ -225,8 +222,9 @@ class StoredImages:
 
 
 def _is_doubted(image: Image, doubts: set[bytes]) -> bool:
-    digests = image.digests + sha256_of(image.layers)
-    return any(bytes.fromhex(it)[:DOUBT_BYTES] in doubts for it in digests)
+    layers = [*map(bytes.fromhex, sha256_of(image.layers))]
+    digests = *map(bytes.fromhex, image.digests), *layers, *map(in_any_compression, layers)
+    return any(it[:DOUBT_BYTES] in doubts for it in digests)
 
 
 def _names(images: Iterable[Image]) -> dict[str, set[str]]:

@@ -10,7 +10,7 @@ from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, Refusal
-from keelmirror.incident.results import DONE, RESULTS, results
+from keelmirror.incident.results import DONE, RESULTS, gaps, results
 from keelmirror.incident.who import bundler_fields
 from keelmirror.verify.leaves import State
 from keelmirror.wire.writes import MAX_LISTED, Outcome, Stop, Stopped
@@ -78,6 +78,17 @@ def lines(title: str, ops: Sequence[Stop], saved: SavedStops, preview: bool) -> 
             f" {'would also be' if preview else 'will also stay'} held until `keel release`:"
         )
         found += [f"  {target}" for target in saved.held[:MAX_LISTED]]
+    if saved.sought.found:
+        found.append("Upstream has these as images. Any platforms of theirs are now held:")
+        found += [f"  {it}" for it in saved.sought.found]
+    notes = [
+        f"{ops[it.position].target}: {why}."
+        for it, why in gaps(saved)
+        if preview or it.kind != "manifest"
+    ]
+    found += notes[:SHOWN] + [f"The like holds for {len(notes) - SHOWN:,} more."] * (
+        len(notes) > SHOWN
+    )
     if stopped := outcome.stopped[:SHOWN]:
         found.append("Still stopped:")
         found += [f"  {it.target}  {it.state.name.lower()} ({it.reason})" for it in stopped]
@@ -97,6 +108,7 @@ def fields(ops: Sequence[Stop], saved: SavedStops) -> dict[str, object]:
         "by_name": [ops[at].target for at in outcome.by_name],
         "also_held": list(saved.held),
         "awaiting": [ops[at].target for at in outcome.awaiting],
+        "unread": [{"target": ops[it.position].target, "cause": why} for it, why in gaps(saved)],
         "published_since": outcome.spared,
         "still_stopped": [
             {"package": it.target, "state": it.state.name.lower(), "reason": it.reason}
@@ -132,6 +144,12 @@ def shortfalls(ops: Sequence[Stop], saved: SavedStops, *, preview: bool) -> Iter
             yield Refusal(op.target, Cause.UNAVAILABLE, "unavailable", reason, step)
         else:
             yield Refusal(op.target, Cause.UNLISTED, "unlisted", "not in the catalog", step)
+    for unread, why in gaps(saved):
+        if unread.kind == "manifest" and not preview:
+            reason, _, step = why.partition(". ")
+            yield Refusal(
+                ops[unread.position].target, Cause.UNAVAILABLE, "unavailable", reason, step
+            )
     for at in outcome.overtaken:
         reason = "not held: it was released, or a part of it, perhaps after this command started"
         step = (

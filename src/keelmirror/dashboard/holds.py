@@ -15,7 +15,7 @@ from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.linked import is_linked, is_tag, tagged
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.incident.results import DONE, RESULTS, results
+from keelmirror.incident.results import DONE, RESULTS, gaps, results
 from keelmirror.node.series import project_leaves
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.spellings import other_spellings
@@ -70,6 +70,11 @@ async def save_hold(
     if result == "blocked" and asked.action == "release" and len(outcome.unheld) < len(ops):
         return {"done": True, "result": f"its hold has ended, but it is {RESULTS[result]}"}
     said = RESULTS[result].format(DONE[asked.action])
+    for unread, why in gaps(saved):
+        return {
+            "done": result in _DONE and unread.kind != "manifest",
+            "result": f"{said}, but {why}",
+        }
     if asked.action == "hold" and (others := other_spellings(signed_catalog.view(), target)):
         names = " or ".join(map(str, others))
         return {"done": False, "result": f"{said}. This does not hold {names}"}

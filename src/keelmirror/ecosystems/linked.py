@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Iterable, Sequence
+from enum import StrEnum
+from hashlib import sha256
 from typing import NamedTuple, Protocol
 
 from keelmirror.ecosystems import ECOSYSTEMS
@@ -9,6 +11,7 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
+    Hold,
     HoldStatus,
     Leaf,
     Links,
@@ -20,6 +23,14 @@ from keelmirror.verify.leaves import (
 
 MANIFEST, BLOB = "manifest", "blob"
 _DIGEST = re.compile("sha256:([0-9a-f]{64})")
+
+
+class Kind(StrEnum):
+    """What makes another manifest a copy of one. Its entry has that as its `origin`."""
+
+    IMAGE = "image"  # the same configuration
+    ARTIFACT = "artifact"  # all the same blobs
+    SINGLE = "single"  # nothing: unrelated signatures or licences have the same blobs
 
 
 def version_of(digest: bytes) -> str:
@@ -84,6 +95,33 @@ def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:
 def in_any_compression(unpacked: bytes) -> bytes:
     """The digest that is revoked for a layer. No file has it, so no team's token can revoke it."""
     return unpacked[::-1]
+
+
+def layers_noted(leaves: Iterable[Leaf]) -> list[bytes]:
+    """The layers that have ever been held, by the leaves of `in_any_compression`."""
+    holds = (hold for it in leaves if type(it) is HeldBytes for hold in it.holds)
+    return [digest for it in holds if (digest := digest_in(it.via))]
+
+
+def copies_digest(kind: str, parts: Sequence[bytes]) -> bytes | None:
+    """Where the stop of a manifest is stored for its copies. No file has that digest."""
+    if len(parts) < 2 or kind not in (Kind.IMAGE, Kind.ARTIFACT):
+        return None
+    files = sorted(parts[1:]) if kind == Kind.ARTIFACT else []
+    digest = sha256(b"".join([parts[0], *files])).digest()
+    return digest[1:] + digest[:1]
+
+
+def copies_digests(parts: Sequence[bytes]) -> list[bytes]:
+    """Where a manifest of any kind looks for the stops of those that it is a copy of."""
+    return [digest for kind in Kind if (digest := copies_digest(kind, parts))]
+
+
+def holds_for_copy(stop: HeldBytes, copy: Target) -> list[Hold]:
+    """Each has the held manifest as `via`: its digest, or else its name."""
+    beside = str(copy.whole) + "@"
+    reaching = (it for it in stop.holds if digest_in(it.via) or it.via.startswith(beside))
+    return [it for it in reaching if it.via not in (copy.version, str(copy.release))]
 
 
 class Leaves(Protocol):

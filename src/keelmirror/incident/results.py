@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from keelmirror.wire.writes import Outcome, Stop
+from keelmirror.client.writer.stopping import SavedStops
+from keelmirror.wire.writes import Outcome, Stop, Unread
 
 DONE = {"revoke": "revoked", "hold": "held", "release": "released"}
 RESULTS = {
@@ -16,6 +17,27 @@ RESULTS = {
     "overtaken": "not held: someone has released it since, or a part of it",
     "awaiting": "held until a second person revokes it",
 }
+
+
+_GAPS = {
+    "manifest": "its manifest could not be read, so copies with another manifest are not stopped."
+    " If it is an image, stop its ID too, {}, and if not, its files",
+    "layer": "this layer was not unpacked, so images that have it in another compression are not"
+    " stopped. That takes its bytes, and a token without prefixes",
+    "unknown": "no file here has this digest. If it is an image's index, it could not be read, and"
+    " its platforms are not stopped: stop them too, or name it as pkg:oci/REPOSITORY@{}",
+}
+
+
+def gaps(saved: SavedStops) -> list[tuple[Unread, str]]:
+    """What a stop may have missed, and what to do about it."""
+    unread, (found, trouble) = saved.outcome.unread_bytes, saved.sought
+    seeking = f". Intake has yet to ask all upstreams for it ({trouble})" * bool(trouble)
+    return [
+        (it, _GAPS[it.kind].format(it.digest) + seeking * (it.kind == "unknown"))
+        for it in unread
+        if it.digest not in found
+    ]
 
 
 def results(ops: Sequence[Stop], outcome: Outcome) -> list[str]:

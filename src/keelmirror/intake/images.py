@@ -25,7 +25,7 @@ from keelmirror.ecosystems.linked import (
     version_of,
 )
 from keelmirror.ecosystems.oci import OCI, namesakes
-from keelmirror.ecosystems.oci.manifests import describe, read_manifest
+from keelmirror.ecosystems.oci.manifests import describe, describe_manifest, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Rejected, UsageError
@@ -44,6 +44,7 @@ from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
 SPOOLED_BLOBS = 16  # of each upstream
 MANIFESTS_AT_ONCE = 8
+CONFIRM_SECONDS = 0.25
 MAX_MANIFESTS = 2000  # within one image, at any depth
 
 _Step = Callable[[Target, bytes], Awaitable[int]]
@@ -118,7 +119,7 @@ class ImageAdmitter:
         (registry, name), old = self._place(tag), tagged(tag, self._leaves(tag))
         new, subject = None, f"upstream {OCI.name}:{registry.source}"
         try:
-            digest = await registry.resolve(name, tag.version or "")
+            digest = await self._resolve(registry, name, tag, is_known=bool(old))
             new = file_by_digest(tag, digest, MANIFEST).release
         except NotFound:
             if not old:
@@ -135,6 +136,15 @@ class ImageAdmitter:
             if old and self._is_kept_out_by_repository(new, digest):
                 return 0
         return await self._move(tag, new)
+
+    @staticmethod
+    async def _resolve(registry: ImageRegistry, name: str, tag: Target, *, is_known: bool) -> bytes:
+        """One 404 may come from one ailing server of many, so it removes no tag."""
+        if is_known:
+            with suppress(NotFound):
+                return await registry.resolve(name, tag.version or "")
+            await asyncio.sleep(CONFIRM_SECONDS)
+        return await registry.resolve(name, tag.version or "")
 
     def _is_kept_out_by_repository(self, image: Target, digest: bytes) -> bool:
         leaves = self._leaves(file := replace(image, filename=MANIFEST).with_digest(digest))
@@ -193,8 +203,8 @@ class ImageAdmitter:
         registry, name = self._place(file)
         blob = Blob.of(body := await registry.manifest(name, digest))
         self._compare(file, blob)
-        entry, contents = describe(file, MANIFEST, blob).entry, read_manifest(body).contents
-        return TakeManifest(entry, registry.source, contents=contents), body
+        entry = describe_manifest(file, blob, found := read_manifest(body))
+        return TakeManifest(entry, registry.source, contents=found.contents), body
 
     async def _store_manifest(self, file: Target, digest: bytes) -> int:
         op, body = await self._read_manifest(file, digest)
@@ -288,7 +298,7 @@ class ImageAdmitter:
                 return
             with suppress(*[NotFound] * (digest != top)):  # a copy may leave platforms out
                 op, _ = await self._read_manifest(file.with_digest(digest), digest)
-                ops.append(replace(op, entry=replace(op.entry, state=State.SEEN, inspected=True)))
+                ops.append(replace(op, entry=replace(op.entry, state=State.SEEN)))
                 below.extend(op.contents.variants)
 
         while level:
@@ -310,6 +320,9 @@ class ImageAdmitter:
                 read = ImageRegistry.tags
             case "referrers", [subject] if digest_in(subject.version):
                 read = partial(ImageRegistry.referrers, version=subject.version or "")
+            case "indexes", _:
+                found = await self._unread.seek([it.digest for it in subjects if it.digest])
+                return msgspec.json.encode([*map(version_of, found)])
             case "contents", [subject] if subject.version:
                 return await self._contents(subject)
             case _:

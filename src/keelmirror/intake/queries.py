@@ -53,9 +53,10 @@ class QueryServer:
 
     async def _answer(self, query: UpstreamQuery) -> bytes | None:
         subjects, kinds = [], ecosystem(query.ecosystem).queries()
+        wanted = query.ecosystem, *[""] * ecosystem(query.ecosystem).by_digest  # or a bare digest
         for text in query.subjects:
             with suppress(UsageError):  # a lockfile's local package may have any name
-                subjects += [it for it in [parse_target(text)] if it.ecosystem == query.ecosystem]
+                subjects += [it for it in [parse_target(text)] if it.ecosystem in wanted]
         if ecosystem(query.ecosystem).by_digest:
             return await self._images.answer(query.kind, subjects)
         if query.kind not in kinds:

@@ -3,6 +3,7 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from urllib.parse import unquote
 
 from msgspec.structs import replace
 
@@ -10,8 +11,10 @@ from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import (
     MANIFEST,
+    copies_digests,
     digest_in,
     file_by_digest,
+    holds_for_copy,
     is_linked,
     is_tag,
     links_in,
@@ -253,7 +256,7 @@ class _Reader:
         return found
 
     def _around_image(self, file: Target) -> Iterator[Leaf]:
-        """The leaves of what is within it, and of the indexes above it. Each comes only once."""
+        """The leaves of what is within it, the indexes above it, and its held copies, once each."""
         view, own = self._view, digest_in(file.version) or b""
         waiting = [(own, True), (own, False)]
         for digest, is_within in waiting:
@@ -265,7 +268,12 @@ class _Reader:
             others = (
                 links_in(release, leaves).contents if is_within else _indexes(view, file, digest)
             )
-            waiting += (new := {(it, is_within) for it in others} - self._followed[file.whole])
+            new = {(it, is_within) for it in others}
+            for same in copies_digests(links_in(release, leaves).parts) if is_within else ():
+                stops = (it for it in view.at(tombstone_key(same)) if type(it) is HeldBytes)
+                held = (it.via for stop in stops for it in holds_for_copy(stop, release))
+                new |= {(digest_in(unquote(it).rpartition("@")[2]) or b"", False) for it in held}
+            waiting += (new := new - self._followed[file.whole])
             self._followed[file.whole] |= new
 
     async def findings(self, leaf: Leaf, asked: Target | None = None) -> list[Finding]:

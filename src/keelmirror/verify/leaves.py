@@ -119,9 +119,9 @@ class Entry(Strict, frozen=True, tag=0):
     state: State = State.ALLOWED
     reason: str = ""
     bundles: bool = False  # it holds other packages, which its manifest names
-    origin: str = (
-        ""  # an upstream's `ALGORITHM:HEX` for it, shortened if no SHA-256. See `disputed`
-    )
+    # An upstream's `ALGORITHM:HEX` for it, shortened if no SHA-256: see `disputed`. For an image's
+    # manifest, a `linked.Kind`, unless that entered before 0.6.0.
+    origin: str = ""
     dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
     holds: tuple[Hold, ...] = ()
     manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file

@@ -294,6 +294,15 @@ class Stopped(msgspec.Struct, frozen=True):
     reason: str
 
 
+class Unread(msgspec.Struct, frozen=True):
+    """Bytes that the leader could not read, so that a stop may have missed something."""
+
+    position: int  # of the op
+    # A manifest's copies, a layer in other compressions, or the platforms of what may be an index.
+    kind: Literal["manifest", "layer", "unknown"]
+    digest: str  # for a manifest, that of its configuration
+
+
 class Outcome(msgspec.Struct, frozen=True):
     """Every op is checked before any is saved, so with problems nothing has changed.
 
@@ -322,6 +331,7 @@ class Outcome(msgspec.Struct, frozen=True):
     own: list[int] = []  # the Stop ops of `all_versions` whose projects are published here
     only_held: list[int] = []  # unlisted revocations of images, which are holds instead
     unread: list[tuple[int, str]] = []  # ops, with an upstream's image that may have more in it
+    unread_bytes: list[Unread] = []  # the first thousand
     # Commands of 0.4.0 ask for the ages of the latest decisions, by version, in an empty preview.
     decided: list[tuple[int, float]] = []
     least_ages: list[tuple[int, float]] = []

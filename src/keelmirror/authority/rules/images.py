@@ -13,12 +13,13 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds
+from keelmirror.authority.rules import copies, image_holds
 from keelmirror.authority.rules.overlay import Files, Overlay
 from keelmirror.authority.rules.steps import Add, Objection
 from keelmirror.ecosystems.linked import (
     BLOB,
     MANIFEST,
+    Kind,
     awaits_second_person,
     digest_in,
     file_by_digest,
@@ -27,8 +28,9 @@ from keelmirror.ecosystems.linked import (
     tagged,
     variants_below,
 )
+from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, FileRole, Links, State
+from keelmirror.verify.leaves import Entry, FileRole, Hold, HoldSource, Links, State
 from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.writes import MAX_LISTED, MAX_REASON
 
@@ -89,8 +91,20 @@ def ruling(plan: Overlay, key: bytes, entry: Entry) -> Verdict:
         return Verdict(State.REVOKED, entry.reason)
     leaves = [entry, *plan.owners(key), *filter(None, [plan.stop_of(entry.digest)])]
     own = Target.of(entry).with_digest(entry.digest).ruling(leaves)
-    within = _from_within(plan, entry, links_of(plan, key, entry))
-    return gravest([own, *islice(_from_above(plan, key, entry), not own.stopped), *within])
+    within = _from_within(plan, entry, links := links_of(plan, key, entry))
+    above = islice(_from_above(plan, key, entry), not own.stopped)
+    return gravest([own, *above, *within, *copies.stops_of(plan, entry, links)])
+
+
+def holds_by_name(plan: Overlay, key: bytes, entry: Entry) -> list[Hold]:
+    """People's holds on a manifest and on the indexes above it. Not its repository's."""
+    own = Target.of(entry).holds([entry, plan.release(entry, key)[1]])
+    above = (
+        hold
+        for index in indexes_above(plan, key, entry)
+        for hold in image_holds.reaching(plan, index, (key, entry))
+    )
+    return [it for it in (*own, *above) if it.source is HoldSource.PERSON]
 
 
 def part_ruling(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") -> Verdict | None:
@@ -151,6 +165,26 @@ def _from_within(plan: Overlay, entry: Entry, links: Links) -> Iterator[Verdict]
             yield stop._replace(reason=f"{stop.reason} (in sha256:{digest.hex()})"[:MAX_REASON])
 
 
+def manifests_of(plan: Overlay, digest: bytes) -> Files:
+    """In every repository."""
+    return [it for it in plan.entries_of(digest) if is_linked(it[1]) and not is_part(it[1])]
+
+
+def is_in_an_image(plan: Overlay, file: bytes, artifact: tuple[bytes, ...]) -> bool:
+    """Whether an artifact's file may also be a layer of an image that is not revoked."""
+    return any(
+        entry.origin == Kind.IMAGE or not (entry.origin or parts == artifact)
+        for key, entry in plan.naming_from(file, b"")
+        if is_linked(entry) and entry.state is not State.REVOKED
+        if file in (parts := links_of(plan, key, entry).parts)
+    )
+
+
+def may_be_index(plan: Overlay, digest: bytes) -> bool:
+    """Whether the catalog has images, and nothing that tells what these bytes are."""
+    return not plan.count_naming(digest) and any(plan.view.projects(f"{OCI.name}/"))
+
+
 def is_only_part(plan: Overlay, digest: bytes) -> bool:
     """Whether any repository knows these bytes as a layer or a config, and none as a manifest."""
     rows = [it for it in plan.naming(digest, MAX_LISTED) if is_linked(it[1])]
@@ -180,7 +214,8 @@ def partly_unread(plan: Overlay, target: Target) -> Target | None:
 
 def require_contents(plan: Overlay, entry: Entry, links: Links) -> None:
     """For a publish: a manifest is saved only with all that it has."""
-    if (stop := gravest(_from_within(plan, entry, links))).stopped:
+    of_copies = (it for it in copies.stops_of(plan, entry, links) if it.state is State.REVOKED)
+    if (stop := gravest([*_from_within(plan, entry, links), *of_copies])).stopped:
         why = f"some of it is {stop.state.name.lower()}: {stop.reason}"
         raise Objection("rejected", f"cannot publish {Target.of(entry).release}: {why}")
     for digests, filename in (links.parts, BLOB), (links.variants, MANIFEST):

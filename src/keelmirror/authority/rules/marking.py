@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds, images
+from keelmirror.authority.rules import copies, image_holds, images
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.sparing import was_spared
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, is_linked
@@ -138,6 +138,10 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
     if held := next((it for it in (stop, old) if type(it) is HeldBytes), None):
         passed = image_holds.pass_to_bytes(plan, entry, links, [*held.holds])
         following += [Target(digest=it) for it in passed]
+    if links.parts:
+        by_name = images.holds_by_name(plan, key, entry) if ruling.stopped else []
+        if copies.pass_holds(plan, entry, links, by_name):
+            following.append(copies.to_mark(plan, entry.origin, links.parts))
     if image_holds.was_decided_on(plan, (key, entry)) or (is_new and ruling.stopped):
         image_holds.pass_exemption(plan, (key, entry), links)
         following += [Target.of(it) for _, it in images.variants_beside(plan, key, entry)]

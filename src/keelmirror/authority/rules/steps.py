@@ -19,7 +19,7 @@ from keelmirror.config import (
     Peer,
 )
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.linked import MANIFEST, is_tag, version_of
+from keelmirror.ecosystems.linked import MANIFEST, Kind, is_tag, version_of
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -79,12 +79,19 @@ class Add(NamedTuple):
         return [self.entry.blob, *self.entry.attachments]
 
 
+class Read(NamedTuple):
+    """What the leader has learned from the bytes of a stop's target: see `image_copies`."""
+
+    kinds: tuple[tuple[bytes, Kind], ...] = ()  # of manifests whose entries have none, or another
+    unpacked: bytes = b""  # of a layer, as `in_any_compression` gives it
+
+
 class StopStep(NamedTuple):
     op: writes.Stop
     target: Target
     prefix: bytes
     limited: Grant | None = None  # its token's, if that may stop only some names
-    identities: tuple[bytes, ...] = ()  # what is revoked with an image: see `image_copies`
+    read: Read = Read()
     rest: Sequence[tuple[bytes, Entry]] = ()  # the files that a release by digest has yet to reach
 
 

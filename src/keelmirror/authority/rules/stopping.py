@@ -5,7 +5,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds, images, sparing
+from keelmirror.authority.rules import copies, image_holds, images, sparing
 from keelmirror.authority.rules.marking import (
     active,
     free_former,
@@ -20,7 +20,15 @@ from keelmirror.authority.rules.overlay import Files, Overlay, same_name
 from keelmirror.authority.rules.steps import Objection, StopStep, out_of_reach, require_name
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.generic import GENERIC
-from keelmirror.ecosystems.linked import digest_in, is_linked, is_tag, tagged, variants_below
+from keelmirror.ecosystems.linked import (
+    Kind,
+    copies_digest,
+    digest_in,
+    is_linked,
+    is_tag,
+    tagged,
+    variants_below,
+)
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
@@ -123,11 +131,14 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited, identities, rest = step
+    op, target, _, limited, read, rest = step
     if rest:
         if _release_each(plan, step, list(rest)):
             plan.tally.released.add(target)
         return
+    for digest, kind in read.kinds:
+        for key, entry in images.manifests_of(plan, digest):
+            plan.put(key, replace(entry, origin=kind.value, inspected=True))
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
@@ -136,9 +147,34 @@ def stop(plan: Overlay, step: StopStep) -> None:
         return
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
-    elif (is_named and not limited) or identities or images.is_manifest(plan, own, within):
-        for digest in (*[own] * is_named, *variants_below(plan, target).digests, *identities):
+        if read.unpacked:
+            copies.note_layer(plan, own, read.unpacked)
+        for digest, _ in read.kinds:  # a platform that was held already is not marked again
+            sweep(plan, Target(digest=digest))
+    elif read.unpacked:
+        _revoke_variant(plan, step, read.unpacked, has_room=True)
+    elif (is_named and not limited) or images.is_manifest(plan, own, within):
+        variants = variants_below(plan, target).digests
+        for digest in (*[own] * is_named, *variants):
             _revoke_variant(plan, step, digest, has_room=plan.files < full)
+        for digest in (own, *variants):
+            _revoke_copies(plan, step, digest, has_room=plan.files < full)
+
+
+def _revoke_copies(plan: Overlay, step: StopStep, manifest: bytes, *, has_room: bool) -> None:
+    """With an image's configuration, or an artifact's only file unless an image has that too."""
+    rows = (it for it in images.manifests_of(plan, manifest) if it[1].origin)
+    if not (row := next(rows, None)):
+        return
+    kind, parts = row[1].origin, images.links_of(plan, *row).parts
+    if not (digest := copies_digest(kind, parts)):
+        return
+    if kind == Kind.IMAGE or (len(parts) == 2 and not images.is_in_an_image(plan, parts[1], parts)):
+        _revoke_variant(plan, step, parts[kind != Kind.IMAGE], has_room=has_room)
+    else:
+        if type(plan.stop_of(digest)) is not Tombstone:
+            plan.amend(tombstone_key(digest), Tombstone(digest, step.op.reason))
+        (sweep if has_room else put_off)(plan, copies.to_mark(plan, kind, parts))
 
 
 def _revoke_variant(plan: Overlay, step: StopStep, digest: bytes, *, has_room: bool) -> None:

@@ -1,69 +1,50 @@
-"""Which bytes are revoked with an image, so that copies with another manifest stop too.
+"""What the leader reads for the stop of an image, so that it reaches copies: see `rules.copies`.
 
-Pushing an image again often writes a new manifest, with a date or with recompressed layers. What
-stays is its configuration, which names every layer, or the only file of a chart or other artifact.
-Of a layer, the digest of its unpacked form stays, by which the hook asks.
+A manifest's entry says what kind it is. Earlier releases left that out, and a configuration may
+show that an image is none. Of a layer, the digest of its unpacked form is read.
 """
 
 import asyncio
 import gzip
 import time
 from collections.abc import Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from hashlib import sha256
 from io import BytesIO
 from tempfile import TemporaryFile
-from typing import IO
+from typing import IO, Any
 
-import msgspec
+import pyzstd
 
 from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.blobs.stores.contents import is_admitted
-from keelmirror.authority.rules.images import is_only_part, is_part, links_of
+from keelmirror.authority.rules.images import is_only_part, links_of, manifests_of
 from keelmirror.authority.rules.overlay import Overlay
-from keelmirror.authority.rules.steps import Step, StopStep
-from keelmirror.ecosystems.generic import UBIQUITOUS, is_notice
-from keelmirror.ecosystems.linked import digest_in, in_any_compression, is_linked, variants_below
-from keelmirror.ecosystems.oci.manifests import MAX_BYTES, Descriptor
+from keelmirror.authority.rules.steps import Read, Step, StopStep
+from keelmirror.ecosystems.generic import UBIQUITOUS
+from keelmirror.ecosystems.linked import (
+    Kind,
+    digest_in,
+    in_any_compression,
+    is_linked,
+    variants_below,
+    version_of,
+)
+from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
 from keelmirror.errors import KeelError
 from keelmirror.node.lanes import each
 from keelmirror.verify.digests import matches
-from keelmirror.verify.leaves import Blob
+from keelmirror.verify.leaves import Blob, Tombstone
 from keelmirror.wire.frames import INLINE_LIMIT
+from keelmirror.wire.writes import Unread
 
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
 AT_ONCE = 32
-_TITLE = "org.opencontainers.image.title"
-_IMAGE_CONFIGS = (
-    "application/vnd.oci.image.config.v1+json",
-    "application/vnd.docker.container.image.v1+json",
-)
+_PACKINGS: dict[bytes, Callable[..., Any]] = {
+    b"\x1f\x8b": gzip.open,
+    b"\x28\xb5": pyzstd.open,
+}
 _Read = Callable[[IO[bytes]], bytes]
-
-
-class _Layers(msgspec.Struct):
-    diff_ids: list[str] | None = None
-
-
-class _File(msgspec.Struct):
-    annotations: dict[str, str] | None = None
-
-
-class _Fields(msgspec.Struct):
-    """Of a configuration, or of a manifest."""
-
-    os: str | None = None
-    rootfs: _Layers | None = None
-    layers: list[_File] | None = None
-    config: msgspec.Raw = msgspec.Raw()  # a manifest's descriptor, or a configuration's anything
-
-    @property
-    def names_image_config(self) -> bool:
-        config = msgspec.json.decode(self.config or b"null", type=Descriptor | None)
-        return bool(config and config.media_type in _IMAGE_CONFIGS)
-
-
-_UNDECODED = _Fields()  # an artifact's settings can be in any format
 
 
 class Identities:
@@ -72,6 +53,7 @@ class Identities:
     def __init__(self, origin: OriginStore, advanced: Callable[[], None]) -> None:
         self._origin, self._advanced = origin, advanced
         self._left, self._counted_at = float(WAIT_SECONDS), 0.0
+        self.unread: list[Unread] = []  # since the caller last emptied it
 
     async def added_to(self, plan: Overlay, steps: list[Step]) -> list[Step]:
         if len(steps) == 1:  # with no task, which would take a burst's write out of its turn
@@ -85,51 +67,60 @@ class Identities:
         return steps
 
     async def _added_to(self, plan: Overlay, step: Step) -> Step:
-        if type(step) is not StopStep or step.op.action != "revoke":
+        if type(step) is not StopStep or step.op.action == "release":
             return step
         target = step.target
         own = digest_in(target.version) if is_linked(target) else target.digest
         if not own or not any(is_linked(it) for _, it in plan.naming(own, 1)):
             return step
-        # The catalog cannot tell whose images that reaches, so no team's token does it.
-        if target.digest and not step.limited and is_only_part(plan, own):
-            unpacked = await self._read(plan, own, self._unpacked_digest)
-            return step._replace(identities=(in_any_compression(unpacked),) if unpacked else ())
+        if target.digest and is_only_part(plan, own):
+            return step._replace(read=Read(unpacked=await self._of_layer(plan, step, own)))
         manifests = own, *variants_below(plan, target).digests
-        found = [await self._identity(plan, it) for it in manifests]
-        return step._replace(identities=tuple(it for it in found if it and it not in UBIQUITOUS))
+        kinds = [(it, await self._new_kind(plan, step, it)) for it in manifests]
+        return step._replace(read=Read(tuple((it, kind) for it, kind in kinds if kind)))
 
-    async def _identity(self, plan: Overlay, manifest: bytes) -> bytes:
-        rows = (it for it in plan.entries_of(manifest) if is_linked(it[1]) and not is_part(it[1]))
+    async def _of_layer(self, plan: Overlay, step: StopStep, layer: bytes) -> bytes:
+        users = (links_of(plan, *it).parts for it in plan.naming(layer, 1))
+        if type(plan.stop_of(layer)) is Tombstone or not any(layer in it[1:] for it in users):
+            return b""
+        # The catalog cannot tell whose images that reaches, so no team's token does it.
+        if step.limited or not (unpacked := await self._read(plan, layer, self._unpacked_digest)):
+            self.unread.append(Unread(0, "layer", version_of(layer)))
+            return b""
+        return b"" if unpacked in UBIQUITOUS else in_any_compression(unpacked)
+
+    async def _new_kind(self, plan: Overlay, step: StopStep, manifest: bytes) -> Kind | None:
+        """None if its entries are right as they are, or if it cannot be read."""
+        rows = manifests_of(plan, manifest)
         if len(parts := next((links_of(plan, *it).parts for it in rows), ())) < 2:
-            return b""
-        config = _Fields() if parts[0] in UBIQUITOUS else await self._fields(plan, parts[0])
-        if config and config.rootfs and config.rootfs.diff_ids:
-            return parts[0] if config.os else b""  # cosign's is the same for every key
-        if not (config and len(parts) == 2 and (fields := await self._fields(plan, manifest))):
-            return b""
-        if config is _UNDECODED and fields.names_image_config:
-            return b""  # other images may share its layer
-        names = ((it.annotations or {}).get(_TITLE, "") for it in fields.layers or ())
-        return b"" if any(is_notice(it.rpartition("/")[2]) for it in names) else parts[1]
-
-    async def _fields(self, plan: Overlay, digest: bytes) -> _Fields | None:
-        if not matches(
-            data := await self._read(plan, digest, lambda it: it.read(MAX_BYTES)), digest
-        ):
             return None
-        try:
-            return msgspec.json.decode(data, type=_Fields)
-        except (ValueError, RecursionError):
-            return _UNDECODED
+        stated = {it.origin for _, it in rows}
+        kind = next((it for it in Kind if it in stated), None)
+        if not kind and (data := await self._small(plan, manifest)):
+            with suppress(BadManifest):
+                kind = read_manifest(data).kind
+        if parts[0] not in UBIQUITOUS and (step.op.action == "revoke" or not kind):
+            config = read_config(await self._small(plan, parts[0]))
+            if config and config.layers:  # cosign's has no system, and is the same for every key
+                kind = Kind.IMAGE if config.os else Kind.SINGLE
+            elif config and kind is Kind.IMAGE:
+                kind = Kind.ARTIFACT
+        if not (kind or any(type(plan.stop_of(it)) is Tombstone for it in parts)):
+            self.unread.append(Unread(0, "manifest", version_of(parts[0])))
+        return None if stated == {kind} else kind
+
+    async def _small(self, plan: Overlay, digest: bytes) -> bytes:
+        data = await self._read(plan, digest, lambda it: it.read(MAX_BYTES))
+        return data if matches(data, digest) else b""
 
     def _unpacked_digest(self, layer: IO[bytes]) -> bytes:
         """From its bytes, since a configuration could state that of any other layer."""
-        digest = sha256()
-        with gzip.GzipFile(fileobj=layer, mode="rb") as file:
+        digest, unpack = sha256(), _PACKINGS.get(layer.read(2), nullcontext)
+        layer.seek(0)
+        with unpack(layer) as file:
             while self._left and (chunk := file.read(1 << 20)):
                 digest.update(chunk)
-        return digest.digest() if self._left and digest.digest() not in UBIQUITOUS else b""
+        return digest.digest() if self._left else b""
 
     async def _read(self, plan: Overlay, digest: bytes, read: _Read) -> bytes:
         """Nothing, unless this replica's disk or a store gives the file in time."""

@@ -64,7 +64,7 @@ from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire import frames, writes
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import MAX_LISTED, OpProblem, Outcome, Stop, Stopped, Write
+from keelmirror.wire.writes import MAX_LISTED, OpProblem, Outcome, Stop, Stopped, Unread, Write
 
 T = TypeVar("T")
 
@@ -331,8 +331,9 @@ class Writing:
                 new = (
                     self._survey(plan, position, step, write) if type(step) is StopStep else [step]
                 )
-                if _is_revocation(op):
+                if type(step) is StopStep:
                     new = await identities.added_to(plan, new)
+                    self._note_unread(position, identities.unread)
                 steps += new
                 if trial and position >= done:
                     await self._try(
@@ -349,6 +350,11 @@ class Writing:
             if deferral:
                 await self._try_deferred(plan, deferral)
         return steps, plan.tally
+
+    def _note_unread(self, position: int, unread: list[Unread]) -> None:
+        room = MAX_LISTED - len(self._report.unread_bytes)
+        self._report.unread_bytes.extend(replace(it, position=position) for it in unread[:room])
+        unread.clear()
 
     async def _note_own(self, plan: DeltaPlan, position: int, step: StopStep) -> None:
         """If a project is published here, read what was published after the op's version."""
@@ -398,6 +404,8 @@ class Writing:
             return []
         if op.action != "release" and (image := images.partly_unread(plan, target)):
             self._report.unread.append((position, str(image)))
+        if op.action == "revoke" and target.digest and images.may_be_index(plan, target.digest):
+            self._note_unread(position, [Unread(0, "unknown", str(target))])
         if target.digest and op.action == "revoke" and len(write.ops) <= writes.ENTRY_FILES:
             return [step]  # listed or not, and too few to sort
         # One file shows that it is listed, and only absence has to be checked against the root.

@@ -1,10 +1,12 @@
 """Saving revocations, holds and releases, with what upstreams have of their targets."""
 
+import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from keelmirror.client.writer import Writer
@@ -16,8 +18,14 @@ from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
 from keelmirror.wire.incidents import Bundlers
 from keelmirror.wire.messages import encode
+from keelmirror.wire.queries import UpstreamQuery
 from keelmirror.wire.wants import DIGESTS, Want
 from keelmirror.wire.writes import MAX_LISTED, MAX_OPS, Outcome, Stop
+
+
+class Sought(NamedTuple):
+    found: tuple[str, ...] = ()  # in an upstream's repository that is in use
+    trouble: str = ""  # why not all of those have answered
 
 
 class SavedStops(NamedTuple):
@@ -25,6 +33,7 @@ class SavedStops(NamedTuple):
     unasked: dict[int, str]  # by position: why its upstream could not say what it has
     bundlers: Bundlers = Bundlers()
     held: tuple[str, ...] = ()  # upstreams' projects, beside a revocation of all their versions
+    sought: Sought = Sought()  # of the digests that no file has
 
 
 async def save_stops(
@@ -48,12 +57,16 @@ async def save_stops(
                 raise KeelError(f"the first {at:,} targets were saved, but then: {error}") from None
             raise
         saved = _joined(saved, more, at)
+    unknown = [it.digest for it in saved.outcome.unread_bytes if it.kind == "unknown"]
+    if unknown and not preview:
+        saved = saved._replace(sought=await _seek(config, home, unknown))
     return saved
 
 
 def _joined(first: SavedStops, second: SavedStops, offset: int) -> SavedStops:
     one, other = first.outcome, second.outcome
     stopped = [replace(it, position=it.position + offset) for it in other.stopped]
+    unread = [replace(it, position=it.position + offset) for it in other.unread_bytes]
     positions = {
         name: [*getattr(one, name), *(at + offset for at in getattr(other, name))]
         for name in (
@@ -76,6 +89,7 @@ def _joined(first: SavedStops, second: SavedStops, offset: int) -> SavedStops:
         hit_count=one.hit_count + other.hit_count,
         stopped=(one.stopped + stopped)[:MAX_LISTED],
         stopped_count=one.stopped_count + other.stopped_count,
+        unread_bytes=(one.unread_bytes + unread)[:MAX_LISTED],
         **positions,
     )
     unasked = first.unasked | {at + offset: it for at, it in second.unasked.items()}
@@ -133,6 +147,7 @@ async def _save(
             outcome,
             changed=outcome.changed if preview else first.changed + max(outcome.changed, arrived),
             unlisted=[at for at in first.unlisted if at in fileless],
+            unread_bytes=[*dict.fromkeys(outcome.unread_bytes + first.unread_bytes)],
         )
     if holds and not preview:
         held = await writer.write(holds, preview, partial=True)
@@ -169,6 +184,21 @@ async def _read_images(
     async with Client(config, home, timeout=timeout) as client:
         troubles = (await read_images(client, {*targets.values()}))[1]
     return {at: troubles[it] for at, it in targets.items() if it in troubles}
+
+
+async def _seek(config: ClientConfig, home: Path, digests: list[str]) -> Sought:
+    """Have intake ask upstreams whether they are indexes, and hold their platforms if so."""
+    from keelmirror.client.client import Client
+    from keelmirror.client.writer.tags import UPSTREAM_SECONDS
+
+    try:
+        async with asyncio.timeout(UPSTREAM_SECONDS), Client(config, home) as client:
+            found = await client.queries.ask(UpstreamQuery("oci", "indexes", digests))
+    except TimeoutError:
+        return Sought(trouble="no answer in time")
+    except KeelError as error:
+        return Sought(trouble=error.refusals[0].reason if type(error) is Refused else str(error))
+    return Sought(msgspec.json.decode(found or b"[]", type=tuple[str, ...]))
 
 
 async def _list(

@@ -2,12 +2,14 @@
 
 import json
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from keelmirror.ecosystems.archives import InspectedArchive
-from keelmirror.ecosystems.linked import digest_in, version_of
+from keelmirror.ecosystems.generic import UBIQUITOUS, is_notice
+from keelmirror.ecosystems.linked import MANIFEST, Kind, digest_in, version_of
 from keelmirror.ecosystems.manifest import Manifest, encode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
@@ -24,6 +26,12 @@ _BLOBS = tuple(
     f"application/vnd.{it}."
     for it in ("oci.image.layer", "docker.image.rootfs", "buildkit.cacheconfig")
 )
+_IMAGE_CONFIGS = (
+    "application/vnd.oci.image.config.v1+json",
+    "application/vnd.docker.container.image.v1+json",
+)
+_SIGNED = "application/vnd.dev.cosign.simplesigning.v1+json"  # the signature is an annotation
+_TITLE = "org.opencontainers.image.title"
 _LINKING_KEYS = {"config", "layers", "manifests", "digest"}
 
 
@@ -36,6 +44,14 @@ class Descriptor(msgspec.Struct, frozen=True, rename="camel"):
     digest: str
     size: Annotated[int, msgspec.Meta(ge=0)]
     media_type: str = ""
+    annotations: Any = None
+
+    @property
+    def is_commonplace(self) -> bool:
+        """Whether unrelated artifacts may have these bytes."""
+        title = self.annotations.get(_TITLE) if type(self.annotations) is dict else None
+        is_licence = type(title) is str and is_notice(title.rpartition("/")[2])
+        return is_licence or self.media_type == _SIGNED or self.blob.digest in UBIQUITOUS
 
     @property
     def blob(self) -> Blob:
@@ -62,6 +78,7 @@ class ImageManifest(NamedTuple):
     subject: bytes | None
     artifact_type: str
     annotations: dict[str, str]
+    kind: Kind
 
     @property
     def contents(self) -> Contents:
@@ -98,10 +115,43 @@ def read_manifest(data: bytes) -> ImageManifest:
         document.subject.blob.digest if document.subject else None,
         document.artifact_type or (config.media_type if config else ""),
         document.annotations or {},
+        _kind(config, layers),
     )
     if len(manifest.parts) > MAX_PARTS or len(variants) > MAX_VARIANTS:
         raise BadManifest(f"it has over {MAX_PARTS:,} blobs or {MAX_VARIANTS} manifests")
     return manifest
+
+
+def _kind(config: Descriptor | None, layers: list[Descriptor]) -> Kind:
+    if not (config and layers):
+        return Kind.SINGLE
+    is_of_image = config.media_type in _IMAGE_CONFIGS and not config.is_commonplace
+    if is_of_image and all(it.media_type.startswith(_BLOBS) for it in layers):
+        return Kind.IMAGE
+    return Kind.SINGLE if all(it.is_commonplace for it in layers) else Kind.ARTIFACT
+
+
+class _Layers(msgspec.Struct):
+    diff_ids: list[str] | None = None
+
+
+class ImageConfig(msgspec.Struct):
+    os: str | None = None
+    rootfs: _Layers | None = None
+
+    @property
+    def layers(self) -> list[bytes]:
+        """The digests of their unpacked bytes, which a runtime checks."""
+        stated = (self.rootfs and self.rootfs.diff_ids) or ()
+        return [digest for it in stated if (digest := digest_in(it))]
+
+
+def read_config(data: bytes) -> ImageConfig | None:
+    """None if it is in another format, as an artifact's may be."""
+    try:
+        return msgspec.json.decode(data, type=ImageConfig)
+    except (ValueError, RecursionError):
+        return None
 
 
 def _require_plain_keys(data: bytes) -> None:
@@ -123,3 +173,8 @@ def describe(
     names = repository.ecosystem, repository.project, version_of(blob.digest), filename
     manifest = Blob.of(attachments[0]) if attachments else None
     return InspectedArchive(Entry(*names, blob.digest, blob.size, manifest=manifest), attachments)
+
+
+def describe_manifest(repository: Target, blob: Blob, found: ImageManifest) -> Entry:
+    entry = describe(repository, MANIFEST, blob).entry
+    return replace(entry, origin=found.kind.value, inspected=True)

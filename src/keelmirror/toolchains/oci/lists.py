@@ -33,6 +33,7 @@ from keelmirror.toolchains.registry.interface import Exchange, Problem, json_ans
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Release
 
 AT_ONCE = 16  # manifests that are read
+_ONLY_PULLED = '299 - "keel: upstream does not answer, so these are only the tags that were pulled"'
 
 T = TypeVar("T")
 Descriptor = dict[str, Any]
@@ -49,7 +50,8 @@ async def tags(exchange: Exchange) -> web.StreamResponse:
         await sure_refusals(exchange, project)
         leaves = await leaves_of(exchange, project)
     admitted, stopped = _tags_by_state(project, leaves)
-    if is_upstreams and (listed := await _upstreams(exchange, "tags", project, bool(admitted))):
+    listed = await _upstreams(exchange, "tags", project, bool(admitted)) if is_upstreams else None
+    if listed:
         names = _read(listed, list[str])
         if hidden := [it for it in names if it in stopped]:
             await asyncio.gather(*(_follow(exchange, project, it) for it in hidden[-AT_ONCE:]))
@@ -62,6 +64,8 @@ async def tags(exchange: Exchange) -> web.StreamResponse:
     names = sorted(it for it in names if it > query.get("last", ""))
     page = names[: int(count)] if count else names
     response = json_answer({"name": exchange.parts["name"], "tags": page})
+    if listed == b"":
+        response.headers["Warning"] = _ONLY_PULLED
     return _continued(exchange, response, page[-1]) if 0 < len(page) < len(names) else response
 
 

@@ -2,19 +2,21 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 from aiohttp import web
 
 from keelmirror.ecosystems.linked import (
     BLOB,
     MANIFEST,
+    Kind,
     file_by_digest,
     is_stopped_unread,
     is_tag,
     version_of,
 )
 from keelmirror.ecosystems.oci import OCI
-from keelmirror.ecosystems.oci.manifests import read_manifest
+from keelmirror.ecosystems.oci.manifests import MAX_BYTES, read_config, read_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.toolchains.oci.names import (
@@ -27,6 +29,7 @@ from keelmirror.toolchains.oci.names import (
 )
 from keelmirror.toolchains.oci.routes import OciProblem
 from keelmirror.toolchains.oci.staging import Staging
+from keelmirror.toolchains.oci.verdict import stopped_layers
 from keelmirror.toolchains.registry.interface import Exchange, Problem, json_answer
 from keelmirror.verify.leaves import Blob, Release
 from keelmirror.wire.writes import Tag
@@ -98,8 +101,20 @@ async def _manifest(exchange: Exchange, place: Repository, reference: str) -> we
         raise
     headers = {DIGEST_HEADER: reference, "ETag": f'"{reference}"', "Cache-Control": "no-store"}
     headers["Content-Type"] = (found := read_manifest(body)).media_type
+    if found.kind is Kind.IMAGE and exchange.request.method == "GET":
+        await _refuse_stopped_layers(exchange, file, found.parts[0])
     exchange.watch_image(place.project, required_digest(reference), found.runnable)
     return web.Response(body=body, headers=headers)
+
+
+async def _refuse_stopped_layers(exchange: Exchange, manifest: Target, config: Blob) -> None:
+    """In another compression, which only its configuration shows. A pull needs that next."""
+    file = file_by_digest(manifest, config.digest, BLOB).with_digest(config.digest)
+    if config.size <= MAX_BYTES and (found := read_config(await exchange.content(file))):
+        look_up = partial(exchange.client.lookup, from_upstream=False)
+        for layer, stop in (await stopped_layers(look_up, found.layers)).items():
+            reason = f"{stop.reason} (in {layer}, when unpacked)"
+            raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
 
 
 async def _have_read(exchange: Exchange, file: Target) -> None:

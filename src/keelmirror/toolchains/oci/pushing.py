@@ -18,6 +18,7 @@ from keelmirror.ecosystems.oci.manifests import (
     MAX_BYTES,
     ImageManifest,
     describe,
+    describe_manifest,
     read_manifest,
 )
 from keelmirror.ecosystems.targets import Target
@@ -133,7 +134,7 @@ async def manifest(exchange: Exchange) -> web.StreamResponse:
             raise Problem(400, str(error)) from None
         if exchange.request.content_type in {*IMAGES, *INDEXES} - {found.media_type}:
             raise Problem(400, f"the Content-Type is not the manifest's, {found.media_type}")
-        await _save(exchange, publisher, describe(project, MANIFEST, blob).entry, found, tag)
+        await _save(exchange, publisher, describe_manifest(project, blob, found), found, tag)
     exchange.watch_image(project, blob.digest, found.runnable)
     response = _created(exchange, MANIFEST, blob.digest)
     if found.subject:

@@ -1,12 +1,22 @@
 """What to ask about an image that a machine has stored."""
 
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 
-from keelmirror.ecosystems.linked import MANIFEST, file_by_digest
+from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.ecosystems.linked import (
+    MANIFEST,
+    file_by_digest,
+    in_any_compression,
+    layers_noted,
+    version_of,
+)
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, Refusal
+from keelmirror.verify.leaves import Entry, Leaf
+
+LookUp = Callable[[Sequence[Target]], Awaitable[Sequence[list[Leaf]]]]
 
 
 def image_targets(digests: Iterable[bytes], repositories: Iterable[str] = ()) -> list[Target]:
@@ -21,3 +31,19 @@ def image_targets(digests: Iterable[bytes], repositories: Iterable[str] = ()) ->
             projects.append(Target(OCI.name, OCI.normalize(name)))
     named = [file_by_digest(project, it, MANIFEST) for project in projects for it in digests]
     return [*named, *(Target(digest=it) for it in digests)]
+
+
+async def stopped_layers(look_up: LookUp, unpacked: Iterable[bytes]) -> dict[str, Refusal]:
+    """Those that are revoked or held in any compression, by their unpacked digests."""
+    stops: dict[str, Refusal] = {}
+    asked = [(Target(digest=in_any_compression(it)), version_of(it)) for it in set(unpacked)]
+    for _ in range(2):  # the first answer leads to the layers that have been held
+        found, noted = await look_up([it for it, _ in asked]) if asked else [], []
+        for (target, layer), leaves in zip(asked, found, strict=True):
+            # A blob's entry is also held with its image, which says nothing of other images.
+            ruling = target.ruling([it for it in leaves if type(it) is not Entry])
+            if ruling.stopped and (refusal := refusal_of(target, ruling)):
+                stops[layer] = refusal._replace(package=layer)
+            noted += [(Target(digest=it), layer) for it in layers_noted(leaves)]
+        asked = noted
+    return stops
