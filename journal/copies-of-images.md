@@ -28,13 +28,25 @@ A second tester found five faults in the first form within a quarter of an hour.
 - A tombstone at a layer's unpacked digest is one that any team can place too, by pushing those bytes. We then put a note there, as an ended hold. A third tester showed that a merge could not read it and ended the leader, and that a later tombstone erased it. A tombstone at the reversed digest needs no new kind of leaf.
 - An image's layers can all be its base's, so having them is no sign of being built on it.
 
-## What stays open
+## The second form
 
-`image-some-copies-outlive-a-stop` stands for four cases.
+The first form left four cases open: an artifact with several files, a hold, a leader that could not read the configuration, and a layer in another compression. All came from reading at the time of the stop.
+That is too late for an upstream's image that nobody has pulled, and a second try cannot help, since the first has erased the bytes.
 
-- An artifact with several files has no one digest that only its copies have. A fix may share any one file.
-- A hold, or a revocation that awaits a second person, still covers only the manifest.
-- The leader may lack the configuration: nobody has pulled it yet, or neither its disk nor a store gives it in 10 s. The command does not say so.
-- An image that has a revoked layer in another compression can be pulled, and only the hook refuses it. The catalog would need each image's unpacked digests, which is a new format.
+| Where to record what a manifest is | |
+|---|---|
+| New fields in `Links` and in the op | A leader of 0.5.0 refuses the op, and the catalog would need format 6 |
+| Fetch the configuration at admission | A stop lists manifests that are never admitted, and upstream may have deleted the blob |
+| **One word in the entry's `origin`, told from the manifest alone** | Chosen. Manifests did not use that field, and every release stores it |
 
-In the first three, stopping the `sha256:` of the configuration or of the bad file reaches every copy.
+A stop goes to a digest that is derived from the configuration's, or from all the blobs. Every manifest looks at both, so a copy needs no kind of its own, and those of earlier releases are found.
+Holds there are derived again whenever the original is marked. They need no rules of release, and a copy passes on only its own holds, so two cannot keep each other held.
+
+A hold by name covers only its repository, and so only the copies there. Otherwise a copy would be held where the original is not.
+
+The catalog does not know an image's unpacked layers, and its index of digests cannot gain them without a new format. So the agent reads the configuration when a manifest is fetched, and looks them up. A pull needs
+that file next, so it costs one more lookup. `test_stalled_downloads_of_one_upstream_hold_up_no_other` had counted the configuration among its 16 stalled blobs, and now stalls 16 layers.
+
+We first meant to have a hold on a layer put a hold on its unpacked digest. Its release would then have to unpack the layer again, and could fail to. An ended hold there now only leads back to the layer's own leaf.
+
+[What stays open](open/image-some-copies-outlive-a-stop.md).

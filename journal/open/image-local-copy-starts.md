@@ -1,14 +1,14 @@
 # image-local-copy-starts
 
-A container that is made from a folder has no digest. The case first shown, an export of a revoked image that Podman still stores, is now refused
-(tests/containers/test_derived.py::test_a_folder_with_a_revoked_images_files_does_not_start). Such a container's mounts are judged too.
+A container whose image cannot be identified no longer starts, and Docker's are identified: see [the decision](../identifying-images.md).
 
-| Option | |
+What is left starts no container that the hook sees, or leaves no trace of its image.
+
+| Case | Why the hook cannot tell |
 |---|---|
-| Refuse every container whose image is unknown | That is `--strict`. As the default, it would end all of Docker's containers and every valid `--rootfs` |
-| Refuse those only while some stop is on disk | Revocations are permanent, so that soon comes to the same |
-| Compare names and sizes | An image and its fix can differ in a single byte. The test's two images have equal sizes |
-| **Compare all bytes with the store's images** | Chosen. Names and sizes rule most images out first. A folder that matches is read whole at each start; not measured |
+| `COPY --from` a stopped image, or `podman import` of its export | The result is an image that was built here. Its history names no source, and the catalog has digests of layers and not of their files |
+| A step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, on clean bases too |
+| Image volumes of Kubernetes, and containerd's shims for gVisor and Kata | They call neither runc nor a hook |
 
-It stays open for a folder with a changed file, for one whose image has left the store, and for the folders of containerd and the containers of Docker.
-The catalog has digests of layers and not of their files, so without the image there is nothing to compare. Reading Docker's store is possible, and was not tried.
+The first case could be narrowed by deleting a revoked image from the runtimes' stores. That was not built. The agent is often another user than the store's, a hold must not destroy anything, and a forced removal
+ends running containers. It would also replace the refusal and its reason with "image not known", and would not reach what was copied before the stop.

@@ -2,17 +2,17 @@
 
 A platform does not name its index, and a digest does not tell what it is of. So the revocation of an unknown `sha256:HEX` reaches platforms only once somebody has those bytes.
 
-Intake now looks for them. It asks each upstream repository in the catalog, and asks a repository before it admits a manifest from it. That fixes the case first shown
-(tests/images/test_pull_through.py::test_a_revoked_digest_is_found_to_be_an_index_though_nobody_asks_for_it).
+`keel revoke` now has intake ask every upstream repository in use before it ends. It names each digest that was not found, says that the platforms of an index are then not stopped, and says if an upstream could not be asked.
 
 | Option | |
 |---|---|
-| Ask for every unknown revoked digest | 150,000 requests to each repository after one large list |
+| Ask for the newest 64 only | The first form. An index was lost behind any longer list |
+| Ask for all before a first pull | After a feed's 150,000 digests, every new repository would wait for hours |
 | Resolve all of a repository's tags | Thousands of requests, and it misses an index whose tag has moved |
-| Refuse a pull while the search fails | One digest that a registry always fails on would end all new pulls from it |
-| **Ask for the newest 64, once each, and try failures again** | Chosen. It costs up to 64 `HEAD` requests for each repository, and a first pull waits for them for up to 30 s. Upstreams learn those digests |
+| Exit 6 for a digest that is not found | Nearly all such digests are of malware that never entered, and feeds' scripts would fail on each |
+| **The command waits for its own digests, a first pull for the newest 64, and the rest is asked at 32 requests a second** | Chosen. A bit for each digest and repository records the answers. Upstreams learn those digests |
 
-All but the last were only reasoned about.
+All but the first and the last were only reasoned about.
 
-It stays open for an index that no upstream repository in use has, such as one of which only a platform was copied here. No fix is possible there: nothing that keel can read ties the two digests together.
-It also stays open beyond the newest 64, and until the search has reached a repository.
+It stays open for an index that no upstream repository in use has, such as one of which only a platform was copied here. Nothing that keel can read ties the two digests together.
+It also stays open until the search has reached a repository, which after 150,000 digests takes 80 minutes for each.

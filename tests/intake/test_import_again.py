@@ -8,7 +8,7 @@ import threading
 
 import pytest
 
-from keelmirror.wire.writes import Notice
+from keelmirror.wire.writes import Notice, Tag
 from tests.support.agent import RunningAgent
 from tests.support.authority import write
 from tests.support.cluster import KEEL, eventually
@@ -134,6 +134,19 @@ def test_a_tag_leaves_a_version_that_the_old_registry_has_unpublished(shared_clu
         imported(shared_cluster, f"npm={old.url}/npm")
     shared_cluster.keel("run", "--", "true", home=agent.home)
     assert agent.get("/npm/pulled").json["dist-tags"] == {"latest": "1.0.2"}
+
+
+def test_a_tag_that_was_deleted_here_stays_deleted(shared_cluster, agent, old):
+    old.add_npm("untagged", "1.0.0"), old.add_npm("untagged", "2.0.0")
+    (tags := old.npm["untagged"]["dist-tags"])["lts"] = "1.0.0"
+    imported(shared_cluster, source := f"npm={old.url}/npm")
+    write(shared_cluster, Tag("npm", "untagged", "lts", None))
+    old.add_npm("untagged", "3.0.0")
+    old.npm["untagged"]["dist-tags"] = tags | {"latest": "2.0.0", "next": "3.0.0"}
+    said = imported(shared_cluster, source)
+    agent.catch_up()
+    assert agent.get("/npm/untagged").json["dist-tags"] == {"latest": "2.0.0", "next": "3.0.0"}
+    assert said["absent_tags"] == ["pkg:npm/untagged lts (1.0.0)"]
 
 
 def test_a_deprecation_that_was_taken_back_stays_so_after_a_hold(shared_cluster, agent, old):

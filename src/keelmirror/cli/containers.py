@@ -17,7 +17,7 @@ from keelmirror.errors import Cause, KeelError, Refusal
 TIMEOUT = 30
 
 
-def set_up(folder: Path, strict: bool, allow_unknown: bool = False) -> None:
+def set_up(folder: Path, strict: bool, allow_unknown: bool) -> None:
     async def upstreams(client: Client, _: Path) -> set[str]:
         await client.locate(1)
         await client.refresh(current=True)

@@ -60,6 +60,10 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
     problems = report.problems
     fields = {"imported": report.imported, "present": report.present, "problems": problems}
     summary = f"Imported {count(report.imported, 'file')}; {report.present:,} were here already."
+    if tags := report.absent_tags:
+        fields["absent_tags"] = tags
+        shown = ", ".join(tags[:SHOWN])
+        summary = f"Tags that may have been deleted here stay absent: {shown}.\n{summary}"
     if problems:
         more = ["and more: --json lists them all"] * (len(problems) > SHOWN)
         lines = [f"{summary} Left out, {len(problems):,}:", *problems[:SHOWN], *more]

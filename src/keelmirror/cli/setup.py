@@ -44,15 +44,22 @@ _CLOSED = (
     "--containers",
     type=FOLDER,
     metavar="DIR",
-    help="Instead, write there the settings with which containerd and Podman pull only from the"
-    " agent, and start no revoked or held image.",
+    help="Instead, write there the settings with which Docker, containerd and Podman pull only from"
+    " the agent, and start no revoked or held image.",
 )
 # Gives starts the bound of installs. Off, since an outage of keel would then keep production from
 # restarting. Use it where running a stopped image is worse. See journal/container-starts.md.
 @click.option(
     "--strict",
     is_flag=True,
-    help="With --containers: start nothing without a fresh verdict from the agent.",
+    help="With --containers: start nothing without a fresh verdict.",
+)
+# Lets folders and other programs' bundles run. Off, since they may be a revoked image's files. Use
+# it where such containers are part of the work. See journal/identifying-images.md.
+@click.option(
+    "--allow-unknown-images",
+    is_flag=True,
+    help="With --containers: also start a container whose image cannot be identified.",
 )
 def setup(
     undo: bool,
@@ -63,6 +70,7 @@ def setup(
     no_gate: bool,
     containers: Path | None,
     strict: bool,
+    allow_unknown_images: bool,
 ) -> None:
     """Give every new shell the protection of `keel run`, by a few lines in its start-up files."""
     if containers:
@@ -70,10 +78,10 @@ def setup(
             raise UsageError("--containers takes no --undo, --dry-run, --file, --env or --no-gate")
         from keelmirror.cli.containers import set_up  # every new shell waits for this file
 
-        set_up(containers, strict)
+        set_up(containers, strict, allow_unknown_images)
         return
-    if strict:
-        raise UsageError("--strict needs --containers")
+    if strict or allow_unknown_images:
+        raise UsageError(f"--{'strict' if strict else 'allow-unknown-images'} needs --containers")
     if show_env:
         if undo or dry_run or files:
             raise UsageError("--env changes no file, so it takes no --undo, --dry-run or --file")

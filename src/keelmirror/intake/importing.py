@@ -46,6 +46,7 @@ class Report:
     imported: int = 0
     present: int = 0
     problems: list[str] = field(default_factory=list)
+    absent_tags: list[str] = field(default_factory=list)  # that may have been deleted here
 
 
 class Importer:
@@ -196,6 +197,7 @@ class Importer:
         names = project.ecosystem, project.project
         local = {it.version for it in there.values()} - offered.keys()
         ours, tagging = dict(own.tags if own and not own.upstream else {}), asyncio.Lock()
+        is_first = "latest" not in ours and not local  # no run has come as far as the tags
         releases = [it for it in leaves if type(it) is Release]
         # What has been said here since an earlier run stays as it is, also that a notice has ended.
         said = {it.version for it in releases if it.notice is not None or it.reason == NOTICE_ENDED}
@@ -242,17 +244,20 @@ class Importer:
             for version in versions - noticed
             if (text := notice_of(offered[version])) is not None
         ]
-        ops += [
-            Tag(*names, tag, version)
-            for tag, version in page.tags.items()
-            if version in versions and tag not in ours and not (tag == "latest" and local)
-        ]
+        for tag, version in page.tags.items():
+            if version in versions and tag not in ours and not (tag == "latest" and local):
+                if is_first or tag == "latest":
+                    ops.append(Tag(*names, tag, version))
+                else:
+                    self.report.absent_tags.append(f"{project} {tag} ({version})")
 
         async def say(op: AnyOp) -> None:
             async with self._attempt(project):
                 await self._saver.save([op])
 
-        await each(ops, say, FILES_AT_ONCE)
+        last = [it for it in ops if type(it) is Tag and it.tag == "latest"]
+        for some in ([it for it in ops if it not in last], last):
+            await each(some, say, FILES_AT_ONCE)
 
     async def _stated_hashes(
         self, page: IndexPage, there: Mapping[str, Entry]
@@ -287,6 +292,9 @@ def _moved_tags(
     """
     # A publish leaves `latest` implied, so an import's own would erase the stated one.
     tags = {"latest": ours["latest"]} if "latest" in ours else {}
+    tags |= {
+        tag: it for tag, it in theirs.items() if it == version and tag not in {*ours, "latest"}
+    }
     for tag, old in ours.items():
         # A lower one may as well be one that the old registry has since unpublished.
         if theirs.get(tag) == version and (

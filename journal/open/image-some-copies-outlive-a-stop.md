@@ -1,0 +1,11 @@
+# image-some-copies-outlive-a-stop
+
+Holds and revocations now reach the copies of images and artifacts: see [the decision](../copies-of-images.md#the-second-form).
+
+What is left is a layer that the leader does not unpack. Its other compressions are then not stopped, and the command says so.
+
+- Nobody has fetched the layer. Only a configuration then ties it to its unpacked digest, and that is its publisher's word: it could name the base layer of every image in the company.
+- Unpacking takes over 10 s, or no store gives the bytes in that time. The stop is saved first, since it is urgent, and a revocation erases the bytes.
+- The token has prefixes. The catalog cannot tell whose images the unpacked digest reaches.
+
+The last two need each layer's unpacked digest, computed when it enters, in the index of digests. That is a new format of the catalog. It would also let a preview list such images.
