@@ -9,10 +9,11 @@ LOCK := $(BIN)/uv pip compile --quiet --universal --python-version 3.11 --genera
 	--custom-compile-command 'make lock'
 # Programs that come from the machine or else from Debian, and their packages where the name differs.
 PROGRAMS := $(patsubst %,.venv/%/installed,chromium curl nginx promtool systemd-analyze ss \
-	containerd docker-registry)
+	containerd docker-registry dockerd)
 PACKAGE_promtool := prometheus
 PACKAGE_systemd-analyze := systemd
 PACKAGE_ss := iproute2
+PACKAGE_dockerd := docker.io
 # Programs that come from conda-forge or else from the machine: a line each, with their packages.
 FORGE_weed := seaweedfs=4.18
 FORGE_mvn := maven=3.9.16 openjdk=21

@@ -12,7 +12,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from tests.images.test_copies import recompressed
+from tests.images.test_copies import is_rejected, recompressed
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
 from tests.support.images import Repository, docker_registry, image, index, layer
@@ -527,9 +527,10 @@ def test_an_upstreams_image_is_revoked_with_its_copies_though_nobody_has_pulled_
     agent, theirs, ours, repository
 ):
     whole = theirs.push(index(original := image()), "v1")
-    copy = repository.push(recompressed(original))
     agent.revoke(f"{ours}@{whole.digest}", reason="a backdoor")
-    assert "a backdoor" in repository.refusal(copy.path)
+    copy = theirs.push(recompressed(original))
+    assert "a backdoor" in ours.refusal(copy.path)
+    assert is_rejected(repository, copy)
 
 
 def test_a_revocation_of_a_bare_digest_reads_the_index_or_says_that_it_could_not(
