@@ -30,5 +30,3 @@ Having all the files of a stored image is enough to stop with it, and not enough
 | Refuse | Then nothing starts after a boot during an outage |
 | Remember a failed try for some seconds | After a boot, the network often comes a moment late. Starts would then go unjudged beside healthy mirrors |
 | **A process that answers one question** | Chosen. It is the agent's own code, and saves the stops that it learns |
-
-COSTS

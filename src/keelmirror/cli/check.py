@@ -46,7 +46,7 @@ _FOR_UNKNOWN_FILES = (
 @click.option(
     "--containers",
     is_flag=True,
-    help="Instead of paths, check the images of Podman's and containerd's running containers.",
+    help="Instead of paths, check the images of the running containers.",
 )
 @json_option
 @timeout_option
