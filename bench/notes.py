@@ -53,6 +53,7 @@ class LoadUsage(msgspec.Struct, tag=True):
     own_install_cpu_seconds: float = 0
     descriptor_share: float = 0  # of its limit, at the most
     agents: bool = False
+    stall_seconds: float = 0  # the longest for which its loop was behind
 
 
 class Heard(msgspec.Struct, tag=True):

@@ -42,6 +42,11 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     slow_links: tuple[Link, ...] = ()
     mirror_sync_seconds: Seconds = 0  # that each `os.fsync` of a mirror takes longer, in the load
     one_address: bool = False  # each client knows only one mirror
+    extra_mirrors: Count = 0  # in region 0, numbered after the others
+
+    @property
+    def mirror_regions(self) -> list[int]:
+        return [index % REGIONS for index in range(self.mirrors)] + [0] * self.extra_mirrors
 
     def region_of(self, client: int) -> int:
         return client % self.mirrors % REGIONS
@@ -100,7 +105,8 @@ class Fault(_Event, tag="fault", omit_defaults=True):
         return self.at if self.kind == "restore-old" else self.at + self.seconds
 
     def victim(self, manifest: Manifest, replicas: int) -> tuple[Role, int]:
-        count = {"authority": replicas, "mirror": manifest.mirrors, "client": manifest.clients}
+        mirrors = len(manifest.mirror_regions)
+        count = {"authority": replicas, "mirror": mirrors, "client": manifest.clients}
         return self.role, self.index % count[self.role]
 
 

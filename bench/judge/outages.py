@@ -61,7 +61,7 @@ class Outages:
         self.general = [
             # Once a majority is lost, recovery needs an answer from every replica.
             *_while_bad(self.spans["authority"], majority, 0),
-            *_while_bad(mirrors, manifest.mirrors, manifest.mirrors - 1),
+            *_while_bad(mirrors, count := len(manifest.mirror_regions), count - 1),
         ]
 
     def client_down(self, client: int, install: Line) -> bool:

@@ -205,6 +205,7 @@ def _harness(judge: Judge, notes: list[Note]) -> Figures:
         "late": [what for what, seen in late.items() if seen],
         "lateness_ms": lateness,
         "cold_lateness_ms": cold,
+        "agents_stall_ms": 1000 * max((it.stall_seconds for it in loads if it.agents), default=0),
         "fault_lateness_ms": fault_lateness,
         "cpu_wait_ms": cpu_wait,
         "load_processes": sum(not it.agents for it in loads),

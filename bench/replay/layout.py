@@ -134,19 +134,20 @@ def prepare(
 
     # No two nodes have the same port, so a port is enough to tell where a connection leads.
     signers = [*range(min(manifest.mirrors, REGIONS))] * signers_for(setup.replicas)  # by region
-    wanted = setup.replicas + manifest.mirrors + len(signers) + (len(machines) if local else 1)
+    mirrors = manifest.mirror_regions
+    wanted = setup.replicas + len(mirrors) + len(signers) + (len(machines) if local else 1)
     first = port or FIRST_PORT
     ports = free_ports(wanted) if local and not port else list(range(first, first + wanted))
     ports[: len(kept_ports)] = kept_ports  # the nodes' of an earlier layout
     nodes, places, scheme = [], [], "https" if setup.tls else "http"
-    roles: list[tuple[Role, int, Groups]] = [
-        ("authority", setup.replicas, hosts.authorities),
-        ("mirror", manifest.mirrors, hosts.mirrors),
+    roles: list[tuple[Role, Sequence[int], Groups]] = [
+        ("authority", range(setup.replicas), hosts.authorities),
+        ("mirror", mirrors, hosts.mirrors),
     ]
-    for role, count, among in roles:
-        for index, host in enumerate(_deal(among, range(count))):
-            name, region = node_name((role, index)), f"region-{index % REGIONS}"
-            url = f"{scheme}://{(at := site(name, index % REGIONS, host))}:{ports[0]}"
+    for role, regions, among in roles:
+        for index, host in enumerate(_deal(among, regions)):
+            name, region = node_name((role, index)), f"region-{regions[index]}"
+            url = f"{scheme}://{(at := site(name, regions[index], host))}:{ports[0]}"
             workers = setup.workers if role == "mirror" else 0
             nodes.append(Node(role, name, url, region, dir=local_data(name), workers=workers))
             places.append(Place((role, index), at, ports.pop(0)))

@@ -66,9 +66,10 @@ class Machine:
 
     def settings_of(self, client: int) -> ClientConfig:
         """Where regions lie apart, a client has to find its own, as with the default settings."""
+        usual = client % self.layout.manifest.mirrors
         if self.layout.manifest.one_address:
-            return self.client_config(client, only=True)
-        return self._client_config if self.layout.setup.distance else self.client_config(client)
+            return self.client_config(usual, only=True)
+        return self._client_config if self.layout.setup.distance else self.client_config(usual)
 
     @property
     def regions(self) -> list[int]:

@@ -11,11 +11,13 @@ from bench.client.launcher import LEAD_SECONDS
 from bench.notes import LoadUsage
 from bench.replay.machine import Machine
 
+TICKS = 20  # a second
+
 
 class Meter:
     def __init__(self, machine: Machine, *, agents: bool = False) -> None:
         self._machine, self._agents = machine, agents
-        self._began = self._cpu = self._descriptor_share = 0.0
+        self._began = self._cpu = self._descriptor_share = self._stall = 0.0
         self.own_cpu = 0.0  # spent on the harness's work, and not the product's
 
     async def remove(self, home: Path) -> None:
@@ -38,7 +40,10 @@ class Meter:
             except OSError:
                 share = 1
             self._descriptor_share = max(self._descriptor_share, share)
-            await asyncio.sleep(1)
+            for _ in range(TICKS):
+                due = time.monotonic() + 1 / TICKS
+                await asyncio.sleep(1 / TICKS)
+                self._stall = max(self._stall, time.monotonic() - due)
 
     def usage(self) -> LoadUsage:
         return LoadUsage(
@@ -48,4 +53,5 @@ class Meter:
             round(self.own_cpu, 3),
             descriptor_share=self._descriptor_share,
             agents=self._agents,
+            stall_seconds=round(self._stall, 3),
         )

@@ -59,12 +59,13 @@ def _measure(
     warm: int,
     out: Path | None,
     real: Sequence[Path],
+    home_mirrors: int,
     **numbers: Any,
 ) -> None:
     """A refusal of a valid install is an infinite wait. Any other broken promise is a failure."""
     fleet = NAMED["fleet"]
     shape = Shape(size_scale=fleet.size_scale, max_size=fleet.max_size, **numbers)
-    scenario.script(script := Script(shape, seed))
+    scenario.script(script := Script(shape, seed, home_mirrors))
     with tempfile.TemporaryDirectory(prefix="keel-bench-") as scratch:
         folder, run = (out or Path(scratch)) / "workload", (out or Path(scratch)) / "run"
         script.save(name, folder)
@@ -78,6 +79,7 @@ def _measure(
             "--no-probe",
             "--warm",
             warm,
+            f"--agent-share={scenario.agent_share}",
             *(f"--real={it}" for it in real),
         )
         command = [sys.executable, "-m", "bench", "replay", *map(str, (folder, *options))]
@@ -93,6 +95,7 @@ def _measure(
     harness, cores = figures["harness"], figures["harness"]["machine_cpu_share"]
     late, queued = (_shown(harness[key]["p99"]) for key in ("lateness_ms", "cpu_wait_ms"))
     click.echo(f"At p99, installs started {late} ms late and waited {queued} ms for a core.")
+    click.echo(f"Agents were held up for {harness['agents_stall_ms']:.0f} ms at the most.")
     click.echo(f"The cores were {cores['mean']:.0%} busy, and {cores['peak']:.0%} at the most.")
     click.echo(report.saturation(figures))
     click.echo(f"The leader began in region {figures['leader_region']}.")
@@ -110,7 +113,13 @@ for _name, _it in SCENARIOS.items():
         click.Option(["--seed"], default=0),
         click.Option(["--seconds"], type=click.FloatRange(2 * BEGINS + 1), default=_it.seconds),
         click.Option(["--clients"], type=click.IntRange(8), default=_it.clients),
-        click.Option(["--mirrors"], type=click.IntRange(REGIONS), default=_it.mirrors),
+        click.Option(["--mirrors"], type=click.IntRange(REGIONS), default=12),
+        click.Option(
+            ["--home-mirrors"],
+            type=click.IntRange(0),
+            default=_it.home_mirrors,
+            help="Fill the busiest region up to so many.",
+        ),
         click.Option(["--files-per-s"], type=click.FloatRange(1), default=_it.files_per_s),
         click.Option(["--versions"], type=click.IntRange(500), default=20_000),
         click.Option(["--lockfiles"], type=click.IntRange(1), default=500),

@@ -21,7 +21,7 @@ FLAP_SECONDS = 1
 LARGE_BYTES, STALL_BYTES, TRICKLE_BYTES_PER_S = 2_500_000, 100_000, 50_000
 HANDSHAKE_BYTES = 4000
 SYNC_SECONDS = 2
-FULL_REGIONS = 20 * REGIONS  # mirrors
+FULL_REGION = 20  # mirrors
 REPLICAS = 5
 WRITE_SECONDS = 0.25
 
@@ -29,7 +29,8 @@ WRITE_SECONDS = 0.25
 class Script:
     """A workload in the making."""
 
-    def __init__(self, shape: Shape, seed: int) -> None:
+    def __init__(self, shape: Shape, seed: int, home_mirrors: int = 0) -> None:
+        """The busiest region is filled up to `home_mirrors`."""
         self.shape, self._rng = shape, Random(f"target {seed}")
         self._catalog = catalog = Catalog(shape, seed)
         catalog.lockfiles = [
@@ -37,7 +38,11 @@ class Script:
         ]
         self._traffic, self._links = Traffic(catalog, self._rng), list[Link]()
         self.timed_from: float = 0
-        self._settings: dict[str, object] = {}
+        self._home = [*range(0, shape.mirrors, REGIONS)]
+        extra = max(0, home_mirrors - len(self._home))
+        self._mirrors = range(shape.mirrors + extra)
+        self._home += self._mirrors[shape.mirrors :]
+        self._settings: dict[str, object] = {"extra_mirrors": extra}
 
     def _revoke(self, moments: Iterable[float]) -> None:
         """Each is a write of its own."""
@@ -59,7 +64,7 @@ class Script:
 
     def _share(self, share: float) -> range:
         """Of the mirrors, rounded up. Each region loses one before any loses two."""
-        return range(math.ceil(self.shape.mirrors * share))
+        return range(math.ceil(len(self._mirrors) * share))
 
     def _strike(self, kind: Kind, mirrors: Iterable[int]) -> None:
         seconds = self.shape.seconds - BEGINS
@@ -86,9 +91,11 @@ class Script:
             self._strike(how, self._share(0.1))
 
     def lose_busiest_region(self) -> None:
-        self._strike("kill", range(0, self.shape.mirrors, REGIONS))
+        self._strike("kill", self._home)
 
-    def _limit_connections(self, mirrors: range, share: float, after: int, rate: int) -> None:
+    def _limit_connections(
+        self, mirrors: Iterable[int], share: float, after: int, rate: int
+    ) -> None:
         seconds, self.timed_from = self.shape.seconds - BEGINS, BEGINS
         self._links += (
             Link(BEGINS, seconds, f"mirror-{it}", rate, "", share, after) for it in mirrors
@@ -98,7 +105,7 @@ class Script:
         """Its mirrors still answer hints, and every lockfile has one large file."""
         large = self._catalog.add(late=False, size=LARGE_BYTES)
         self._catalog.lockfiles = [[*it[: MOST_FILES - 1], large] for it in self._catalog.lockfiles]
-        self._limit_connections(range(0, self.shape.mirrors, REGIONS), 1, after, rate)
+        self._limit_connections(self._home, 1, after, rate)
 
     def slow_disks(self) -> None:
         self._settings["mirror_sync_seconds"] = SYNC_SECONDS
@@ -106,7 +113,7 @@ class Script:
     def dead_connections(self) -> None:
         """As behind a load balancer that gives a tenth of them to a frozen mirror."""
         self._settings["one_address"] = True
-        self._limit_connections(range(self.shape.mirrors), 0.1, HANDSHAKE_BYTES, 0)
+        self._limit_connections(self._mirrors, 0.1, HANDSHAKE_BYTES, 0)
 
     def burst_while_frozen(self) -> None:
         self.burst(0)
@@ -143,7 +150,8 @@ class Scenario:
     clients: int = 120
     files_per_s: float = 25_000
     warm: int = 1
-    mirrors: int = 12
+    home_mirrors: int = 0
+    agent_share: float = 0.2  # of the clients' cores
 
 
 SCENARIOS = {
@@ -165,7 +173,7 @@ SCENARIOS = {
         "As `dead`, with those mirrors frozen in every other second.",
         lambda script: script.tenth("flap"),
         seconds=12,
-        mirrors=FULL_REGIONS,
+        home_mirrors=FULL_REGION,
     ),
     "region": Scenario(
         "Cold installs, as the busiest region's mirrors are killed.", Script.lose_busiest_region
@@ -174,13 +182,13 @@ SCENARIOS = {
         "Cold installs with a large file, as the busiest region's answers stop after 100 kB.",
         lambda script: script.slow_busiest_region(STALL_BYTES, 0),
         seconds=25,
-        mirrors=FULL_REGIONS,
+        home_mirrors=FULL_REGION,
     ),
     "region-slow": Scenario(
         "As `region-stalled`, with each connection carrying 50 kB/s.",
         lambda script: script.slow_busiest_region(0, TRICKLE_BYTES_PER_S),
         seconds=25,
-        mirrors=FULL_REGIONS,
+        home_mirrors=FULL_REGION,
     ),
     "slow-disks": Scenario(
         "The slowest cold install, from empty caches on disks that take 2 s to sync.",
@@ -188,7 +196,7 @@ SCENARIOS = {
         "slowest",
         seconds=25,
         warm=0,
-        mirrors=FULL_REGIONS,
+        home_mirrors=FULL_REGION,
     ),
     "dead-connection": Scenario(
         "The slowest cold install behind one address, where a tenth of the connections die.",
@@ -203,6 +211,7 @@ SCENARIOS = {
         "revocation",
         seconds=8,
         clients=1200,
+        agent_share=0.7,
     ),
     "reach-frozen": Scenario(
         "As `reach`, with a sixth of the mirrors frozen.",
@@ -210,6 +219,7 @@ SCENARIOS = {
         "revocation",
         seconds=20,
         clients=1200,
+        agent_share=0.7,
     ),
     "split": Scenario(
         "The longest wait of a write, while replicas reach each other only through one of them.",

@@ -7,12 +7,14 @@ from random import Random
 import pytest
 
 from bench.generate.shapes import Shape
-from bench.history import Line, Run
+from bench.history import Line, Run, Setup
 from bench.judge.report import NEVER
+from bench.replay.layout import Hosts, prepare
 from bench.replay.network import Limiter
 from bench.targets.commands import cold_waits
 from bench.targets.scenarios import BURST, MOST_FILES, SCENARIOS, Script
 from bench.workload import Fault, Install, Link, Revoke, Workload, write_lines
+from keelmirror.cluster.deployment import Deployment
 from tests.support import workloads as w
 
 SMALL = "--mirrors 6 --clients 8 --files-per-s 500 --versions 500 --lockfiles 5 --seconds 7"
@@ -45,6 +47,17 @@ def test_a_target_has_the_trouble_that_it_names(tmp_path, name, faults, links, r
     assert len(workload.manifest.slow_links) == links
     assert len(workload.of_type(Revoke)) == revocations
     assert max(len(it.files) for it in workload.of_type(Install).values()) == MOST_FILES
+
+
+def test_a_full_home_region_is_laid_out_and_slowed_whole(tmp_path):
+    shape = Shape(seconds=12, versions=500, lockfiles=5, mirrors=12, files_per_s=2000)
+    SCENARIOS["region-slow"].script(script := Script(shape, 0, home_mirrors=20))
+    script.save("region-slow", tmp_path)
+    layout = prepare(Workload(tmp_path), tmp_path / "site", Hosts(), Setup(distance=True))
+    mirrors = Deployment(tmp_path / "site/cluster").topology.of("mirror")
+    home = {it.name for it in mirrors if it.region == "region-0"}
+    assert (len(mirrors), len(home)) == (30, 20)
+    assert {it.node for it in layout.manifest.slow_links} == home
 
 
 def test_a_limit_on_connections_spares_datagrams_and_older_connections():
