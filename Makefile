@@ -31,7 +31,7 @@ CONDA_PROGRAMS := $(patsubst FORGE_%,.venv/%/installed,$(filter FORGE_%,$(.VARIA
 
 setup: .venv/installed .venv/js/installed .venv/devpi/installed .venv/poetry/installed \
 	.venv/samples/installed .venv/projects/installed .venv/maven-repo/installed .venv/bundler/installed \
-	.venv/old-mvn/installed $(PROGRAMS) $(CONDA_PROGRAMS)
+	.venv/old-mvn/installed .venv/older-js/installed .venv/pdm/installed $(PROGRAMS) $(CONDA_PROGRAMS)
 
 .venv/installed: pyproject.toml requirements/dev.txt $(wildcard src/keelmirror/*.c src/keelmirror/*/*.c)
 	test -x $(BIN)/uv || { $(PYTHON) -m venv .venv && $(BIN)/pip install --quiet $(UV); }
@@ -52,12 +52,12 @@ client: .venv/installed .venv/bundler/installed
 	touch $@
 
 # The real installers and proxies that the tests drive.
-.venv/js/installed: requirements/js/package-lock.json | .venv/installed
-	mkdir -p $(@D) && cp requirements/js/package*.json $(@D)
+.venv/js/installed .venv/older-js/installed: .venv/%/installed: requirements/%/package-lock.json | .venv/installed
+	mkdir -p $(@D) && cp requirements/$*/package*.json $(@D)
 	cd $(@D) && $(NPM) ci
 	touch $@
 
-.venv/devpi/installed .venv/poetry/installed: .venv/%/installed: requirements/%.txt | .venv/installed
+.venv/devpi/installed .venv/poetry/installed .venv/pdm/installed: .venv/%/installed: requirements/%.txt | .venv/installed
 	$(BIN)/uv venv --quiet --clear --python .venv $(@D)
 	$(BIN)/uv pip install --quiet --python $(@D) --compile-bytecode -r $<
 	touch $@
@@ -101,7 +101,9 @@ lock: .venv/installed
 	$(LOCK) requirements/bundler.in -c requirements/dev.txt -o requirements/bundler.txt
 	$(LOCK) requirements/devpi.in -o requirements/devpi.txt
 	$(LOCK) requirements/poetry.in -o requirements/poetry.txt
+	$(LOCK) requirements/pdm.in -o requirements/pdm.txt
 	cd requirements/js && $(NPM) install --package-lock-only --omit-lockfile-registry-resolved
+	cd requirements/older-js && $(NPM) install --package-lock-only --omit-lockfile-registry-resolved
 
 fmt: .venv/installed
 	$(BIN)/ruff format --quiet .

@@ -31,6 +31,7 @@ RUNTIME_FOLDERS = VENV / "podman/env/bin", VENV / "containerd/debian/usr/bin"
 MAVEN_REPO = VENV / "maven-repo/repository"
 DEVPI = VENV / "devpi/bin"
 POETRY = VENV / "poetry/bin/poetry"
+PDM = VENV / "pdm/bin/pdm"
 VERDACCIO = MODULES / "verdaccio/bin/verdaccio"
 
 _NODES_NPM = NODE.parent.parent / "lib/node_modules/npm"
@@ -48,12 +49,18 @@ _BUN = min(
     MODULES.glob("@oven/*/bin/bun"), key=lambda it: len(str(it)), default=MODULES / "bun/bin/bun"
 )
 PROGRAMS = JS_INSTALLERS | {"bun": {"bun": _BUN, "bunx": _BUN}}
+_OLDER = VENV / "older-js/node_modules"
+OLDER_INSTALLERS = {
+    "npm10": {"npm": _OLDER / "npm10/bin/npm-cli.js", "npx": _OLDER / "npm10/bin/npx-cli.js"},
+    "pnpm11": {"pnpm": _OLDER / "pnpm11/bin/pnpm.mjs"},
+}
 
 
 def js_path(folder, installer="npm"):
     """A PATH on which `node` and one installer's commands come first, as links in a folder."""
     folder.mkdir(parents=True, exist_ok=True)
-    for name, program in ({"node": NODE} | JS_INSTALLERS["npm"] | PROGRAMS[installer]).items():
+    own = (PROGRAMS | OLDER_INSTALLERS)[installer]
+    for name, program in ({"node": NODE} | JS_INSTALLERS["npm"] | own).items():
         assert program.exists(), f"{program} is missing: run `make setup`"
         if not os.access(program, os.X_OK):
             program.chmod(0o755)
