@@ -128,6 +128,18 @@ def test_what_may_be_another_archives_file_neither_stays_nor_is_lost(site, app, 
     assert path.read_text() != text
 
 
+def test_a_folder_with_another_package_json_and_other_files_is_laid_again(site, app):
+    """With that file alone it may be a build's, which is refused above."""
+    package = with_script(site, app, "echo built > built.js")
+    app.keel("install")
+    texts = {path: path.read_text() for path in (package / "package.json", package / "index.js")}
+    for path, text in texts.items():
+        path.unlink()
+        path.write_text(f"{text}\n ")
+    assert f"pnpm rebuild {app.name}" in app.keel("install", NO_SCRIPTS).stderr
+    assert texts == {it: it.read_text() for it in texts} and not (package / "built.js").exists()
+
+
 @both_pnpms
 @pytest.mark.parametrize("tree", ["pnpm's own", "restored", "restored over keel's"])
 def test_another_archives_file_does_not_pass_for_a_builds(site, app, tree):

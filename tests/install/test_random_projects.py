@@ -6,12 +6,14 @@ KEEL_TEST_SEEDS=N tries the first N seeds.
 import json
 import os
 import random
+import re
 
+import click
 import pytest
 
 from bench import python_trees
 from tests.install.test_what_stays import it, site
-from tests.support.js_projects import faults, lock
+from tests.support.js_projects import edited, faults, lock, write_files
 from tests.support.python_projects import LINUX, OWN_ABI
 
 __all__ = ["it", "site"]
@@ -21,6 +23,9 @@ HARMLESS = (
     "cold: it was left to the installer",
     "cold: node_modules/.pnpm/node_modules: expected nothing, found folder",
 )
+NOTES = ("", ".modules.yaml", ".pnpm", ".pnpm/lock.yaml", ".pnpm/node_modules")
+# pnpm makes these for a command whose file is missing. Anything in them would be listed too.
+EMPTY_BIN = re.compile(r".*node_modules(/\.bin)?: expected folder \d+, found nothing")
 
 
 def js_packages(upstream, names, chance):
@@ -55,7 +60,7 @@ def js_packages(upstream, names, chance):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("installer", ["npm", "pnpm", "pnpm10"])
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "pnpm11", "pnpm10"])
 def test_a_javascript_project(site, tmp_path, installer, seed):
     chance = random.Random(seed)
     names = [f"{'@team/' * (chance.random() < 0.2)}{it}-{installer}-{seed}" for it in "abcdefgh"]
@@ -82,9 +87,76 @@ def test_a_javascript_project(site, tmp_path, installer, seed):
         # With more threads, pnpm 10 takes the members in any order, and hoists accordingly.
         found = faults(app, *options, env={"UV_THREADPOOL_SIZE": "1"})
         found = [it for it in found if not it.startswith(HARMLESS)]
-        if installer == "pnpm10":  # whose second run hoists anew in its own tree too
+        # Their second run hoists anew in their own tree too, pnpm 11's if it lacks its own note.
+        if installer in ("pnpm10", "pnpm11"):
             found = [it for it in found if not it.startswith("cold: pnpm changed")]
         assert not found, "\n".join([str(options), *found])
+
+
+def workspace(upstream, prefix, chance):
+    """The files to lock, and those of the members that are added afterwards."""
+
+    def commands():
+        files = chance.sample(["cli.js", "built.js", "dist/cli.js", "dist/cli"], 2)
+        return {"bin": {f"{prefix}-{chance.randrange(999)}": it for it in files}}
+
+    def manifest(name, needs):
+        fields = commands() if chance.random() < 0.6 else {}
+        return {"name": name, "version": "1.0.0", "dependencies": needs, **fields}
+
+    cli = {"cli.js": "#!/usr/bin/env node\n"}
+    tool, user, nested = (f"{prefix}-{it}" for it in ("tool", "user", "nested"))
+    upstream.add_npm(tool, fields=(fields := commands()), files=cli).update(fields)
+    upstream.add_npm(user, dependencies={tool: "1"})
+    upstream.add_npm(nested, "1.0.0")
+    upstream.add_npm(nested, "2.0.0", dependencies={nested: "1"})
+    offered = [(tool, "1"), (user, "1"), (nested, "2")] * (chance.random() < 0.75)
+    locked, later = {}, {}
+    for name in ("one", "two", "app"):
+        needs = dict(it for it in offered if chance.random() < 0.5)
+        folder = "." if name == "app" else f"packages/{name}"
+        locked[f"{folder}/package.json"] = manifest(name, needs)
+        locked[f"{folder}/cli.js"] = cli["cli.js"]
+        offered.append((name, f"workspace:{chance.choice(['*', '^1.0.0', '~'])}"))
+    if chance.random() < 0.4:
+        later["packages/new/package.json"] = manifest("new", {})
+    settings = chance.choice([{}, {}, {"shamefullyHoist": True}, {"hoistWorkspacePackages": False}])
+    return locked | {"pnpm-workspace.yaml": {"packages": ["packages/*"], **settings}}, later
+
+
+def is_bookkeeping(fault, installer, has_new_member):
+    """pnpm 10 and 11 add a new member to the lockfile, and none notes a tree without packages."""
+    path, _, what = fault.removeprefix("cold: ").partition(": ")
+    if path in ("pnpm-lock.yaml", "node_modules/.pnpm/lock.yaml") and has_new_member:
+        return installer != "pnpm" or what.startswith("expected nothing")
+    if what.startswith("expected nothing"):
+        return path.removeprefix("node_modules").lstrip("/") in NOTES
+    return EMPTY_BIN.match(f"{path}: {what}")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm11", "pnpm10"])
+def test_a_workspace_of_pnpms(site, tmp_path, installer, seed):
+    chance = random.Random(seed)
+    locked, later = workspace(site.upstream, f"w-{installer}-{seed}", chance)
+    with site.project(tmp_path, installer) as app:
+        app.project = write_files(tmp_path / "random", locked)
+        lock(app)
+        write_files(app.project, later)
+        with edited(app.project / "packages/one/package.json") as member:
+            member |= chance.choice(
+                [{}, {}, {"version": "1.1.0"}, {"version": "2.0.0"}, {"name": "other"}]
+            )
+        try:
+            found = faults(app, env={"UV_THREADPOOL_SIZE": "1"})
+        except click.ClickException as error:
+            assert error.message.startswith("pnpm install") and "OUTDATED" in error.message
+            assert "OUTDATED" in app.keel("install", code=1).stderr
+            return
+        found = [it for it in found if not is_bookkeeping(it, installer, bool(later))]
+        if member["name"] == "other" and installer == "pnpm11":  # which does not always mind
+            found = [it for it in found if not it.startswith(HARMLESS[0])]
+        assert not found, "\n".join(found)
 
 
 def test_a_project_that_goes_to_pnpm_whole_names_the_users_store(site, tmp_path):

@@ -116,6 +116,8 @@ def test_a_script_that_is_allowed_after_the_stop_does_not_run_in_a_repair(
     trial.run(js.program, *js.words(way_out))
     trial.run(*js.frozen)
     assert not js.mark.exists()
+    if way_out.startswith("update"):
+        js.builds_nothing("remove {good}")
 
 
 @pytest.mark.parametrize("installer", ["pnpm", "pnpm10", "bun"])

@@ -102,6 +102,14 @@ def write_project(folder, installer):
     (folder / "packages/lib/cli.js").write_text("#!/usr/bin/env node\nconsole.log('lib')\n")
 
 
+def write_files(folder, files):
+    """Each is text, or what JSON can hold."""
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content if isinstance(content, str) else json.dumps(content))
+    return folder
+
+
 def lock(trial, folder=None):
     if (trial.project / "pnpm-workspace.yaml").exists():
         trial.plain(

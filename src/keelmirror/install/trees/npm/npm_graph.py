@@ -99,7 +99,19 @@ class NpmGraph:
             version = self._project.machine.version("npm")
             if version and not satisfies(version, _PRUNES_PEERS, True):
                 raise NotUnderstood(f"npm {version} may install the optional peer {min(peers)}")
+        if not self._with_peers:
+            self._check_locked_peers(flags)
         return {place: own for place, own in flags.items() if not own & EXTRANEOUS}
+
+    def _check_locked_peers(self, flags: dict[str, int]) -> None:
+        """An older npm goes by the lockfile's flags, though `legacy-peer-deps` was set later."""
+        for place, package in self._as_locked.items():
+            locked = package.dev * DEV + package.optional * OPTIONAL
+            is_other = place not in flags or flags[place] & (DEV | OPTIONAL) != locked
+            if is_other and not (package.link or package.extraneous):
+                version = self._project.machine.version("npm")
+                if version and not satisfies(version, _PRUNES_PEERS, True):
+                    raise NotUnderstood(f"npm {version} may install {place[:200]} as a peer")
 
     def _edges(self, place: str) -> list[Edge]:
         package, is_top = self.packages[place], self.parents[place] is None

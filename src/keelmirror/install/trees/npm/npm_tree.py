@@ -1,7 +1,6 @@
 """The tree that `npm ci` makes."""
 
 import os
-import re
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -90,6 +89,12 @@ class NpmLayout(Layout):
             (settings, omitted_flags(project, settings)),
             lambda: NpmPlanner(project, settings, lockfile.name, as_node_decodes(lock)).plan(),
         )
+        for folder in plan.folders if self._runs_scripts else ():
+            # `npm install` would tell it so. Any script counts, since one can start another.
+            if project.has_scripts(folder) and "npm_command" in str(
+                project.manifest(folder).get("scripts")
+            ):
+                raise NotUnderstood("a script of the project asks which command of npm's runs it")
         modules = [_modules_of(it) for it in plan.folders if not it.startswith("../")]
         self._existing = existing = ExistingTree(request, self.base, modules, plan.units)
         self._unbuilt = plan.scripted if self._runs_scripts else set()
@@ -129,7 +134,7 @@ class NpmLayout(Layout):
         plan, name, ignores = self._plan, archive.target.project, package.named(".gitignore")
         self._existing.note(archive, package.digest)
         for place in self._places[archive]:
-            if "binding.gyp" in package and _is_built_unasked(package):
+            if "binding.gyp" in package:  # `npm ci` builds it unasked, also with `gypfile: false`
                 if self._runs_scripts:
                     raise self.hand_over(f"{name} has a binding.gyp")
                 self._existing.scripted.add(plan.inner.get(place, place))
@@ -267,12 +272,6 @@ def _check_project(project: JsProject) -> None:
             raise NotUnderstood(f"package.json has {key}")
     if any((project.root / f".npm-extension.{it}").exists() for it in ("mjs", "cjs")):
         raise NotUnderstood("the project has an .npm-extension")
-
-
-def _is_built_unasked(package: StoredPackage) -> bool:
-    """npm runs node-gyp for a binding.gyp, though the lockfile names no script."""
-    manifest = package.read("package.json") if "package.json" in package else b""
-    return not re.search(rb'"gypfile"\s*:\s*false', manifest)
 
 
 def _options(request: InstallRequest) -> list[str]:

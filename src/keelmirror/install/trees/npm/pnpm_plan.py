@@ -21,6 +21,7 @@ from keelmirror.install.trees.npm.project import JsProject, NotUnderstood, table
 from keelmirror.toolchains.npm.scan.pnpm_lock import NEEDS, PnpmPackage
 from keelmirror.toolchains.records import fingerprint
 
+_REVISION = 2  # of what goes into a slot, so that one which an earlier keel laid is laid again
 # From version 11 on, pnpm takes these words in an optional package's name for missing fields.
 _PLATFORM_WORDS = {
     "os": {
@@ -93,7 +94,7 @@ class PnpmPlanner:
 
     def plan(self) -> PnpmPlan:
         graph, archives, units, slots = self._graph, ArchiveCollector(), {}, {}
-        style, foreign = (self._pnpm.major, bool(self._pnpm.private)), set[str]()
+        style, foreign = (_REVISION, self._pnpm.major, bool(self._pnpm.private)), set[str]()
         for key, (folder, _, (name, version, source, fields), needs) in graph.slots.items():
             integrity = str(source.get("integrity", ""))
             if is_foreign(key, graph.slots[key].package):
@@ -113,6 +114,8 @@ class PnpmPlanner:
                 raise NotUnderstood(f"{it.name} is needed, and is not made for this machine")
         if self._pnpm.major > 10 and "devDependencies" not in self._pnpm.kinds:
             self._check_optional_peers()
+        if self._pnpm.blocks_exotic_dependencies:
+            self._check_sources()
         for folder in graph.importers:
             self._check_engines(folder)
         # Older pnpms have other names for the folders of addresses.
@@ -156,6 +159,15 @@ class PnpmPlanner:
             raise NotUnderstood(f"{package.name} is not made for this machine")
         return True
 
+    def _check_sources(self) -> None:
+        """pnpm lets only the project need a package from git or an address, with exceptions."""
+        for key, snapshot in self._lock.snapshots.items():
+            for kind in NEEDS:
+                for name, reference in table(table(snapshot).get(kind)).items():
+                    source = str(reference).partition("(")[0]
+                    if ":" in source and not source.startswith(LINK):
+                        raise NotUnderstood(f"{key} needs {name} from outside a registry"[:300])
+
     def _check_optional_peers(self) -> None:
         """pnpm may leave out one that only a development dependency provides."""
         importers = map(table, self._lock.importers.values())
@@ -189,10 +201,12 @@ class PnpmPlanner:
 
     def _hoisted(self) -> tuple[Needs, Needs]:
         members = {}
-        if self._settings.get("hoist-workspace-packages") is not False and self._graph.slots:
-            named = (
-                (self._project.member_name(it), it) for it in self._graph.importers if it != "."
-            )
+        is_hoisting = self._graph.slots or self._pnpm.major > 10
+        if is_hoisting and self._settings.get("hoist-workspace-packages") is not False:
+            folders = [it for it in self._graph.importers if it != "."]
+            if self._pnpm.major == 11:  # of two with one name it takes the first, and not the last
+                folders.sort(reverse=True)
+            named = ((self._project.member_name(it), it) for it in folders)
             members = {name: LINK + folder for name, folder in named if name}
         public, private = Needs(), Needs()
         is_public, is_private = matcher(self._pnpm.public), matcher(self._pnpm.private)

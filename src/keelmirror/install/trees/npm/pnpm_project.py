@@ -5,6 +5,7 @@ import json
 import os
 import re
 from binascii import b2a_base64
+from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -67,6 +68,7 @@ _LOCKED_SETTINGS = {
 _SECTIONS = {"lockfileVersion", "settings", "importers", "packages", "snapshots", "time"}
 _SECTIONS |= {"catalogs", "overrides", "packageExtensionsChecksum", "ignoredOptionalDependencies"}
 _SECTIONS |= {"patchedDependencies"}  # pnpm applies them, and compares them with their files
+_PATH = re.compile(r"link:|file:|(workspace:)?(\.|/|~/)")
 _OVERRIDE = re.compile(rf"(?:({NAME})(?:@.*?)?(?<![ |@])>)?({NAME})(?:@(.*))?")
 
 
@@ -146,6 +148,11 @@ class PnpmProject(PnpmSettings):
                 raise NotUnderstood(f"{reason}, and trust-lockfile is not set") from None
         self.has_default_age = self.major > 10 and not self.settings.get("trust-lockfile")
         self.has_default_age &= self.settings.get("minimum-release-age") is None
+        self.blocks_exotic_dependencies = (
+            self.major > 10
+            and not self.settings.get("trust-lockfile")
+            and self.settings.get("block-exotic-subdeps") is not False
+        )
         if any((project.root / f".pnpmfile.{it}").exists() for it in ("cjs", "mjs")):
             raise NotUnderstood("the project has a .pnpmfile")
         project.check_dev_engines("pnpm")
@@ -213,7 +220,11 @@ class PnpmProject(PnpmSettings):
                 raise NotUnderstood(f"{str(folder)[:200]} is not in the workspace")
             self._project.member_name(folder)
             self._check_importer(folder, table(lock.importers.get(folder)))
-        return lock
+        if self.major > 10:
+            self._check_links(lock, [".", *folders])
+        # A member that needs nothing may lack an entry.
+        absent: Table = {it: {} for it in sorted(folders) if it not in lock.importers}
+        return lock._replace(importers=lock.importers | absent)
 
     def _catalog(self, name: str) -> Table:
         named = table(table(self.settings.get("catalogs")).get(name or "default"))
@@ -274,6 +285,7 @@ class PnpmProject(PnpmSettings):
             "publishDirectory",
         }
         is_missing = not (manifest or (self._project.root / path).exists())
+        has_notes = has_notes or (published and self.major > 10)  # with rules for its links
         if is_missing or has_notes or importer.get("publishDirectory") != published:
             raise NotUnderstood(f"{path} has unusual settings for pnpm")
         wanted: dict[str, tuple[str, str]] = {}
@@ -298,11 +310,39 @@ class PnpmProject(PnpmSettings):
             if locked.get(name) not in [(kind, it) for it in specs]:
                 fault = f"{path} and pnpm-lock.yaml differ on {name}"
                 is_plain = not specs or (name not in locked and "-" not in specs)
+                # pnpm 12 takes a member with nothing but peers for one that needs nothing.
+                is_plain &= bool(importer or self.major < 12 or any(map(manifest.get, NEEDS)))
                 is_plain &= not self.settings.get("ignored-optional-dependencies")
                 is_plain &= str(manifest.get("name")) not in str(
                     self.settings.get("package-extensions")
                 )
                 raise _out_of_date(fault) if is_plain else NotUnderstood(fault)
+
+    def _check_links(self, lock: PnpmLock, folders: list[str]) -> None:
+        """pnpm compares each range with the member that it is linked to, or could be by now."""
+        members = {it: self._project.manifest(it) for it in folders}
+        named = defaultdict(list)
+        for member in members.values():
+            named[str(member.get("name"))].append(member)
+        links_by_name = self.settings.get("link-workspace-packages")
+        for folder, importer in lock.importers.items():
+            entries = (it for kind in NEEDS for it in table(table(importer).get(kind)).items())
+            for alias, entry in entries:
+                spec, locked = (str(table(entry).get(it)) for it in ("specifier", "version"))
+                if spec.startswith("catalog:"):
+                    spec = str(self._catalog(spec[8:].strip()).get(alias))
+                is_members = spec.startswith("workspace:")
+                if _PATH.match(spec) or not (is_members or links_by_name):
+                    continue
+                name, versions = _asked_for(alias, spec)
+                if locked.startswith("link:"):
+                    member = members.get(os.path.normpath(f"{folder}/{locked[5:]}"), {})
+                    is_stale = member.get("name") != name or not _fits(member, versions)
+                else:
+                    is_stale = any(_fits(it, versions) for it in named.get(name, ()))
+                if is_stale:
+                    path = os.path.normpath(f"{folder}/package.json")
+                    raise NotUnderstood(f"{path} needs {alias}@{spec}, and {locked} is locked")
 
     def _overridden(self, asker: str, name: str, spec: str) -> list[str]:
         return [
@@ -326,6 +366,17 @@ def _check_fields(lock: PnpmLock, own_locks: list[PnpmLock]) -> None:
             check(table(entry), ("specifier", "version"))
     for importer in (it for own in own_locks for it in table(own.importers).values()):
         check((kind for kind, it in table(importer).items() if it), ["packageManagerDependencies"])
+
+
+def _asked_for(alias: str, spec: str) -> tuple[str, str]:
+    """The name and the range."""
+    spec = spec.removeprefix("workspace:").removeprefix("npm:")
+    other = re.fullmatch(f"({NAME})@(.*)", spec)
+    return (other[1], other[2]) if other else (alias, spec)
+
+
+def _fits(member: Table, versions: str) -> bool:
+    return versions in ("", "*", "^", "~") or satisfies(str(member.get("version")), versions)
 
 
 def _out_of_date(fault: str) -> OutOfDate:

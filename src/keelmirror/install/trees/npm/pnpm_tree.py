@@ -43,6 +43,7 @@ from keelmirror.install.trees.npm.origins import Origins
 from keelmirror.install.trees.npm.plans import kept_plan, strongest_hashes
 from keelmirror.install.trees.npm.pnpm_graph import LINK, VIRTUAL_STORE, Needs
 from keelmirror.install.trees.npm.pnpm_plan import (
+    PlannedSlot,
     PnpmPlan,
     PnpmPlanner,
     current_lockfile,
@@ -162,15 +163,17 @@ class PnpmLayout(Layout):
             own = self._read(slot.place, package, listing) if self._may_have_commands(key) else []
             self._commands[key], files = (
                 own,
-                [it.path for _, it in own if it.interpreter is not None],
+                [it.path for _, it in own if it.exists],
             )
             if slot.bundles:
                 for start in _bundled(listing()):
                     inner = self._read(slot.place, package, listing, start)
                     self._bundled.setdefault(key, []).extend(inner)
-                    files += [start + it.path for _, it in inner if it.interpreter is not None]
+                    files += [start + it.path for _, it in inner if it.exists]
             others = {name: it for name, it in slot.needs.items() if name != slot.name}
             links = self._links(f"{slot.folder}/node_modules", others)
+            if slot.name in slot.needs:
+                links |= self._namesake_link(slot, package)
             if has_scripts and self._has_build(key, archive, package, files):
                 self._examine_build(key, package, files)
                 self._kept_builds.add(key)
@@ -191,6 +194,18 @@ class PnpmLayout(Layout):
                 tree.write(f"{slot.place}/{path}", content, executable=True)
             tree.link(package, Placement(slot.place, "", list(fixed), files))
             tree.add(links, {})
+
+    def _namesake_link(self, slot: PlannedSlot, package: StoredPackage) -> dict[str, str]:
+        """What a package needs under its own name goes inside it. pnpm 12 leaves that out."""
+        other = slot.needs[slot.name]
+        if self._pnpm.major > 11:
+            is_plain = other in self._slots and not self._slots[other].has_commands
+        else:  # a build or a bundle may have its own there
+            is_plain = not (_has_scripts(package) or "node_modules" in package.top_names)
+        if not is_plain:
+            raise self.hand_over(f"{slot.name} needs another package of its name")
+        modules = f"{slot.place}/node_modules"
+        return self._links(modules, {slot.name: other}) if self._pnpm.major < 12 else {}
 
     @cached_property
     def _hoisted(self) -> dict[str, str]:
@@ -292,7 +307,7 @@ class PnpmLayout(Layout):
                     files = PackageFolder(self.base / self._place(key))
                     own += self._read(self._place(key), files, files.listing)
                     if key.startswith(LINK) and self._pnpm.major < 11:
-                        paths = (it.path for _, it in own if it.interpreter is not None)
+                        paths = (it.path for _, it in own if it.exists)
                         self._own_commands += [files.folder / it for it in paths]
             found += self._commands[key]
         return found
@@ -305,12 +320,15 @@ class PnpmLayout(Layout):
             for place, command in sorted(offered, key=lambda it: it[1].rank(self._pnpm.major))
         }
         found, folder = {}, f"{modules}/.bin"
+        is_shared = modules == _HOISTED or modules in self._modules
         for name, (place, command) in chosen.items():
-            if command.interpreter is not None:
+            if command.exists or self._pnpm.major > 10:
                 if any(mark in word for word in command.interpreter for mark in "\"'\\$"):
                     raise self.hand_over(f"the shebang of the command {name} needs a shell")
                 around = _modules_around(place)
                 node_path = [around and f"{place}/node_modules", around, _HOISTED]
+                if is_shared and self._pnpm.major == 11 and not command.has_folder:
+                    node_path = [*dict.fromkeys([f"{place}/node_modules", modules, _HOISTED])]
                 found[f"{folder}/{name}"] = shim(
                     self._relative(f"{place}/{command.path}", folder),
                     command.interpreter,
@@ -352,7 +370,9 @@ class PnpmLayout(Layout):
         plan, files = self._plan, dict[str, bytes]()
         for key, slot in self._slots.items():
             if slot.folder not in self._existing.kept and key not in self._left_to_pnpm:
-                offered = self._stated([*slot.needs.values(), *[key] * (self._pnpm.major > 11)])
+                offered = self._stated(slot.needs.values())
+                if self._pnpm.major > 11:
+                    offered += (it for it in self._stated([key]) if it[1].exists)
                 if offered or key in self._bundled:
                     files |= self._shims(
                         f"{slot.place}/node_modules", self._bundled.get(key, []), offered
@@ -386,7 +406,7 @@ class PnpmLayout(Layout):
             state["prunedAt"] = time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime())
             tree.write(MODULES_STATE, msgspec.json.format(msgspec.json.encode(state)))
             tree.write(CURRENT_LOCKFILE, self._current_lockfile(bool(reason)))
-            if self._pnpm.major > 11 and self._pnpm.private and self._slots:
+            if self._pnpm.major > 11 and self._pnpm.private and (self._slots or public):
                 tree.mkdir(_HOISTED)
             markers = [_WORKSPACE_STATE, MODULES_STATE, CURRENT_LOCKFILE]
         commands, buildable = [], self._left_to_pnpm | self._kept_builds

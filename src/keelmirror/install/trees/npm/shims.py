@@ -25,7 +25,9 @@ basedir=$(CDPATH= cd -P -- "${self%/*}" && pwd -P) || exit
 class PackageCommand(NamedTuple):
     name: str
     path: str  # within its package
-    interpreter: tuple[str, ...] | None  # None if there is no such file
+    exists: bool  # its file may be yet to be built
+    has_folder: bool  # and so may the folder of that
+    interpreter: tuple[str, ...]
     owner: str  # its package's name
     version: semver.Order
 
@@ -53,13 +55,14 @@ def read_commands(
         name = key.partition("/")[2] if key.startswith("@") else key
         path = os.path.normpath(f"./{file}")
         if _IS_COMMAND(name) and not path.startswith("..") and path.isprintable():
-            interpreter = None
-            if start + path in files:
-                shebang = _SHEBANG.match(files.read(start + path), 0, 2048)
-                usual = _BY_SUFFIX.get(os.path.splitext(path)[1], "")
-                interpreter = tuple((os.fsdecode(shebang[1]) if shebang else usual).split())
+            exists = start + path in files
+            folder = start + path.removesuffix(os.path.basename(path))
+            has_folder = exists or any(it.startswith(folder) for it in listing())
+            shebang = _SHEBANG.match(files.read(start + path), 0, 2048) if exists else None
+            usual = _BY_SUFFIX.get(os.path.splitext(path)[1], "")
+            interpreter = tuple((os.fsdecode(shebang[1]) if shebang else usual).split())
             version = semver.order(str(manifest.get("version")))
-            yield PackageCommand(name, path, interpreter, owner, version)
+            yield PackageCommand(name, path, exists, has_folder, interpreter, owner, version)
 
 
 def shim(target: str, interpreter: tuple[str, ...], node_path: Iterable[str]) -> bytes:

@@ -30,10 +30,11 @@ from keelmirror.toolchains.pypi.scan.uv_files import (
 # Those that are followed here, or that matter only to resolving, building, downloading or output.
 # The lists are of uv 0.14.
 _HARMLESS = re.compile(
-    r"compile-bytecode|default-groups|dependency-groups|dev-dependencies|no-dev|no-default-groups"
+    r"compile-bytecode|default-groups|dev-dependencies|no-dev|no-default-groups"
     r"|python|project-environment|python-(bin-dir|cache-dir|preference|downloads(-json-url)?)"
     r"|python-install-(bin|dir|mirror|registry)|managed|(no-)?managed-python|no-(system-)?config"
-    r"|config-file|frozen|workspace|package|sources|pip|no-sources(-package)?|add-bounds|audit"
+    r"|config-file|frozen|workspace|package|sources|pip|no-sources(-package)?|add-bounds"
+    r"|audit\.(ignore(-until-fixed)?|malware-check-url)|malware-check-url"
     r"|(default-)?index|(extra-)?index-url|index-strategy|index-.+-(username|password)|no-index"
     r"|find-links|keyring-provider|resolution|prerelease(-package)?|fork-strategy|conflicts"
     r"|exclude-newer(-package)?|(exclude|override|constraint|build-constraint)-dependencies"
@@ -52,7 +53,15 @@ _OFF_BY_DEFAULT = re.compile(
     r"no-binary(-package)?|no-build-package|no-editable|no-group|no-installer-metadata|isolated"
     r"|(no|only)-install-(local|project|workspace)|reinstall(-package)?|preview(-features)?|locked"
     r"|venv-(clear|relocatable|seed)|no-verify-hashes|require-hashes|break-system-packages"
+    r"|(audit\.)?malware-check"
 )
+
+
+def _settings_in(file: Path) -> Table:
+    """`audit` has settings for `uv sync` too, and uv takes each from the first file that has it."""
+    settings = dict(uv_table(file))
+    audit = settings.pop("audit", {})
+    return settings | {f"audit.{key}": value for key, value in audit.items()}
 
 
 class UvProject:
@@ -67,12 +76,14 @@ class UvProject:
         for file in settings_files(env, request.folder, root, named, not self._reads_files):
             is_projects = root.is_relative_to(file.parent)
             if not (is_projects and self._settings):  # only the nearest project's count
-                self._settings = uv_table(file) | self._settings
+                self._settings = _settings_in(file) | self._settings
         for name, value in env.items():
             if name.startswith("UV_") and value:
                 self._settings[name[3:].lower().replace("_", "-")] = value
 
     def check_settings(self) -> None:
+        if not os.path.isfile(self._request.folder / "pyproject.toml"):
+            raise NeedsInstaller(f"the lockfile is that of {self._root}")
         if "project" in self._own and not self._own["project"].get("name"):
             raise NeedsInstaller("the project has no name")
         if self._settings.get("managed") is False:
@@ -151,10 +162,12 @@ class UvProject:
             else:
                 fits = allows(specifiers or "", existing.release)
             if fits and existing.version.startswith(made_with):
+                self._check_preference(existing)
                 return VirtualEnvironment(request, root, existing)
         interpreter = named or self._search(wanted or specifiers or "", specifiers or "")
         if not allows(needed, interpreter.release):
             raise NeedsInstaller(f"Python {interpreter.version} is not one that the project allows")
+        self._check_preference(interpreter)
         maker: tuple[str, ...] = (interpreter.executable, "-Im", "venv", "--without-pip")
         if self._uv:
             quiet = ("--no-project", "--no-config", "--no-cache", "--offline")
@@ -173,11 +186,25 @@ class UvProject:
                     return next((it for it in lines if it and it[0] != "#"), "")
         return ""
 
-    def _search(self, wanted: str, specifiers: str) -> Interpreter:
+    @property
+    def _managed_pythons(self) -> Path:
         data = user_folder(self._request.env, "XDG_DATA_HOME", ".local/share")
-        managed = Path(self._settings.get("python-install-dir") or data / "uv/python")
+        return self._request.folder / str(
+            self._settings.get("python-install-dir") or data / "uv/python"
+        )
+
+    def _check_preference(self, interpreter: Interpreter) -> None:
+        """uv can be told to use only the Pythons that it has installed itself, or none of them."""
+        if Path(interpreter.executable).resolve().is_relative_to(self._managed_pythons.resolve()):
+            preference, switch = "only-system", "no-managed-python"
+        else:
+            preference, switch = "only-managed", "managed-python"
+        if self._settings.get("python-preference") == preference or self.is_set(switch):
+            raise NeedsInstaller(f"uv's settings may rule out {interpreter.executable}")
+
+    def _search(self, wanted: str, specifiers: str) -> Interpreter:
         prefers = self._settings.keys() & {"python-preference", "managed-python"}
-        if not (self._uv and (prefers or any(managed.glob("[a-z]*")))):
+        if not (self._uv and (prefers or any(self._managed_pythons.glob("[a-z]*")))):
             for found in interpreters.on_path(self._request, specifiers):
                 if not found.is_virtual and found.version == found.release:
                     return found
