@@ -1,4 +1,4 @@
-"""An install that goes to its installer whole fails while that keeps a stopped package."""
+"""An install that goes to its installer whole leaves no stopped package in a virtual store."""
 
 import pytest
 
@@ -19,6 +19,6 @@ def test_a_stopped_package_does_not_stay_in_a_virtual_store(trial, installer):
     result = trial.keel("install", "--omit=dev", env=whole, code=None)
     assert "so running" in result.stderr
     left = [*js.project.glob(f"node_modules/.*/*/node_modules/{js.name}-tool/package.json")]
-    assert (result.returncode, bool(left)) == ((3, True) if installer == "bun" else (0, False))
+    assert (result.returncode, bool(left)) == (0, False)
     js.delete("node_modules")
     trial.keel("install", "--omit=dev", env=whole)

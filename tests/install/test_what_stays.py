@@ -44,16 +44,20 @@ def test_a_revoked_release_in_lib64_does_not_pass(it, installer):
 
 @pytest.mark.parametrize("line", ["a wheel", "an sdist", "no pin"])
 @pytest.mark.parametrize("options", [[], ["--no-agent"]])
-def test_a_revoked_package_that_no_requirement_names_does_not_pass(it, line, options):
+def test_a_revoked_package_that_no_requirement_names_and_no_record_lists_does_not_pass(
+    it, line, options
+):
     other = f"{it.name}other"
     it.publish(wheel(it.dist, it.name, "1.0.0"))
     it.publish((sdist if line == "an sdist" else wheel)(it.dist, other))
     it.require(f"{it.name}==1.0.0")
     it.keel("install")
     it.revoke()
+    (record := next(it.site.glob("*.dist-info/RECORD"))).rename(kept := it.dist / "RECORD")
     it.require(other if line == "no pin" else f"{other}==1.0")
     assert it.victim in it.keel("install", *options, code=3).stderr
     assert len(it.installed()) == 1 or line != "a wheel"
+    kept.rename(record)
     it.plain("uv", "pip", "uninstall", it.name)
     it.keel("install", *options)
 
@@ -80,9 +84,13 @@ def test_a_revoked_package_that_a_member_would_load_does_not_pass(site, tmp_path
         (app.dist / "package").rename(left)
         app.keel("install", "--ignore-scripts")
         site.cluster.revoke(victim := f"pkg:npm/{app.name}@1.0.0")
-        said = app.keel("install", "--ignore-scripts", code=3).stderr
-        assert victim in said and f"delete {left}" in said
-        assert json.loads((left / "package.json").read_text())["name"] == app.name
+        if place.startswith("packages/lib/"):
+            assert f"took out {victim}" in app.keel("install", "--ignore-scripts").stderr
+            assert not left.exists()
+        else:  # no installer fills that folder
+            said = app.keel("install", "--ignore-scripts", code=3).stderr
+            assert victim in said and f"delete {left}" in said
+            assert json.loads((left / "package.json").read_text())["name"] == app.name
 
 
 @pytest.mark.parametrize("is_linked", [False, True])
@@ -96,8 +104,10 @@ def test_an_earlier_pythons_folder_counts_only_if_it_is_still_searched(it, is_li
         it.site.symlink_to(earlier)
     it.revoke()
     it.require(f"{it.name}other==1.0")
-    it.keel("install", code=3 if is_linked else 0)
     it.keel("check", it.venv, code=3)
+    assert (f"took out {it.victim}" in it.keel("install").stderr) == is_linked
+    assert (earlier / it.name).exists() != is_linked
+    it.keel("check", it.venv, code=0 if is_linked else 3)
 
 
 def with_environment(it):
@@ -159,7 +169,8 @@ def test_an_unlisted_wheel_is_named_and_its_digest_counts_once_it_is_listed(
     assert f"{it.victim}, so they were judged by name" in it.keel("install", *options).stderr
     assert not any(f"/{it.name}/" in f"{path}/" for path in site.upstream.hits)
     it.keel("check", ".", code=3)
-    assert it.victim in it.keel("install", *options, code=3).stderr
+    assert f"took out {it.victim}" in it.keel("install", *options).stderr
+    assert not (it.site / it.name).exists()
 
 
 @pytest.mark.parametrize("where", ["variable", "include", "another list"])
@@ -224,7 +235,12 @@ def test_a_revoked_package_that_another_installer_keeps_does_not_pass(
     it.env["PATH"] = f"{it.project}/bin:{it.env['PATH']}"
     it.keel("install")
     it.revoke()
+    with (it.project / "bin" / installer).open("a") as script:
+        script.write(f"[ -e unneeded ] || [ -e {root / SITE / it.name} ]\n")
     assert it.victim in it.keel("install", code=3).stderr
+    it.write("unneeded", "")
+    assert f"took out {it.victim}" in it.keel("install").stderr
+    assert not (root / SITE / it.name).exists()
 
 
 def test_a_revoked_package_that_pdm_keeps_outside_of_an_environment_does_not_pass(it):

@@ -5,7 +5,6 @@ import sys
 import pytest
 
 from tests.gate.test_launching import WITHOUT
-from tests.install.test_other_lockfiles import locked
 from tests.installers.conftest import trial
 from tests.intake.conftest import make_site
 from tests.support.known_bugs import expect_fixed
@@ -38,15 +37,4 @@ def test_a_valid_package_installs_where_there_can_be_no_gate(trial):
     (py := Python(trial, "uv")).bad_wheel()
     keel = *trial.cluster.program, "run", "--", *py.install, py.name
     result = trial.plain(sys.executable, "-c", WITHOUT, "listener", *keel, code=None)
-    expect_fixed(not result.returncode, result.output)
-
-
-@pytest.mark.known_bug("install-unused-stopped-package-fails-it")
-def test_a_valid_tree_installs_over_one_with_a_stopped_package(trial):
-    (trial.project / "bunfig.toml").write_text('[install]\nlinker = "isolated"\n')
-    js = locked(trial, "bun")
-    trial.keel("install")
-    trial.victim = f"pkg:npm/{js.name}-tool@1.0.0"
-    trial.revoke()
-    result = trial.keel("install", "--omit=dev", code=None)
     expect_fixed(not result.returncode, result.output)

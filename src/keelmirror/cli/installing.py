@@ -77,15 +77,11 @@ def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
+    options = options | {"takes_leftovers": True}
     try:
         while True:
             options = options | {"began": time.time_ns()}
             report = _lay_and_complete(options, env, held)
-            if report.get("handed_over"):
-                ended = {"only": report["handed_over"], "environments": report["environments"]}
-                last = _lay_trees(options | ended | {"has_ended": True}, env, held)
-                for line in last["warnings"]:
-                    print(line, file=sys.stderr)
             leaves_agent &= not (report["commands"] or "locks" in report)
             if not report["postponed"]:
                 break
@@ -104,13 +100,32 @@ def _install(options: Options) -> int:
 
 def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLocks]) -> Report:
     report = _lay_trees(options, env, held)
+    if report.get("leftovers"):
+        env |= held[-1].variables()
+        return _repeat_without(report["leftovers"], options, env, held)
     for line in report["notes"]:
         print(line, file=sys.stderr)
     if not report["commands"]:
         return report
     env |= held[-1].variables()
     locks = [fd for it in held for fd in it.descriptors]
-    if not (paths := _run_commands(report, env, locks, not options.get("is_repeated"))):
+    ended = options | {"only": report["handed_over"], "environments": report["environments"]}
+    ended["has_ended"] = True
+    from keelmirror.errors import Cause, KeelError
+
+    try:
+        paths = _run_commands(report, env, locks, not options.get("is_repeated"))
+    except KeelError as error:
+        if error.exit_code != Cause.REVOKED or not (found := _leftovers_behind(ended, env, held)):
+            raise
+        print(f"keel: {found[0][0]} may be a leftover, so trying again without it", file=sys.stderr)
+        return _run_again_without(found, options, ended, env, held)
+    if not paths:
+        last = _lay_trees(ended, env, held)
+        if last.get("leftovers"):
+            return _run_again_without(last["leftovers"], options, ended, env, held)
+        for line in last["warnings"]:
+            print(line, file=sys.stderr)
         return report
     from keelmirror.install.trees.npm.generated import set_aside
 
@@ -119,6 +134,46 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     )
     with set_aside(paths):
         return _lay_and_complete(options | {"is_repeated": True}, env, held)
+
+
+def _leftovers_behind(ended: Options, env: dict[str, str], held: list[TreeLocks]) -> list[Any]:
+    """Those for which an installer may have been refused."""
+    from keelmirror.errors import KeelError
+
+    try:
+        return [*_lay_trees(ended | {"was_refused": True}, env, held).get("leftovers", ())]
+    except KeelError:  # the installer's refusal stands
+        return []
+
+
+def _run_again_without(
+    found: list[Any], options: Options, ended: Options, env: dict[str, str], held: list[TreeLocks]
+) -> Report:
+    """An installer that needs one of them fails in its own way. Then they are back, and refused."""
+    from keelmirror.errors import Cause, KeelError
+
+    try:
+        return _repeat_without(found, options, env, held)
+    except KeelError as error:
+        if error.exit_code != Cause.REVOKED:
+            _lay_trees(ended | {"takes_leftovers": False}, env, held)
+        raise
+
+
+def _repeat_without(
+    found: list[Any], options: Options, env: dict[str, str], held: list[TreeLocks]
+) -> Report:
+    from keelmirror.cli.leftovers import NotTakenOut, taken_out
+    from keelmirror.install.trees.layout import Leftover
+
+    leftovers = [Leftover(*it) for it in found]
+    gone = [*options.get("taken_out", ()), *(it.package for it in leftovers)]
+    try:
+        with taken_out(leftovers):
+            return _lay_and_complete(options | {"taken_out": gone}, env, held)
+    except NotTakenOut as error:
+        print(f"keel: {error}", file=sys.stderr)
+    return _lay_and_complete(options | {"takes_leftovers": False}, env, held)
 
 
 def lay_only(options: Options) -> None:
@@ -163,7 +218,7 @@ def _in_agent(
             show(*answer["progress"])
         answer = agent.hear()
     is_report = "warnings" in answer  # an older agent has judged too little
-    if is_report and answer["commands"]:
+    if is_report and (answer["commands"] or answer.get("leftovers")):
         from keelmirror.install.locks import TreeLocks
 
         held.append(TreeLocks(env))

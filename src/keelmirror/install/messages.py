@@ -60,6 +60,7 @@ def report_of(
         "environments": {
             root: [*names] for it in commands for root, names in it.environments.items()
         },
+        "leftovers": [tuple(it) for it in installed.leftovers],
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }
     if not options.get("as_json"):

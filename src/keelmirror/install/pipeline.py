@@ -17,6 +17,7 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
 from keelmirror.install.known_stops import known_stops
+from keelmirror.install.leftovers import HasLeftovers, RequireClear, finding_leftovers
 from keelmirror.install.locks import Busy, TreeLocks
 from keelmirror.install.planning import passed_over, plan
 from keelmirror.install.stager import Stager, Tree
@@ -31,6 +32,7 @@ from keelmirror.install.trees.layout import (
     InstallerCommand,
     InstallRequest,
     Layout,
+    Leftover,
     LockedArchive,
     Unsupported,
 )
@@ -40,7 +42,6 @@ from keelmirror.verify.leaves import Entry
 
 T = TypeVar("T")
 ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, bytes downloaded
-RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
 # Gets lockfiles, whose names it moves to the upstreams that they mean.
 MoveNames = Callable[[Client, InstallRequest, Sequence[Path]], Awaitable[None]]
 
@@ -58,6 +59,7 @@ class Installed(NamedTuple):
     postponed: tuple[str, ...] = ()  # the ecosystems to install once `instead` has succeeded
     postponed_for: Sequence[Refusal] = ()  # the stops for which its scripts do without those
     warnings: Sequence[str] = ()
+    leftovers: Sequence[Leftover] = ()  # if there are any, nothing is installed until they are out
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -91,7 +93,11 @@ async def install(
         await begun.located
         for name in request.only:
             if holdings := await in_thread(LOCKFILES[name].left_installed, request):
-                await judge_staying(holdings)
+                try:
+                    async with finding_leftovers(holdings, request, (), require_clear):
+                        await judge_staying(holdings)
+                except HasLeftovers as found:
+                    return earlier._replace(leftovers=found.leftovers)
         return earlier._replace(warnings=warnings)
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
     while True:
@@ -110,6 +116,8 @@ async def install(
         except Refused as refused:
             _remember(refused, request.home)
             raise
+        except HasLeftovers as found:
+            return earlier._replace(leftovers=found.leftovers)
         except CannotStay:
             if request.afresh:  # only what --ignore-scripts could not build again has stayed
                 raise KeelError(
@@ -194,7 +202,9 @@ async def _attempt(
             allowed = (it.target for tree in trees for it in tree.archives)
             known_stops(request.home).update({}, cleared=allowed)
             if holdings := [it for tree in trees for it in tree.layout.staying()]:
-                await judge_staying(holdings)
+                roots = [tree.layout.root for tree in trees]
+                async with finding_leftovers(holdings, request, roots, require_clear):
+                    await judge_staying(holdings)
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import msgspec
 
+from keelmirror.agent.caches import pdm_packages
 from keelmirror.agent.caches.trash import TRASH, discard, empty_trash
 from keelmirror.client.client import Client
 from keelmirror.client.transfer.budget import Unit
@@ -124,6 +125,7 @@ class InstallerCache:
         self._served, self._unchecked, self._evicted = {}, set(), set()
         self.folder.mkdir(parents=True, exist_ok=True)
         _furnish(self.folder)
+        _furnish(self.folder.with_name(OTHER))
         if used:
             (self.folder / EVICTED).touch()
         sync_folder(self.folder.parent)
@@ -273,6 +275,7 @@ class InstallerCache:
             vetted = self.folder.parent
             paths = [path for it in ours for path in it.evict(vetted / it.ecosystem, stopped)]
             discard(self._root, [*paths, *vetted.glob(f"{OTHER}/*")])
+            _furnish(vetted / OTHER)
         except READ_ERRORS as error:
             logging.warning("the caches of %s start anew: %r", self._ecosystem, error)
             return False
@@ -313,6 +316,7 @@ class Caches(dict[str, InstallerCache]):
     def __init__(self, root: Path) -> None:
         self.root, self.empty, self.vetted = root, root / _EMPTY, root / _VETTED
         self._watchdog: subprocess.Popen[bytes] | None = None
+        self._may_have_retired = True  # a folder of PDM's packages
         root.mkdir(parents=True, exist_ok=True)
         self._make_empty(self.empty)
         self.shut()
@@ -390,8 +394,12 @@ class Caches(dict[str, InstallerCache]):
         old = [it for each in _generations(self.root)[:-1] for it in _but_lasting(each)]
         if old and not self.are_in_use():
             discard(self.root, old)
+        self._may_have_retired |= any(self.root.glob(f"{TRASH}/*"))
         if (self.root / TRASH).exists():
             await asyncio.to_thread(empty_trash, self.root)
+        if self._may_have_retired and not self.are_in_use():
+            self._may_have_retired = False
+            await asyncio.to_thread(pdm_packages.remove_unused, self.root)
 
 
 def _questions(key: Target) -> list[Target]:
@@ -438,20 +446,38 @@ def cache_units(home: Path) -> Iterator[Unit]:
     """For the disk budget. It needs no agent."""
     root = home / "run" / "caches"
     for folder in (*root.glob(f"{_VETTED}/*"), *root.glob(f"{_UNGATED}.*/*")):
-        size, used = 0, 0.0
-        for parent, _, names in os.walk(folder):
-            for name in names:
-                with suppress(FileNotFoundError):
-                    status = os.lstat(os.path.join(parent, name))
-                    size, used = size + status.st_blocks * 512, max(used, status.st_atime)
         name = str(folder.relative_to(root)).removeprefix(f"{_VETTED}/")
-        yield Unit("installers", name, size, used, partial(_remove, root, folder))
+        yield Unit("installers", name, *_size_and_use([folder]), partial(_remove, root, folder))
+    if unused := pdm_packages.unreferenced(root):
+        yield Unit("installers", "pdm", *_size_and_use(unused), partial(_remove_pdms, root))
+
+
+def _size_and_use(folders: Iterable[Path]) -> tuple[int, float]:
+    size, used = 0, 0.0
+    for parent, _, names in (it for folder in folders for it in os.walk(folder)):
+        for name in names:
+            with suppress(FileNotFoundError):
+                status = os.lstat(os.path.join(parent, name))
+                size, used = size + status.st_blocks * 512, max(used, status.st_atime)
+    return size, used
+
+
+def _remove_pdms(root: Path) -> bool:
+    try:
+        with locked(root / IN_USE, wait=False):
+            discard(root, pdm_packages.unreferenced(root))
+    except BlockingIOError:
+        return False
+    empty_trash(root)
+    return True
 
 
 def _remove(root: Path, folder: Path) -> bool:
     try:
         with locked(root / IN_USE, wait=False):
             discard(root, _contents(folder))
+            if folder.name == OTHER:
+                _furnish(folder)
             if folder.parent.name == _VETTED:
                 (root / f"{folder.name}.served").unlink(missing_ok=True)
     except BlockingIOError:
@@ -483,6 +509,8 @@ def _without(path: Path, kept: list[Path]) -> list[Path]:
 
 
 def _furnish(folder: Path) -> None:
+    if folder.name == OTHER:
+        pdm_packages.furnish(folder.parents[1], folder)
     for installer in INSTALLERS:
         if installer.ecosystem == folder.name:
             installer.furnish(folder)

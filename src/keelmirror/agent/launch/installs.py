@@ -43,7 +43,8 @@ async def serve_install(
         installed = await work
         await pipeline.in_thread(messages.finish_unless_commands, installed)
         beating.cancel()
-        if not (report := messages.report_of(installed, wanted, options))["commands"]:
+        report = messages.report_of(installed, wanted, options)
+        if not (report["commands"] or report["leftovers"]):
             locks.release()
         say(report | {"locks": locks.roots})
         await heard  # by when the command has the locks too

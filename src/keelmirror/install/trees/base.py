@@ -9,6 +9,7 @@ from keelmirror.errors import KeelError, UsageError
 if TYPE_CHECKING:
     from keelmirror.ecosystems.archive_files import ArchiveFiles
     from keelmirror.ecosystems.pins import Holding
+    from keelmirror.ecosystems.targets import Target
     from keelmirror.install.trees.layout import InstallRequest, Layout
 
 
@@ -54,6 +55,15 @@ class Lockfiles:
     def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
         """What the project's trees hold, once `keel install` has run an installer."""
         return ()
+
+    def removal(
+        self, request: "InstallRequest", roots: Sequence[Path], place: Path, release: "Target"
+    ) -> tuple[list[Path], list[Path]]:
+        """A Leftover's paths and markers, or none if that holding is not keel's to change.
+
+        `roots` are those of the trees that keel lays itself.
+        """
+        return [], []
 
     def unpack(self, content: memoryview, scratch: str) -> "ArchiveFiles":
         """What `keel install` stores of an archive. Raises KeelError if that is in any doubt.

@@ -63,6 +63,9 @@ class InstallRequest(NamedTuple):
     has_ended: bool = False  # the installers have run, and only what they have left is judged
     environments: Mapping[str, Sequence[str]] = {}  # those of their commands
     began: int = 0  # with `has_ended`: when the first of them started, as files are dated
+    takes_leftovers: bool = False  # the command can take stopped ones out, and ask again
+    taken_out: Sequence[str] = ()  # the releases for which it has done so
+    was_refused: bool = False  # with `has_ended`: an installer has exited 3
     # Planning calls it with a tree's root before it looks into that, or hands the install over.
     lock: Callable[[Path], None] = _no_lock
     # Planning may call it with what an empty tree needs, before the rest is worked out or checked.
@@ -82,6 +85,15 @@ class InstallerCommand(NamedTuple):
     # Those to judge once it has succeeded, each with the projects that are verified already.
     environments: Mapping[str, Sequence[str]] = {}
     in_the_way: Sequence[str] = ()  # if it fails, the install is tried again without these paths
+
+
+class Leftover(NamedTuple):
+    """A stopped release in the project's own tree, which the install may not need."""
+
+    package: str
+    state: str  # revoked or held
+    paths: list[str]  # its files and folders
+    markers: list[str]  # an installer's notes that the tree is whole
 
 
 class Unsupported(Exception):

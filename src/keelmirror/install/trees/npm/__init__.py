@@ -9,6 +9,7 @@ from keelmirror.install.trees.base import Lockfiles, refuse_options, unclear_ins
 if TYPE_CHECKING:
     from keelmirror.ecosystems.archive_files import ArchiveFiles
     from keelmirror.ecosystems.pins import Holding
+    from keelmirror.ecosystems.targets import Target
     from keelmirror.install.trees.layout import InstallRequest, Layout
 
 
@@ -73,3 +74,12 @@ class NpmLockfiles(Lockfiles):
         from keelmirror.install.trees.npm.staying import in_workspace
 
         return in_workspace(request.folder)
+
+    def removal(
+        self, request: "InstallRequest", roots: Sequence[Path], place: Path, release: "Target"
+    ) -> tuple[list[Path], list[Path]]:
+        from keelmirror.install.trees.npm import leftovers
+
+        if request.has_ended:
+            return leftovers.after_installer(request.folder, place, release)
+        return leftovers.beside_own_tree(request.folder, place), []

@@ -1,6 +1,6 @@
 """The lockfiles of uv, pip, Poetry, PDM and Pipenv."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -12,6 +12,7 @@ from keelmirror.install.trees.base import (
 if TYPE_CHECKING:
     from keelmirror.ecosystems.archive_files import ArchiveFiles
     from keelmirror.ecosystems.pins import Holding
+    from keelmirror.ecosystems.targets import Target
     from keelmirror.install.trees.layout import InstallRequest, Layout
 
 
@@ -59,12 +60,22 @@ class PyPILockfiles(Lockfiles):
 
     def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
         from keelmirror.install.trees.pypi.environments import held_in
+
+        return [it for each in self._environments(request) for it in held_in(*each)]
+
+    def removal(
+        self, request: "InstallRequest", roots: Sequence[Path], place: Path, release: "Target"
+    ) -> tuple[list[Path], list[Path]]:
+        from keelmirror.install.trees.pypi.leftovers import removal
+
+        return removal([*roots, *(it for it, _ in self._environments(request))], place, release), []
+
+    def _environments(self, request: "InstallRequest") -> Iterator[tuple[Path, Sequence[str]]]:
+        """Those that installers have filled, each with the projects that are verified."""
         from keelmirror.install.trees.pypi.other_installers import environments_of
 
-        found: list[Holding] = []
         for named, verified in request.environments.items():
             roots = [path := Path(named)]
             if path.name in self.other_lockfiles:  # which stands for those of its installer
                 roots = environments_of(request, path.name)
-            found += (it for root in roots for it in held_in(root, verified))
-        return found
+            yield from ((it, verified) for it in roots)

@@ -31,7 +31,7 @@ _LOCATION = re.compile(
     r'/node_modules/([^"]+)/"'
 )
 # By these an installer would take a tree for whole.
-_STATES = (
+STATES = (
     *(".package-lock.json", ".yarn-integrity", ".yarn-state.yml"),
     *(".pnpm/lock.yaml", ".pnpm-workspace-state*"),
 )
@@ -75,6 +75,12 @@ def _pins(package: str, records: InstallRecords) -> list[Pin]:
     return [*map(Pin, releases), *local]
 
 
+def folders_of(modules: Path, release: Target) -> list[str]:
+    """The real ones of a release, among those that can be loaded from there."""
+    records = InstallRecords([modules])
+    return [it for it in _packages(modules, set()) if release in _releases(it, records)]
+
+
 def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Keep) -> None:
     """With the package that has one inside it, which the next install must then bring again.
 
@@ -91,7 +97,7 @@ def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Kee
             continue
         keep([Path(package)])
         for tree in (it for it in Path(package).parents if it.name in (MODULES, modules.name)):
-            for state in (it for pattern in _STATES for it in tree.glob(pattern)):
+            for state in (it for pattern in STATES for it in tree.glob(pattern)):
                 state.unlink(missing_ok=True)
         with suppress(FileNotFoundError):  # it was inside another
             shutil.rmtree(package)

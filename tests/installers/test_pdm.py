@@ -1,0 +1,58 @@
+"""PDM's `install.cache`, with which an environment's files are links into its cache."""
+
+import pytest
+
+from tests.support.cluster import eventually
+from tests.support.js_projects import write_files
+from tests.support.packages import wheel
+from tests.support.pythons import sha256
+from tests.support.tools import PDM
+
+PYPROJECT = """\
+[project]
+name = "app"
+version = "0"
+requires-python = ">=3.9"
+dependencies = ["{}"]
+[tool.pdm]
+distribution = false
+"""
+
+
+@pytest.fixture
+def pdm(trial):
+    trial.env["PATH"] += f":{PDM.parent}"
+    trial.env |= {"PDM_CHECK_UPDATE": "false", "PDM_PYPI_URL": f"{trial.agent}/pypi/simple"}
+    trial.env["VIRTUALENV_NO_PERIODIC_UPDATE"] = "1"
+    write_files(trial.user, {".config/pdm/config.toml": "[install]\ncache = true\n"})
+    return trial
+
+
+def installed(trial, folder, name):
+    project = write_files(trial.folder / folder, {"pyproject.toml": PYPROJECT.format(name)})
+    trial.run("pdm", "lock", cwd=project)
+    trial.keel("install", cwd=project)
+    return project
+
+
+@pytest.mark.parametrize("by", ["name", "digest"])
+def test_a_stop_leaves_other_projects_environments_whole(pdm, by):
+    good = f"{pdm.name}good"
+    bad = wheel(pdm.dist, pdm.name, "1.0.0")
+    pdm.publish(bad, wheel(pdm.dist, good, files={f"{good}/more.py": "WORD = 'whole'\n"}))
+    project, other = installed(pdm, "one", good), installed(pdm, "two", pdm.name)
+    assert next(project.glob(f".venv/lib/*/*/{good}/more.py")).is_symlink()
+    pdm.cluster.revoke(pdm.victim if by == "name" else f"sha256:{sha256(bad)}")
+    assert pdm.victim in pdm.keel("install", cwd=other, code=3).stderr
+    use = project / ".venv/bin/python", "-c", f"from {good}.more import WORD; print(WORD)"
+    assert pdm.plain(*use).stdout == pdm.run(*use).stdout == "whole\n"
+    eventually(lambda: not [*pdm.home.glob(f"run/caches/*/other/pdm/packages/{pdm.name}-*")])
+
+    # A project that no longer needs it loses it, and then so does the disk.
+    write_files(other, {"pyproject.toml": PYPROJECT.format(good)})
+    pdm.run("pdm", "lock", cwd=other)
+    assert f"took out {pdm.victim}" in pdm.keel("install", cwd=other).stderr
+    pdm.keel("agent", "--stop")
+    pdm.start_agent()
+    eventually(lambda: not [*pdm.home.glob(f"run/pdm-packages/*/{pdm.name}-*")])
+    assert pdm.plain(*use).stdout == "whole\n"
