@@ -1,14 +1,12 @@
 """Open bugs of container images."""
 
-import time
-
 import pytest
 
 from tests.containers.test_derived import built, publish
 from tests.containers.test_runtimes import build, node, pulled, site
 from tests.images.conftest import agent, new_repository, repository, token
 from tests.images.test_copies import recompressed
-from tests.images.test_pull_through import Hub, hub, theirs
+from tests.images.test_pull_through import hub, theirs
 from tests.support.agent import RunningAgent
 from tests.support.images import Repository, docker_registry, image, index, layer
 from tests.support.known_bugs import expect_fixed
@@ -62,26 +60,3 @@ def test_a_layer_that_nobody_has_fetched_is_revoked_in_another_compression(
     assert "another compression" in cluster.keel("revoke", part.digest, "-y", "--reason=x").output
     agent.catch_up()
     expect_fixed(not ours.served(theirs.push(recompressed(original))), "its copy is served")
-
-
-@pytest.mark.known_bug("image-slow-first-layer-sends-no-header")
-def test_a_slow_layer_is_answered_before_containerd_gives_up(
-    make_cluster, hub, theirs, monkeypatch
-):
-    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
-    ours, part = Repository(RunningAgent(cluster), f"docker.io/{theirs.name}"), layer(10_000_000)
-    assert ours.served(theirs.push(image(part)))
-
-    def slowly(request):
-        request.answer(200, {"Content-Length": len(part.data)})
-        for at in range(0, len(part.data), 200_000):
-            request.wfile.write(part.data[at : at + 200_000])
-            time.sleep(0.7)
-
-    monkeypatch.setattr(Hub, "pass_on", slowly)
-    start = time.monotonic()
-    with ours.server.connect() as connection:
-        connection.request("GET", f"/v2/{ours.name}/{part.path}")
-        answer = connection.getresponse()
-        assert answer.status < 400, answer.read()
-    expect_fixed(time.monotonic() - start < 30, "no header came within containerd 2.3's 30 s")

@@ -1,20 +1,15 @@
 """Open bugs of images and charts that come from another registry."""
 
-import json
-import tempfile
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
-from tests.images.test_copies import manifest
 from tests.images.test_pull_through import hub, theirs
 from tests.support.agent import RunningAgent
 from tests.support.cluster import clean_environment, eventually, run
-from tests.support.images import Content, image, index
+from tests.support.images import image, index
 from tests.support.known_bugs import expect_fixed
-from tests.support.packages import tar_bytes
-from tests.support.tools import CRANE, HELM
+from tests.support.tools import CRANE
 
 __all__ = ["hub", "theirs"]
 
@@ -61,33 +56,3 @@ def test_a_pulled_tag_that_has_moved_and_was_looked_at_outlasts_an_outage(
     if (result := pull("v1")).returncode:
         result = pull("v1")
     expect_fixed(not result.returncode, result.output)
-
-
-def release_chart(repository, version):
-    about = json.dumps({"apiVersion": "v2", "name": "web", "version": version}).encode()
-    kind = "application/vnd.cncf.helm"
-    chart = Content(f"{kind}.chart.content.v1.tar+gzip", tar_bytes({"web/Chart.yaml": about}))
-    repository.push(manifest(Content(f"{kind}.config.v1+json", about), chart), version)
-
-
-@pytest.mark.known_bug("image-min-age-lists-what-it-refuses")
-def test_a_range_passes_over_a_chart_below_the_minimum_age(
-    cluster, theirs, address, tool, tmp_path
-):
-    """Helm chooses it and fails, since upstream's list of tags is passed on whatever their age."""
-    said = []
-
-    def gets_the_old_one():
-        to = Path(tempfile.mkdtemp(dir=tmp_path))
-        options = "--plain-http", "--version", "^1.0.0", "-d", to
-        said.append(tool(HELM, "pull", f"oci://{address}", *options).output)
-        return any(to.glob("*-1.0.0.tgz"))
-
-    release_chart(theirs, "1.0.0")
-    eventually(gets_the_old_one, 90)
-    cluster.keel("up", "--dir", cluster.folder, "--min-age", 86400)
-    eventually(gets_the_old_one, 90)
-    release_chart(theirs, "1.1.0")
-    came = any(gets_the_old_one() for _ in range(4))
-    assert came or "1.1.0" in said[-1], said[-1]
-    expect_fixed(came, said[-1])

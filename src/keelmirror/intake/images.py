@@ -2,7 +2,6 @@
 
 import asyncio
 import tempfile
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -24,12 +23,13 @@ from keelmirror.ecosystems.linked import (
     tagged,
     version_of,
 )
-from keelmirror.ecosystems.oci import OCI, namesakes
+from keelmirror.ecosystems.oci import OCI, is_valid_tag, namesakes
 from keelmirror.ecosystems.oci.manifests import describe, describe_manifest, read_manifest
 from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Rejected, UsageError
 from keelmirror.intake.admission import ADMITTED
+from keelmirror.intake.image_ages import ImageAges
 from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
@@ -63,7 +63,7 @@ class ImageAdmitter:
         self._reconciler, self._saver, self._spool = reconciler, saver, spool
         self._registries = {it.source: it for it in registries}
         self._names = upstream_names(reconciler.config)
-        self._first_seen = reconciler.memory.folder / "first-seen"
+        self._ages = ImageAges(reconciler.memory.folder, reconciler.config.min_age)
         self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
         self._turns = {it: asyncio.Semaphore(SPOOLED_BLOBS) for it in registries}
         self._unread = UnreadIndexes(reconciler, self._list_if_there)
@@ -196,7 +196,7 @@ class ImageAdmitter:
             await self._require_age(file)
         index = await self._store_manifest(file, digest)
         ADMITTED.inc()
-        (self._first_seen / file.prefix.hex()).unlink(missing_ok=True)
+        self._ages.forget(file)
         return index
 
     async def _read_manifest(self, file: Target, digest: bytes) -> tuple[TakeManifest, bytes]:
@@ -214,15 +214,10 @@ class ImageAdmitter:
         return index
 
     async def _require_age(self, file: Target) -> None:
-        """Registries give no time of upload, and the one in an image is its builder's word. So age
-        counts from when upstream first showed it to this node.
-        """
-        if not (mark := self._first_seen / file.prefix.hex()).exists():
+        if not self._ages.is_seen(file):
             registry, name = self._place(file)
             await registry.resolve(name, file.version or "")
-            self._first_seen.mkdir(exist_ok=True)
-            mark.touch()
-        if (left := mark.stat().st_mtime + self._reconciler.config.min_age - time.time()) > 0:
+        if (left := self._ages.seconds_left(file)) > 0:
             raise Absent(
                 f"it is below the {MIN_AGE} for another {left / 3600:.1f} hours,"
                 " which for an image counts from the first request"
@@ -271,6 +266,22 @@ class ImageAdmitter:
         else:
             await self._store_manifest(file, entry.digest)
 
+    async def _tags(self, repository: Target, registry: ImageRegistry, name: str) -> list[str]:
+        """Without those that are too young, or a client would choose one and be refused."""
+        tags = await registry.tags(name)
+        if not self._reconciler.config.min_age:
+            return tags
+
+        def is_admitted(file: Target) -> bool:
+            return bool(file.verdict(self._leaves(file)).files)
+
+        names = [replace(repository, version=it) for it in tags if is_valid_tag(it)]
+        pulled = {it.version for it in names if tagged(it, self._leaves(it))}
+        others = [it.version for it in names if it.version and it.version not in pulled]
+        resolve = partial(registry.resolve, name, quota="searches")
+        aged = set(await self._ages.old_enough(repository, others, resolve, is_admitted))
+        return [it for it in tags if it in pulled or it in aged]
+
     async def _contents(self, image: Target) -> bytes | None:
         """Its version, once the catalog knows all that is within it."""
         with suppress(Absent):
@@ -317,7 +328,7 @@ class ImageAdmitter:
         read: Callable[[ImageRegistry, str], Awaitable[object]]
         match kind, subjects:
             case "tags", [subject]:
-                read = ImageRegistry.tags
+                read = partial(self._tags, subject.whole)
             case "referrers", [subject] if digest_in(subject.version):
                 read = partial(ImageRegistry.referrers, version=subject.version or "")
             case "indexes", _:

@@ -45,7 +45,7 @@ class Oci(Ecosystem):
             raise KeelError(f"{version[:300]!r} is neither a tag nor sha256: and 64 hex digits")
 
     def check_tag(self, tag: str) -> None:
-        if not re.fullmatch(_TAG, tag):
+        if not is_valid_tag(tag):
             raise KeelError(f"{tag[:300]!r} is not a tag: use up to 128 letters, digits and ._-")
 
     def check_filename(self, filename: str) -> None:
@@ -61,6 +61,10 @@ class Oci(Ecosystem):
 
 
 ECOSYSTEM = OCI = Oci()
+
+
+def is_valid_tag(text: str) -> bool:
+    return bool(re.fullmatch(_TAG, text))
 
 
 def with_port(path: str) -> str:

@@ -1,7 +1,7 @@
 """Answering pulls: manifests and blobs."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from functools import partial
 
 from aiohttp import web
@@ -36,6 +36,7 @@ from keelmirror.wire.writes import Tag
 
 DIGEST_HEADER = "Docker-Content-Digest"
 LEADER_SECONDS = 30
+HEADER_SECONDS = 20
 
 
 async def ping(exchange: Exchange) -> web.StreamResponse:
@@ -153,7 +154,7 @@ async def _blob(
 ) -> web.StreamResponse:
     headers = {DIGEST_HEADER: version_of(digest)}
     if place.is_upstreams:
-        return await exchange.serve_exactly(file, headers)
+        return await _upstreams_blob(exchange, file, headers)
     staging, is_push = Staging(exchange.home, place.project), exchange.request.method == "HEAD"
     if not (refusals := await exchange.verdicts([file])):
         await _hide_if_lost(exchange, digest)
@@ -174,6 +175,31 @@ async def _blob(
     if is_unlisted and not (refusals := await sure_refusals(exchange, file)):
         return await exchange.serve_exactly(file, headers)
     raise Refused(refusals)
+
+
+async def _upstreams_blob(
+    exchange: Exchange, file: Target, headers: dict[str, str]
+) -> web.StreamResponse:
+    """Intake takes all of a layer before any of it can be had, and runtimes wait only 30 s for a
+    header. So that goes ahead, and a refusal after it can only cut the connection.
+    """
+    request = exchange.request
+    if request.method != "GET" or "Range" in request.headers:
+        return await exchange.serve_exactly(file, headers)
+    admitting = asyncio.ensure_future(exchange.require(file))
+    try:
+        if (await asyncio.wait([admitting], timeout=HEADER_SECONDS))[0]:
+            admitting.result()
+            return await exchange.serve_exactly(file, headers)
+        headers |= {"Content-Type": "application/octet-stream", "Cache-Control": "no-store"}
+        await (response := web.StreamResponse(headers=headers)).prepare(request)
+        (entry,) = await admitting
+    finally:
+        admitting.cancel()
+    async with aclosing(exchange.client.stream(entry)) as chunks:
+        async for chunk in chunks:
+            await response.write(chunk)
+    return response
 
 
 def _with_digest(file: Target) -> Target:
