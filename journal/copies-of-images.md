@@ -46,6 +46,7 @@ A hold by name covers only its repository, and so only the copies there. Otherwi
 
 The catalog does not know an image's unpacked layers, and its index of digests cannot gain them without a new format. So the agent reads the configuration when a manifest is fetched, and looks them up. A pull needs
 that file next, so it costs one more lookup. `test_stalled_downloads_of_one_upstream_hold_up_no_other` had counted the configuration among its 16 stalled blobs, and now stalls 16 layers.
+`test_a_revoked_layer_does_not_start_in_another_compression` had pulled such an image after the revocation. It now pulls before, and also asserts that a later pull is refused.
 
 We first meant to have a hold on a layer put a hold on its unpacked digest. Its release would then have to unpack the layer again, and could fail to. An ended hold there now only leads back to the layer's own leaf.
 

@@ -189,9 +189,10 @@ def test_a_revoked_layer_does_not_start_in_another_compression(node):
         repository.push(
             manifest(Content(CONFIG, config + b" " * (1 + level)), *packed), f"v{level}"
         )
-    node.agent.revoke(packed[-1].digest, Content(LAYER, layers[-1]).digest, reason="mines coins")
     node.pull(name := f"{node.own}/{node.repository}:v0")
+    node.agent.revoke(packed[-1].digest, Content(LAYER, layers[-1]).digest, reason="mines coins")
     assert "mines coins" in node.refusal(name)
+    assert "mines coins" in node.pull(name, code=None).stderr
 
 
 def test_a_repositorys_hold_is_saved_for_an_image_that_the_catalog_lacks(node):
