@@ -33,7 +33,7 @@ It also showed pnpm 11 hoisting another version on its next run. pnpm 11 does th
 For uv, 31 settings and variables of the list that could bear on an install were each set to a value that should have shown, and `uv sync --frozen` was run. Most act only on resolving. These did not:
 
 - `audit.malware-check`. The table was also merged whole, so a project's `ignore` would have hidden the user's `malware-check`.
-- `dependency-groups`, in which a group's `requires-python` narrows the choice of Python. keel left the group out and exited 0.
+- `dependency-groups`, in which a group's `requires-python` narrows the choice of Python. keel saw that only where `uv.lock` states it too, and otherwise exited 0. My first test locked it, and so passed without the fix.
 - `python-preference = "only-managed"` and `UV_MANAGED_PYTHON`, beside an existing `.venv`. `only-system` is treated alike, by reading.
 - `UV_NO_SOURCES`, which uv rejects as an option beside `--frozen`. It changes no tree, and stays.
 

@@ -49,11 +49,12 @@ def test_settings_of_uv_audit_leave_the_install_to_keel(it):
     assert "Verified" in it.keel("install").stdout
 
 
-def test_a_group_that_needs_another_python_is_not_left_out_in_silence(it):
+def test_a_group_that_needs_another_python_is_not_installed_for_this_one(it):
     it.publish(wheel(it.dist, it.name))
     later = f"requires-python = '>=3.{sys.version_info.minor + 20}'"
-    groups = f"[dependency-groups]\ndev = ['{it.name}']\n[tool.uv.dependency-groups.dev]\n{later}\n"
-    it.lock(more=groups)
+    it.lock(more=f"[dependency-groups]\ndev = ['{it.name}']\n")
+    with (it.project / "pyproject.toml").open("a") as file:  # the lockfile need not state it
+        file.write(f"[tool.uv.dependency-groups.dev]\n{later}\n")
     it.plain("uv", "sync", "--frozen", code=2)
     it.keel("install", code=2)
 

@@ -3,7 +3,6 @@
 import os
 from pathlib import Path
 
-from keelmirror.install.trees.formats import LOCKFILES
 from keelmirror.install.trees.layout import InstallRequest, Layout
 
 
@@ -27,6 +26,6 @@ def plan(request: InstallRequest) -> Layout | None:
 def _project_around(folder: Path) -> Path:
     """The nearest folder with a project of any language."""
     names = ["pyproject.toml", "package.json", "Cargo.toml", "go.mod"]
-    names += (name for it in LOCKFILES.values() for name in (*it.lockfiles, *it.other_lockfiles))
+    names += ["pylock.toml", "requirements.txt", "Pipfile"]
     around = (folder, *folder.parents)
     return next((it for it in around if any(os.path.exists(it / name) for name in names)), folder)
