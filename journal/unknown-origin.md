@@ -38,6 +38,9 @@ A process that writes an archive into the same folder while a builder runs is ta
 Only an installer is refused, since `cp`, `twine` and a virus scanner must read such files. It is refused at the open, before an sdist's build or a tarball's script can run. uv installs a wheel a second time from its cache
 without opening it, and an installer may be unknown to keel, so what was laid from an unknown digest is also refused at the end. `uv run` opens a project's path wheel only to read its metadata, and may, if that wheel is installed.
 
+Without the gate no build is seen, so there a wheel that was just built needs the option too. Passing every local archive there would have kept the bug.
+The rule is for Python and npm. A Go proxy or a Maven repository in a folder is still judged only for stops: a first version refused those by accident, and nothing records their builds.
+
 ## Comparing files
 
 - The earlier patch compared RECORD with RECORD. pip copies a wheel's RECORD unchecked, so a wheel with an edited module and its old RECORD passes that. The installed files are hashed instead. The catalog's side is its RECORD, from the
@@ -50,8 +53,31 @@ without opening it, and an installer may be unknown to keel, so what was laid fr
 ## Private names
 
 An install that had intake list unknown packages once sent private names upstream. Now it asks for a project only if upstream's own list of names has it, which intake already reads for another purpose. The request has a
-prefix that an earlier intake cannot parse, so that one answers "absent" and asks nobody: no format changes. npm's registry has no such list, so a public tarball that the catalog has never listed is unknown until something fetches it.
+prefix that an earlier intake cannot parse, so that one answers "absent" and asks nobody: no format changes.
 A private name that a stranger has registered is asked for.
+
+npm's registry has no such list, nor do some proxies. At first nothing was asked there, and three checks of earlier bugs failed on valid work: a vendored copy of a public tarball, a public wheel in a
+workspace, and public packages that pip had installed without keel. Now such an upstream is asked for a local archive's name unless that has a scope or a local label, and for an installed Python package only if the project's lists name it or a
+known package needs it, with no other index in the settings. So the name of an unscoped private tarball reaches it, unless that name is reserved.
 
 A first version admitted upstream's file in order to compare a local archive with it, which [ties the name to that upstream](comparing-without-admitting.md). Now a package with a known digest has a file admitted only if
 that has the same bytes. One without a digest can be compared only with admitted bytes, so there the stranger's file is still admitted.
+
+## Tests that changed
+
+About 40 tests installed an unlisted local archive, most of them in order to revoke it by its digest afterwards. They now pass the option, through `Trial.allow_unknown_files`, and ask the same as before. Four expected an unknown
+package to pass, and now expect the refusal and then a pass with the option: three in `tests/intake/test_check_as_install.py`, and `test_the_name_of_a_private_package_that_stays_does_not_go_upstream`. They still assert that upstream hears no name.
+
+Ten outside checks of earlier bugs install such an archive too. All ten passed with the option set for every command. Their successors are:
+
+| Check | Successor |
+|---|---|
+| run-gate-forgets-stops | `test_ended_holds.py::test_a_stop_by_digest_is_still_known_without_fresh_metadata` |
+| run-busy-catalog-hides-stop-from-gate | `tests/gate/test_busy_catalog.py`, with `test_any_program.py::test_a_stop_that_arrives_during_the_command_counts` |
+| run-own-cache-runs-wheel-revoked-by-digest | `test_install_ends.py::test_uv_runs_no_wheel_with_a_stopped_digest_from_a_cache_of_its_own` |
+| run-unpacked-copy-outlives-digest | `test_install_ends.py::test_what_came_from_a_local_tarball_is_stopped_with_that_tarballs_digest`, and the next |
+| run-uv-keeps-linked-wheel-revoked-by-digest | `test_past_the_options.py::test_a_wheel_that_uv_took_from_a_deleted_folder_is_found_by_its_digest` |
+| run-uv-misreads-local-paths, run-uv-links-in-project-folder | `test_unknown_archives.py::test_the_option_passes_no_stopped_wheel_however_it_is_named` |
+| run-workspace-hides-revoked-tarball | `test_unknown_archives.py::test_nor_a_stopped_tarball_that_only_a_workspace_names` |
+| run-yarn-pnp-runs-revoked-tarball | `test_failing_closed.py::test_plug_n_play_loads_no_tarball_that_is_stopped_by_its_digest`, and the one before |
+| report-check-needs-upstream | `test_check_files.py::test_a_finding_needs_no_upstream` |

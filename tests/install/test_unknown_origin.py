@@ -196,3 +196,24 @@ def test_a_local_archive_is_upstreams_only_if_it_has_the_same_bytes(tmp_path):
             it.require(str(wheel(it.dist, it.name, "1.0.0", files={"own.py": ""})))
             it.keel("install", code=5)
             assert not any(it.name in path and ".whl" in path for path in site.upstream.hits)
+
+
+def test_an_upstream_without_a_list_hears_only_what_an_installer_would_ask_it(tmp_path):
+    with running_site(tmp_path / "site") as site:
+        site.upstream.twists["/simple/$|/npm/-/all"] = lambda said: said._replace(status=404)
+        it = PythonProject(site.cluster, tmp_path)
+        with it.stack:
+            with_environment(it)
+            for name, needs in (("top", ["below"]), ("below", []), ("vendored", [])):
+                site.upstream.add_python(name, "1.0.0", dependencies=needs)
+                made = wheel(it.dist, name, "1.0.0", dependencies=needs)
+                unpack(made, it.site) if name != "vendored" else it.run(
+                    "uv", "pip", "install", made
+                )
+            it.env["PIP_INDEX_URL"] = f"{it.agent}/pypi/simple/"
+            it.require("top==1.0.0; sys_platform == 'win32'", f"{it.name}other==1.0")
+            it.keel("install")
+            unpack(wheel(it.dist, "secret"), it.site)
+            assert "pkg:pypi/secret" in it.keel("install", code=5).stderr
+            it.run("uv", "pip", "install", wheel(it.dist, "secret", "2.0+own"), code=5)
+            assert not any("secret" in path for path in site.upstream.hits)

@@ -1,6 +1,7 @@
 """Below `keel run`, stopped bytes do not run, whichever site has them."""
 
 import os
+import shlex
 import shutil
 import ssl
 import sys
@@ -74,7 +75,7 @@ def test_a_revoked_download_does_not_run(trial, maker, file):
     trial.revoke()
     for line in lines:
         assert not has_run(trial, line), line
-        assert REASON in trial.result.stderr or line.endswith("| sh"), trial.result.output
+        assert REASON in trial.result.stderr, trial.result.output
 
 
 def test_nor_is_it_left_for_a_later_step(trial, maker):
@@ -90,3 +91,13 @@ def test_a_piped_download_may_trust_its_site_in_its_own_way(trial, maker):
     certificate = trial.env.pop("SSL_CERT_FILE") and trial.env.pop("CURL_CA_BUNDLE")
     for words in ("-fsSk", f"-fsS --cacert {certificate}"):
         assert has_run(trial, f"curl {words} {maker}/script | sh"), trial.result.output
+
+
+def test_a_shell_of_keel_setup_says_why_its_download_is_gone(trial, maker):
+    offer(trial)
+    trial.victim = f"sha256:{sha256(trial.dist / 'script')}"
+    trial.revoke()
+    setup = f'eval "$({shlex.join(trial.cluster.program)} setup --env)"'
+    script = f"{setup}; curl -fsSO {maker}/script; sh script"
+    result = trial.plain("bash", "-ec", script, code=None)
+    assert result.returncode and not result.stdout and REASON in result.stderr, result.output

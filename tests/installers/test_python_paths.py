@@ -227,6 +227,7 @@ def direct_url(py):
 @only("pip", "uv")
 def nested_url(py):
     """A direct URL in a local project's dependencies."""
+    py.trial.allow_unknown_files()
     py.bad_wheel()
     own = sdist(py.trial.dist, "own", dependencies=[f"{py.name} @ {py.url}"])
     return py.attempt(*py.install, own)

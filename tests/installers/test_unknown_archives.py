@@ -134,3 +134,65 @@ def test_other_programs_read_such_an_archive_and_what_is_installed_runs(trial):
     trial.plain(BIN / "uv", "sync", "--offline")
     trial.run(py.python, "-m", "zipfile", "-t", archive)
     assert py.printed(trial.run("uv", "run", py.name))
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv", "npm", "pnpm"])
+def test_without_the_gate_such_a_package_is_taken_out_at_the_end(trial, installer):
+    trial.env["KEEL_NO_GATE"] = "1"
+    if installer in ("pip", "uv"):
+        py = Python(trial, installer)
+        archive, has = wheel(trial.dist, py.name, "1.0.0"), py.has
+        install = *py.install, archive
+    else:
+        js = javascript(trial, installer)
+        archive, has = npm_tarball(trial.dist, js.name), js.versions
+        install = *js.add, archive
+    assert is_refused(trial.run(*install, code=None), trial.name) and not has()
+    trial.publish(archive)
+    trial.run(*install)
+    assert has()
+
+
+def test_the_option_passes_no_stopped_wheel_however_it_is_named(trial):
+    trial.allow_unknown_files()
+    py = Python(trial, "uv")
+    archive, *_ = [wheel(trial.project / it, py.name, "1.0.0") for it in (".", "third party")]
+    py.project(py.name, more='[tool.uv]\nfind-links = ["."]\n')
+    py.write("setup.py", "")
+    py.write("hash.txt", f"{py.name} @ ./{archive.name}#sha256={sha256(archive)}\n")
+    py.write("space.txt", f"--find-links third party\n{py.name}\n")
+    py.write("links/all.html", f'<a href="../{archive.name}?raw=true">x</a>')
+    lines = "-r hash.txt", "-r space.txt", f"-f links/all.html {py.name}", f"-f . {py.name}"
+    commands = [*(f"uv --no-config pip install {it}" for it in lines), "uv sync"]
+    for code in (0, 3):
+        for command in commands:
+            py.reset()
+            trial.run(*command.split(), "--no-index", code=code)
+            assert py.has() == (not code), command
+        trial.cluster.revoke(f"sha256:{sha256(archive)}", code=None)
+
+
+@pytest.mark.parametrize(
+    ("installer", "way"),
+    [("pnpm", "braces"), ("pnpm", "package.yaml"), ("bun", "braces"), ("bun", "catalog")],
+)
+def test_nor_a_stopped_tarball_that_only_a_workspace_names(trial, installer, way):
+    trial.allow_unknown_files()
+    js = javascript(trial, installer)
+    tarball = npm_tarball(js.project / "vendor", js.name)
+    place, members = f"vendor/{tarball.name}", ["{apps,packages}/*"]
+    spec = "catalog:" if way == "catalog" else f"file:../../{place}"
+    if way == "package.yaml":
+        (js.project / "package.json").unlink()
+        js.write(way, f"name: app\ndependencies:\n  {js.name}: file:{place}\n")
+    else:
+        catalog = {"catalog": {js.name: f"file:./{place}"}} if way == "catalog" else {}
+        js.manifest(workspaces={"packages": members, **catalog})
+        js.write("pnpm-workspace.yaml", {"packages": members})
+        js.write("apps/web/package.json", {"name": "web", "dependencies": {js.name: spec}})
+    shutil.copytree(js.project, checkout := trial.folder / "checkout")
+    trial.run(*js.install, cwd=checkout)
+    assert [*checkout.rglob(f"{js.name}/index.js")]
+    trial.cluster.revoke(f"sha256:{sha256(tarball)}")
+    trial.run(*js.install, code=3)
+    assert not js.versions()

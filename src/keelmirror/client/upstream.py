@@ -40,6 +40,7 @@ from keelmirror.wire.wants import (
     IF_PUBLIC,
     MAYBE_ELSEWHERE,
     NEXT_STEP,
+    NO_NAME_LIST,
     OTHER_BYTES,
     UNFINISHED,
     WANT,
@@ -244,16 +245,23 @@ class Upstream:
         _, settings = await self._settings(COMPARISON_SETTINGS, name)
         return next((it.value.decode() for it in settings if it.name == name), "")
 
-    async def list_if_public(self, projects: Sequence[Target]) -> None:
-        """Briefly try to have those listed that the default upstream's own list of names has."""
+    async def list_if_public(self, projects: Sequence[Target]) -> list[Target]:
+        """Briefly try to have those listed that the default upstream's own list of names has.
+
+        Gives those whose upstream has no such list.
+        """
         await self.learn({it.ecosystem for it in projects})
-        names = [f"{IF_PUBLIC}{it}" for it in projects if it.ecosystem in self.ecosystems]
-        for at in range(0, len(names), MAX_BATCH):
-            want = Want(names[at : at + MAX_BATCH], "", self._version())
-            mirrors = in_order(self._link.mirrors)[:2]
+        projects = [it for it in projects if it.ecosystem in self.ecosystems]
+        open_names = list[Target]()
+        for at in range(0, len(projects), MAX_BATCH):
+            batch, mirrors = projects[at : at + MAX_BATCH], in_order(self._link.mirrors)[:2]
+            want = Want([f"{IF_PUBLIC}{it}" for it in batch], "", self._version())
             async with aclosing(self._answers(want, OPTIONAL_SECONDS, [], mirrors)) as answers:
                 if answer := await anext(answers, None):
                     await self._link.reach(answer.index)
+                    unsure = {it.position for it in answer.misses if it.why == NO_NAME_LIST}
+                    open_names += (it for position, it in enumerate(batch) if position in unsure)
+        return open_names
 
     async def admit_if(self, file: Target, digest: bytes) -> bool:
         """Have a file admitted only if it has these bytes. False if upstream's has others.

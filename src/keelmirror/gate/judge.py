@@ -126,10 +126,10 @@ class GateJudge:
         words = os.fsdecode(line).split("\0")
         if not self._may_run_written(program, words, pid):
             return False
-        self._outputs.settle()
+        self._outputs.settle(pid)
         if kind := outputs.kind_of(program, words):
             above = self._commands_above(pid)
-            self._outputs.follow(kind, words, pid, lambda it: self._wrote(kind, it, above, pid))
+            self._outputs.follow(kind, words, pid, lambda it, by: self._wrote(kind, it, above, by))
         if not (call := call_of_installer(program, line)):
             return True
         command = self._command(pid)
@@ -152,7 +152,7 @@ class GateJudge:
 
     def _may_run_written(self, program: str, words: list[str], pid: int) -> bool:
         """A program that the command has written may be a download, and counts by its digest."""
-        allowed, since = self._archives, (self._commands[:1] or [self._first])[0].since
+        allowed, since = self._archives, [*self._commands_above(pid), self._first][0].since
         paths = outputs.written_code(program, words, pid, since)
         keys = {it: ((it, changed_at(it)), _PROGRAM) for it in paths}
         if not (new := [it for it in paths if keys[it] not in allowed]):
@@ -164,7 +164,9 @@ class GateJudge:
         return True
 
     def _wrote(self, kind: str, files: list[str], above: list[Command], pid: int) -> None:
-        """A build's packages are noted as built here. A stopped download is taken out."""
+        """A build's packages are noted as built here. A stopped download is taken out, and `pid`
+        hears of that.
+        """
         command = [self._first, *above][-1]
         answer = self._ask({"built" if kind == outputs.BUILD else "written": files}, command)
         for stop in map(Stop, answer.get("stops", ())):
@@ -215,7 +217,7 @@ class GateJudge:
             answer.bystanders.add(pid)
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
-        self._outputs.settle(with_running_builds=path.endswith(outputs.PACKAGES))
+        self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
         is_script = os.pread(fd, len(_SCRIPT), 0) == _SCRIPT
         if is_script and _ZIP_END not in os.pread(
@@ -270,7 +272,7 @@ class GateJudge:
 
     def conclude(self, command: object, code: int) -> tuple[int | None, list[str]]:
         assert isinstance(command, Command)
-        self._outputs.settle(with_running_builds=True)
+        self._outputs.settle(command.pid, with_running_builds=True)
         self._commands, self._above = [it for it in self._commands if it is not command], {}
         stops = [*self._left_by(command), *command.downloaded]
         denied = [*command.denied.values()]

@@ -15,7 +15,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
 
-    Tell = Callable[[list[str]], None]  # gets the files
+    Tell = Callable[[list[str], int], None]  # gets the files, and the process that is waiting
 
 BUILD, DOWNLOAD = "build", "download"
 FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
@@ -83,7 +83,7 @@ class Outputs:
             if len(writer.places) < _MOST_PLACES:
                 writer.places.add(path)
 
-    def settle(self, *, with_running_builds: bool = False) -> None:
+    def settle(self, waiting: int, *, with_running_builds: bool = False) -> None:
         """A program such as tox keeps its build backend running while it installs."""
         if not self._writers:
             return
@@ -93,7 +93,7 @@ class Outputs:
                 is_due = has_ended or (with_running_builds and writer.kind == BUILD)
                 try:
                     if is_due and (files := writer.files()):
-                        writer.tell(files)
+                        writer.tell(files, waiting)
                 finally:
                     if has_ended:
                         del self._writers[writer.pid]

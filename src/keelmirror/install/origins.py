@@ -51,12 +51,16 @@ class Origins:
 
     def __init__(self, client: Client, home: Path) -> None:
         self._client, self._home = client, home
+        # An upstream that has no list of its names is asked only for the projects in the first.
+        self.may_send, self.unsent = set[Target](), set[Target]()
 
     async def of_archive(self, archive: Holding, content: Path | None = None) -> Refusal | None:
         """`content` leads to its bytes, where its own path may not."""
         pin = next((it for it in archive.pins if it.local and it.digests), None)
         if not pin or is_known(self._home, pin.digests[0]):
             return None
+        if pin.release and not _looks_private(pin.release):
+            self.may_send.add(pin.release.whole)
         (files,) = await self._files_of([pin])
         if await self._has_digest(pin, files):
             return None
@@ -153,7 +157,10 @@ class Origins:
         releases = {it.release for it in pins if it.release and it.release.version}
         files = await self._listed(releases)
         if lacking := [it for it in releases if not files[it]]:
-            await self._client.upstream.list_if_public([*{it.whole for it in lacking}])
+            unsure = {*await self._client.upstream.list_if_public([*{it.whole for it in lacking}])}
+            self.unsent = unsure - self.may_send
+            if sent := [*unsure & self.may_send]:
+                await self._client.list_upstream(sent, again=())
             projects = await self._listed({it.whole for it in lacking})
             for release in lacking:
                 may_become = SUPPORT[release.ecosystem].finder().may_become
@@ -182,6 +189,11 @@ def refusal_of(package: InstalledPackage) -> Refusal:
 
 def _name(package: InstalledPackage) -> bytes:
     return os.fsencode(package.place.name)
+
+
+def _looks_private(release: Target) -> bool:
+    """It has a scope or a local label."""
+    return release.project.startswith("@") or "+" in (release.version or "")
 
 
 def _comparable(pin: Pin, files: list[Entry]) -> list[Entry]:

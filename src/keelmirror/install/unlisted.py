@@ -1,9 +1,11 @@
 """Refusing an install for a local archive, or a package that stays, whose origin is unknown."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.pins import Holding
+from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
 from keelmirror.home import ALLOW_UNKNOWN
 from keelmirror.install.trees.layout import InstallRequest
@@ -16,11 +18,20 @@ async def require_known(
     require_clear: Callable[[Sequence[Holding]], Awaitable[object]],
 ) -> list[str]:
     """Where the user allows such packages, it gives a warning instead."""
-    from keelmirror.install.origins import Origins  # which most installs need not load
+    from keelmirror.install.needed import needed_projects  # which most installs need not load
+    from keelmirror.install.origins import Origins
 
     if request.env.get(ALLOW_UNKNOWN) == "1":
         return await _warnings(client, holdings)
-    if refusals := await Origins(client, request.home).refusals_of(holdings, request.began):
+    origins = Origins(client, request.home)
+    while (refusals := await origins.refusals_of(holdings, request.began)) and origins.unsent:
+        upstreams = [it.url for it in await client.upstream.proved_addresses()]
+        unknown = {parse_target(it.package).whole for it in refusals if it.package[:4] == "pkg:"}
+        needed = await asyncio.to_thread(needed_projects, request, holdings, unknown, upstreams)
+        if not (more := needed & origins.unsent - origins.may_send):
+            break
+        origins.may_send |= more
+    if refusals:
         await require_clear(holdings)  # one that has just been listed may have stopped bytes
         raise Refused(refusals)
     return []

@@ -29,7 +29,14 @@ from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
 from keelmirror.verify.leaves import Blob, Project, State
 from keelmirror.verify.verdict import may_be_namesake
-from keelmirror.wire.wants import AT_DEFAULT, MAYBE_ELSEWHERE, NEXT_STEP, OTHER_BYTES, UNDECIDED
+from keelmirror.wire.wants import (
+    AT_DEFAULT,
+    MAYBE_ELSEWHERE,
+    NEXT_STEP,
+    NO_NAME_LIST,
+    OTHER_BYTES,
+    UNDECIDED,
+)
 from keelmirror.wire.writes import Adopt, AnyOp, Describe, Take
 
 PAGE_SECONDS = 60  # a page serves the downloads that follow its listing
@@ -131,8 +138,8 @@ class Admitter:
     async def bring_if_public(self, project: Target, request: Request) -> int:
         """For a name that may be private, of which no upstream is to hear."""
         default = self._registries.named(project.ecosystem, "")
-        if not (default and await default.name_list.has(project.project)):
-            raise Absent("upstream does not list that name")
+        if not (has := await default.name_list.has(project.project) if default else False):
+            raise Absent(NO_NAME_LIST if has is None else "upstream does not list that name")
         return await self.bring(project, request)
 
     async def _share(

@@ -24,6 +24,7 @@ COMPARING = f"{NOT_COMPARED}the default upstream has not answered yet"  # so ask
 UNFINISHED = f"{NOT_COMPARED}intake has not finished comparing them"  # as the catalog says
 NEXT_STEP = "; next: "  # within any `why`
 MAYBE_ELSEWHERE = "check the name; if only"  # begins a next step that installers' users are shown
+NO_NAME_LIST = "upstream has no list of its names"  # the `why` of a miss, for IF_PUBLIC
 OTHER_BYTES = "upstream has other bytes under that name"  # the `why` of a miss, for `only_if`
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out
 

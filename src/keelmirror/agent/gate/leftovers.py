@@ -14,8 +14,11 @@ from keelmirror.agent.state.service import Service
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refused
 from keelmirror.gate.taken_out import keep_copy
+from keelmirror.home import ALLOW_UNKNOWN
+from keelmirror.install.origins import Origins, packages_in, refusal_of
 from keelmirror.run.installers import TOOLCHAINS
 from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 
 
 def destinations_of(service: Source, installer: Installer, call: Invocation) -> list[Destination]:
@@ -55,17 +58,36 @@ def _began(command: Command) -> float:
     return min(command.since, time.time() - (time.monotonic() - command.began))
 
 
-async def require_clear(service: Service, holdings: list[Holding], since: float) -> None:
-    """Raises Refused for the stopped packages, of which it takes out those that came `since`."""
+async def require_clear(service: Service, holdings: list[Holding], command: Command) -> None:
+    """Raises Refused for the stopped packages, and for those that it has taken from a local archive
+    of unknown origin. What it has brought is taken out.
+    """
+    since = command.since
     await service.client.refresh()
     found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
+    refusals = [it.located for it in found]
+    if not (found or (command.call and command.call.env.get(ALLOW_UNKNOWN) == "1")):
+        found = await _of_unknown_origin(service, holdings, _began(command))
+        refusals = [it.refusal for it in found]
     kept = await asyncio.to_thread(take_out, service.home, found, since)
     if found:
-        *others, last = dict.fromkeys(it.located for it in found)
+        *others, last = dict.fromkeys(refusals)
         if kept:
             where = f"a copy of what was taken out is in {', '.join(kept)}"
             last = last._replace(next_step="; ".join(filter(None, (last.next_step, where))))
         raise Refused([*others, last])
+
+
+async def _of_unknown_origin(
+    service: Service, holdings: list[Holding], since: float
+) -> list[Found]:
+    def read() -> dict[InstalledPackage, Holding]:
+        found = ((package, it) for it in holdings for package in packages_in([it]))
+        return {it: at for it, at in found if it.pin.digests and it.stamp[1] >= since * 1e9}
+
+    arrived = await asyncio.to_thread(read)
+    unknown = await Origins(service.client, service.home).unknown_among([*arrived])
+    return [Found(arrived[it], it.pin, refusal_of(it)) for it in unknown]
 
 
 def take_out(home: Path, found: list[Found], since: float) -> list[str]:

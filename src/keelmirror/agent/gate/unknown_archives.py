@@ -61,7 +61,7 @@ def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | N
     """
     with suppress(*READ_ERRORS):  # it has ended
         call, installer = (process := Process(reader)).call, process.installer
-        if not installer:
+        if not (installer and installer.ecosystem in INSTALLED):
             return None
         is_asked = installer.installs(call) or installer.verb(call) in installer.downloading
         if not (is_asked or installer.may_download(call)):
@@ -70,7 +70,7 @@ def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | N
         if not ours:  # a build may be the first to tell its name
             file = file_target(path.name) if installer.ecosystem == "pypi" else None
             is_named = any(os.path.basename(it) == path.name for it in call.arguments)
-            if file or (is_named and installer.ecosystem in INSTALLED and installer.installs(call)):
+            if file or (is_named and installer.installs(call)):
                 return Pin(file and file.release, (digest,), local=True)
             return None
         if path.suffix == ".whl" and not installer.installs(call):  # `uv run` only looks at it

@@ -181,7 +181,7 @@ class LaunchServer:
         if not command.gated and (
             holdings := await asyncio.to_thread(left_anywhere, service, command)
         ):
-            await require_clear(service, holdings, command.since)
+            await require_clear(service, holdings, command)
 
     def _needs_its_own_agent(self, request: Request, process: Process) -> bool:
         """Another installation's shims would break as soon as that one is moved or deleted.
@@ -420,7 +420,9 @@ def _closing_words(
     if not code:  # a script has gone on after its installer was refused
         below = (it for each in command.below for it in _needed(service, mark, each))
         withheld = [*{str(it): it for it in below if it.cause is Cause.REVOKED}.values()]
-        withheld += filter(is_lost, service.withheld.since(mark, command.process.pid)[1])
+        refused, left_out = service.withheld.since(mark, command.process.pid)
+        withheld += filter(is_lost, left_out)
+        withheld += (it for it in refused if it.package.startswith("sha256:"))  # as by `curl | sh`
     withheld = [it for it in withheld if it.package not in command.told]
     lines = error_lines(Refused(withheld)) if withheld else []
     return {"lines": lines + _doubt(service, command)}

@@ -28,18 +28,22 @@ _NOTES = ".yarn-metadata.json", ".yarn-tarball.tgz", ".bun-tag", ".pnpm-needs-bu
 
 
 def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
-    """Of a node_modules, those without a noted hash, or the one package that it is.
+    """Of a node_modules, those without a noted hash or from a local tarball. Or the one that it is.
 
     But for git commits, what another package bundles, and what the project itself patches.
     """
     pins = {it.release: it for it in holding.pins if it.release and it.release.ecosystem == "npm"}
     found: list[tuple[str, Target]] = []
-    if _MODULES in holding.path.parts[-3:-1] and os.path.isfile(holding.path / "package.json"):
+    is_one = _MODULES in holding.path.parts[-3:-1] and os.path.isfile(holding.path / "package.json")
+    records = InstallRecords([] if is_one else [holding.path])
+    if is_one:
         is_hidden = any(it.startswith(".") for it in holding.path.parts[-2:])
         found = [(os.path.realpath(holding.path), it) for it in [*pins][-1:] if not is_hidden]
-    elif unhashed := {release for release, it in pins.items() if it.installed and it.unhashed}:
-        found = [it for it in packages_below(holding.path) if it[1] in unhashed]
-    records = InstallRecords([holding.path])
+    elif pins:
+        unhashed = {release for release, it in pins.items() if it.installed and it.unhashed}
+        if unhashed or records.has_local_tarballs(os.path.realpath(holding.path)):
+            below = (it for it in packages_below(holding.path) if it[1] in pins)
+            found = [it for it in below if it[1] in unhashed or records.digests_of(it[0])]
     for folder, release in found:
         if not (_is_from_source(folder, records) or _is_bundled(folder)):
             with suppress(FileNotFoundError):

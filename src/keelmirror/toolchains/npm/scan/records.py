@@ -69,6 +69,9 @@ class InstallRecords:
                 found.append(digest_of(notes.project / path))
         return found
 
+    def has_local_tarballs(self, modules: str) -> bool:
+        return bool(self._notes(f"{modules}/")[0].tarballs)
+
     def source_of(self, package: str) -> str | None:
         """The `file:` folder that it is a copy of."""
         notes, below = self._notes(package)
