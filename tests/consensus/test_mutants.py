@@ -416,6 +416,30 @@ MUTANTS = {
         "1",
         "test_a_recovery_outlasts_answers",
     ),
+    "a gap in its timer is missed time": (
+        "replica.py",
+        "(is_behind or time.is_gap(now))",
+        "is_behind",
+        "test_a_replica_that_is_rolled_back",
+    ),
+    "peers' readings of its timer count": (
+        "missed_time.py",
+        "return _at_least(timer) > most",
+        "return False",
+        "test_peers_timers_tell_it",
+    ),
+    "its wall clock counts if a peer's agrees": (
+        "missed_time.py",
+        "if min(now.wall, message.wall_ms) - self._lead > most:",
+        "if False:",
+        "test_its_wall_clock_tells_it",
+    ),
+    "no wall clock counts alone": (
+        "missed_time.py",
+        "min(now.wall, message.wall_ms)",
+        "max(now.wall, message.wall_ms)",
+        "test_stalls_slow_links",
+    ),
     "quorum check": (
         "clocks.py",
         "if now.steady - reading.sent > self._settings.quorum_ms:",

@@ -1,6 +1,7 @@
 """Real replicas on a simulated network, disks and clocks. The same calls give the same run."""
 
 import heapq
+from copy import deepcopy
 from itertools import count
 from random import Random
 
@@ -40,7 +41,29 @@ class Node:
         return self.replica.state
 
     def now(self):
-        return Now(self.world.time - self.booted, self.world.time + self.skew)
+        now = Now(self.world.time - self.booted, self.world.time + self.skew)
+        if self.replica and self.paused_until - self.booted >= self.state.missed_time.awake:
+            self.state.missed_time.awake = now.steady  # its machine has run meanwhile
+        return now
+
+    def snapshot(self):
+        """Of the whole machine. Take it while no save is under way."""
+        return deepcopy(self.replica, self._shared()), self.backup(), self.marker, self.now()
+
+    def roll_back(self, snapshot, *, timer_stood_still, wall_stood_still):
+        replica, disk, self.marker, then = snapshot
+        self.replica, self.saving = deepcopy(replica, self._shared()), None
+        self.header, self.entries, self.catalog = disk
+        self.bad_disk, self.paused_until = True, 0
+        self.applying, self.checked_commit, self.checked_role = False, 0, None
+        if timer_stood_still:
+            self.booted = self.world.time - then.steady
+        if wall_stood_still:
+            self.skew = then.wall - self.world.time
+        self._later(0, self._tick)
+
+    def _shared(self):
+        return {id(self.world.random): self.world.random}
 
     def backup(self):
         return self.header, self.entries, self.catalog

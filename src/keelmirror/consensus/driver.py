@@ -18,6 +18,7 @@ from keelmirror.consensus.replica import Committed, Replica, Role
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.consensus.state import ReplicaState
 from keelmirror.consensus.store import ALONE, LogStore
+from keelmirror.consensus.uptime import Uptime
 from keelmirror.errors import Damaged, HistoryLost, KeelError, UnknownFate
 
 TICK_SECONDS = 0.025
@@ -86,7 +87,8 @@ class ReplicatedLog:
         self._store = LogStore(path, marker, settings.epoch, lasting_marker)
         self._application = application
         self._send = send
-        self._now = clocks
+        self._clocks = clocks
+        self._uptime: Uptime | None = None
         self._replica: Replica | None = None
         self._recovery: Recovery | None = None  # the latest, also once it has ended
         self._disk_error: str | None = None
@@ -110,7 +112,33 @@ class ReplicatedLog:
             self._replica = None
             self._flush()
             thread.submit(store.close)
+            thread.submit(self._stop_watching)
             thread.shutdown()
+
+    def _watch_machine(self) -> None:
+        if self._settings.peers and not self._uptime:
+            self._uptime = Uptime(self._settings.missed_ms)
+
+    def _stop_watching(self) -> None:
+        if self._uptime:
+            self._uptime.close()
+        self._uptime = None
+
+    def _now(self) -> Now:
+        """A stall of this process alone is no missed time."""
+        now = self._clocks()
+        if self._replica and self._uptime and (time := self._replica.state.missed_time).is_gap(now):
+            try:
+                unbroken = self._uptime.unbroken_ms()
+            except OSError as error:
+                logger.warning("cannot tell whether this machine was paused: %s", error)
+                self._stop_watching()
+            else:
+                if (
+                    now := self._clocks()
+                ).steady - unbroken <= time.awake + self._settings.missed_ms:
+                    time.awake = now.steady
+        return now
 
     def receive(self, data: bytes) -> None:
         """Take a message from an authenticated peer. Raises BadAnswer if it is malformed."""
@@ -129,6 +157,8 @@ class ReplicatedLog:
         operational, disk = recovery is None, self._store.disk
         if not recovery or recovery.vouched:
             disk = Disk.CURRENT
+        elif replica.has_missed_time:
+            disk = Disk.UNPROVEN
         elif disk is Disk.CURRENT:  # its catalog is not, or it has run elsewhere since
             disk = Disk.OLD
         elif disk is Disk.EMPTY and state.catalog.index == self._settings.epoch > 0:
@@ -208,7 +238,8 @@ class ReplicatedLog:
         """Take the operator's word that this disk lost nothing. It holds for this start only."""
         if not self._replica:
             raise KeelError(f"this replica's log is not open: {self._disk_error or 'starting'}")
-        if self.status().disk is Disk.OLD or self._store.promised.index > self._settings.epoch > 0:
+        began_old = self._store.promised.index > self._settings.epoch > 0
+        if self.status().disk is Disk.OLD or (began_old and not self._replica.has_missed_time):
             raise KeelError("this replica's disk is an older copy, so it cannot be vouched for")
         self._replica.vouch(self._now())
         self._flush()
@@ -242,6 +273,8 @@ class ReplicatedLog:
                 self._flush()
             status = self.status()
             if status.role is not before.role:
+                if status.role is Role.RECOVERING and status.disk is Disk.UNPROVEN:
+                    logger.warning("this machine has missed some time, so the replica recovers")
                 logger.info("now %s, in term %d", status.role, status.term)
             for peer in set(status.clocks_apart) - set(before.clocks_apart):
                 logger.warning("this machine's clock and that of replica %d disagree", peer)
@@ -253,6 +286,7 @@ class ReplicatedLog:
         loop = asyncio.get_running_loop()
         while True:
             try:
+                await loop.run_in_executor(thread, self._watch_machine)
                 header, entries = await loop.run_in_executor(
                     thread, store.load, self._settings.replicas
                 )
@@ -266,6 +300,8 @@ class ReplicatedLog:
                         )
                     )
                 while True:
+                    if self._settings.peers and not self._uptime:
+                        await loop.run_in_executor(thread, self._watch_machine)
                     if save := replica.state.take_save():
                         await loop.run_in_executor(thread, store.write, save)
                         thread.submit(store.keep_free_pages)  # which no promise waits for

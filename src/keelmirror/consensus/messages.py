@@ -118,6 +118,13 @@ _Recovering = RecoveryRequest | RecoveryReply | FetchEntries | Fetched
 Body = Canvass | Vote | Append | Ack | Handover | _Recovering
 
 
+class Timer(msgspec.Struct, frozen=True, array_like=True):
+    """A reading of a replica's steady clock, and how long ago it was taken at the least."""
+
+    reading: int
+    age: int
+
+
 class RaftMessage(msgspec.Struct, frozen=True, array_like=True):
     """A body, with the sender's term and the newest incarnation it knows of each replica."""
 
@@ -126,6 +133,9 @@ class RaftMessage(msgspec.Struct, frozen=True, array_like=True):
     vector: tuple[int, ...]
     body: Body
     epoch: int = 0
+    # As it was sent. Release 0.5.0 neither sends nor reads these.
+    wall_ms: int = 0
+    timers: tuple[Timer | None, ...] = ()  # of the incarnations in `vector`, or empty
 
 
 _decoder = msgspec.msgpack.Decoder(RaftMessage)
@@ -150,6 +160,7 @@ def decode(data: bytes, replicas: int) -> RaftMessage:
         message = _decoder.decode(memoryview(data)[1:])
     except msgspec.DecodeError as error:
         raise BadAnswer(f"a replica's message is malformed: {error}") from error
-    if len(message.vector) != replicas or not 0 <= message.sender < replicas:
+    is_whole = len(message.vector) == replicas and len(message.timers) in (0, replicas)
+    if not is_whole or not 0 <= message.sender < replicas:
         raise BadAnswer(f"a message comes from a cluster that does not have {replicas} replicas")
     return message

@@ -10,6 +10,8 @@ from enum import StrEnum
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from keelmirror.consensus.churn import Churn
 from keelmirror.consensus.clocks import Now, PeerClocks
 from keelmirror.consensus.messages import (
@@ -83,6 +85,7 @@ class Replica:
         self._invited_in = -1  # the term whose leader has handed over to this replica
         self._loyal_until = self._timer = self._synced_at = now.steady
         self._to_reach = 0, now.steady  # an index that a majority of the others had, and when
+        self.has_missed_time = False  # and has no other reason to doubt its disk
         self._recover(now)
 
     @property
@@ -120,8 +123,12 @@ class Replica:
                 if peer == self._me:
                     self.receive(message, now)
                 else:
-                    outgoing.append((peer, message))
+                    outgoing.append((peer, self._with_clocks(message, now)))
         return outgoing
+
+    def _with_clocks(self, message: RaftMessage, now: Now) -> RaftMessage:
+        timers = self.state.missed_time.timers(message.vector, self.state.vector[self._me], now)
+        return replace(message, wall_ms=now.wall, timers=timers)
 
     def next_to_apply(self) -> list[Committed]:
         """The next batch of committed entries. Report the last with `entry_applied`."""
@@ -139,6 +146,7 @@ class Replica:
 
     def propose(self, payload: bytes, after: Position, now: Now) -> Position | None:
         """Append a payload that was planned on the log as it ended at `after`, if it still does."""
+        self._check_time(None, now)
         self._check_quorum(now)
         if not self.ready or self.state.log.last != after or self.awaits_support(now):
             return None
@@ -162,6 +170,7 @@ class Replica:
 
     def vouch(self, now: Now) -> None:
         """Take the operator's word that this replica's disk has lost nothing."""
+        self._check_time(None, now)
         if self.recovery:
             self.recovery.vouch()
             self.tick(now)
@@ -173,6 +182,7 @@ class Replica:
             self.tick(now)
 
     def tick(self, now: Now) -> None:
+        self._check_time(None, now)
         self._check_quorum(now)
         self._check_lag(now)
         if self.state.synced:
@@ -201,6 +211,7 @@ class Replica:
         state, peer, body = self.state, message.sender, message.body
         if message.epoch != self._settings.epoch:
             return
+        self._check_time(message, now)
         self._learn_incarnations(message.vector, now)
         if isinstance(body, RecoveryRequest):
             # Even a superseded asker is answered: that is how it learns to pick a higher number.
@@ -246,7 +257,19 @@ class Replica:
         vector[self._me] = incarnation_above(vector[self._me], self.state.intact, self._random)
         self.state.vector = tuple(vector)
         self._follow(None, now)
+        self.state.missed_time.begin(now)
         self.recovery = Recovery(self.state, self._random, now)
+
+    def _check_time(self, message: RaftMessage | None, now: Now) -> None:
+        """After missing some, it may have been rolled back with its memory, and so recovers."""
+        state, time = self.state, self.state.missed_time
+        is_behind = message and time.is_behind(message, state.vector[self._me], now)
+        if self._settings.peers and (is_behind or time.is_gap(now)):
+            self.has_missed_time, state.intact = self.has_missed_time or state.intact, False
+            self._recover(now)
+        time.awake = now.steady
+        if message:
+            time.learn(message, bool(self.recovery), now)
 
     def _learn_incarnations(self, vector: tuple[int, ...], now: Now) -> None:
         known = self.state.vector
@@ -258,6 +281,7 @@ class Replica:
                 self._forget(peer)
         if vector[self._me] > known[self._me]:
             self.state.intact = False
+            self.has_missed_time = False
             self._recover(now)
 
     def _forget(self, peer: int) -> None:

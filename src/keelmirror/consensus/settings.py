@@ -30,6 +30,7 @@ class ReplicaSettings:
     max_backoff: int = (
         8  # the most by which failures multiply an election's or a recovery's timeout
     )
+    missed_ms: int = 900  # a machine that has missed more time may have been rolled back
 
     unapplied_entries: int = 6  # how far a leader runs ahead of what a majority has applied
     # The most that is applied in one write to the disk, plus at most one entry for the bytes.

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from keelmirror.consensus.log import Header, Log, Save, weight
 from keelmirror.consensus.messages import START, Body, LogEntry, Position, RaftMessage, Stretch
+from keelmirror.consensus.missed_time import MissedTime
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import Damaged
 
@@ -34,6 +35,7 @@ class ReplicaState:
         self.commit = self.applied = header.base.index
         self.catalog = catalog
         self.wanted = 0  # the index that a peer's log needs our catalog to reach
+        self.missed_time = MissedTime(settings)
         self.outbox: list[Outgoing] = []
         self._taken = header
         self._behind_next_save: list[Outgoing] = []
