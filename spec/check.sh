@@ -39,6 +39,7 @@ check holds time INSTALLS
 check breaks promise N=5 STARTS=3 ANY_RECOVERING_ANSWER
 check breaks promise N=5 STARTS=2 NO_CRASH_VECTORS
 check breaks promise N=3 STARTS=2 ENOUGH=1
+check breaks promise N=3 STARTS=1 ROLLBACK_UNNOTICED
 check breaks promise N=3 STARTS=2 BAD_DISKS=2
 check breaks promise N=3 STARTS=2 VOUCHING VOUCH_FOR_BAD_DISKS
 check breaks promise N=3 STARTS=2 MARKERS MARKER_IN_BACKUP
@@ -61,4 +62,5 @@ check breaks time TIMER_STANDS_STILL
 check breaks time INSTALLS NO_QUESTION
 check breaks time INSTALLS ANY_ANSWER
 check breaks time INSTALLS NO_DATE
+check breaks time INSTALLS UNSIGNED_DATE
 exit $status

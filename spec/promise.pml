@@ -188,6 +188,9 @@ end:
 #else
   :: d_step { MAY_START -> start(me, incarnation[me] + 1, 0) }
   :: d_step { MAY_START && MAY_LOSE_DISK -> lose_disk(me); start(me, incarnation[me] + 1, 0) }
+#ifdef ROLLBACK_UNNOTICED
+  :: d_step { MAY_START && MAY_LOSE_DISK && !HAS(recovering, me) -> starts++; lose_disk(me); tidy() }
+#endif
 #ifdef MARKERS
   /* The starts above find no marker that fits. This one follows a crash of a trusted replica. */
   :: d_step { MAY_START && MARKED -> start(me, incarnation[me] + 1, 1) }

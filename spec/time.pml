@@ -6,7 +6,7 @@
  * A wrong key stamps time 0. The mirror picks any stamps, and holds them back as long as it likes.
  *
  * With INSTALLS it asks instead: does a machine whose clocks have stood still release a file on a
- * beat that had expired when its install began? The mirror is honest, and may be cut off.
+ * beat that had expired when its install began? The mirror may be cut off or lie.
  */
 
 #ifdef INSTALLS
@@ -29,6 +29,9 @@ end:
   :: d_step { !installing -> installing = 1; began = now; answered = 0; is_own = 0 }
   :: d_step { !asked && !on_its_way -> asked = 1; is_own = installing }
   :: d_step { asked -> asked = 0; on_its_way = 1; beat = theirs; date = now }
+#ifdef UNSIGNED_DATE
+  :: d_step { asked -> asked = 0; on_its_way = 1; beat = theirs; date = theirs }
+#endif
   :: d_step { on_its_way -> on_its_way = 0;
        head = (beat > head -> beat : head);
 #ifdef ANY_ANSWER

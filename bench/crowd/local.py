@@ -110,7 +110,7 @@ def crowd_in(folder: Path, machines: int, size: int, mbit: float, uplink: float)
             cluster.up()
             plan.publish_files(folder)
         # Each real machine has cores of its own to import these with.
-        for module in ("client.site.member", "trust.certificates"):
+        for module in ("client.sharing.site.member", "trust.certificates"):
             importlib.import_module(f"keelmirror.{module}")
         gc.freeze()
         yield Crowd(folder, switch, mbit)

@@ -119,7 +119,7 @@ async def test_a_mirror_that_returns_as_the_timeout_ends_is_asked_for_the_files(
         is_back = any(not ask.files for ask in liar.asks)  # with the last look for a beat
         return None if is_back else web.Response(status=503, text="catching up")
 
-    for module in ("lookup", "freshness"):  # for a busy machine
+    for module in ("lookup", "freshness.link"):  # for a busy machine
         monkeypatch.setattr(f"keelmirror.client.{module}.BRIEFLY", 60)
     liar.lie, targets = returns, published(cluster, tmp_path, "returning")
     async with client_of(cluster, liar.url, timeout=10) as client:

@@ -1,5 +1,11 @@
 """Replicas that crash or lose power, and what `keel status` says meanwhile."""
 
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
 import pytest
 
 from keelmirror.errors import KeelError
@@ -110,3 +116,36 @@ def test_a_replica_that_cannot_keep_a_marker_runs_and_says_so(replicas_of_three,
     cluster.configure(name, marker_dir=str(tmp_path / "absent"))
     cluster.restart(name)
     assert "cannot keep its marker" in warnings(cluster, name)
+
+
+def processes_with(variable):
+    for path in Path("/proc").glob("[0-9]*/environ"):
+        with suppress(OSError):
+            if variable.encode() in path.read_bytes().split(b"\0"):
+                yield int(path.parent.name)
+
+
+def test_a_stopped_replica_goes_on_and_one_whose_machine_was_paused_recovers(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    _, paused, dead = cluster.names("authority")
+    cluster.prefixes[paused] = "env", (machine := f"MACHINE={tmp_path}")
+    cluster.restart(paused)
+    cluster.kill(dead)
+    cluster.pause(paused)
+    time.sleep(2)
+    cluster.resume(paused)
+    cluster.publish(wheel(tmp_path, "after-a-stop"))
+
+    pids = list(processes_with(machine))
+    for number in (signal.SIGSTOP, signal.SIGCONT):
+        for pid in pids:
+            os.kill(pid, number)
+        time.sleep(2)
+    eventually(lambda: f"`keel vouch {paused}`" in cluster.keel("status", code=None).stdout)
+    assert cluster.publish(wheel(tmp_path, "early"), "--timeout=3", code=1)["error"] == "unknown"
+    cluster.keel("vouch", paused)
+    cluster.publish(wheel(tmp_path, "after-a-pause"))
+    cluster.kill(paused)
+    eventually(lambda: not list(processes_with(machine)))

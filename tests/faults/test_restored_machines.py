@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from bench.client.install import write_config
 from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import Peer
@@ -19,7 +20,7 @@ from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.faults import WrongClock
 from tests.support.fetching import publish
-from tests.support.liar import lying_mirror
+from tests.support.liar import Replays, lying_mirror
 
 MAX_AGE, HOME = 15, "machine"
 BAD, PATH = "pkg:npm/bad@1.0.0", "/npm/bad/-/bad-1.0.0.tgz"
@@ -34,9 +35,13 @@ def start(make_cluster, tmp_path):
     return start
 
 
-def fetch(cluster, url, code, timeout=60):
+def trusting_dates(cluster):
+    return write_config(replace(cluster.client_config, trust_clock=True), cluster.base / "own.toml")
+
+
+def fetch(cluster, url, code, timeout=60, config=None):
     words = "fetch", BAD, "--to", cluster.base / "out", "--timeout", timeout
-    return cluster.keel(*words, home=HOME, env={"KEEL_MIRRORS": url}, code=code)
+    return cluster.keel(*words, home=HOME, config=config, env={"KEEL_MIRRORS": url}, code=code)
 
 
 def restore_after_revocation(cluster, clock, paused):
@@ -74,14 +79,41 @@ def test_a_restored_agent_asks_although_it_seems_to_be_listening(start, valve):
     assert agent.get(PATH).status == 403
 
 
-def test_a_cut_off_mirror_tells_a_restored_machine_how_old_its_beat_is(start, valve):
+def test_a_restored_machine_takes_nothing_revoked_from_a_mirror_that_replays(start):
+    cluster = start(max_age=MAX_AGE)
+    clock = WrongClock(cluster, HOME)
+    with lying_mirror(cluster) as liar:
+        liar.lie = Replays(time_too=True)
+        fetch(cluster, liar.url, 0)
+        liar.lie.frozen, paused = True, time.monotonic()
+        restore_after_revocation(cluster, clock, paused)
+        cluster.kill("mirror-0")  # so that the liar relays no time either
+        for _ in range(3):
+            clock.set(missed := paused - time.monotonic(), timer=missed)
+            fetch(cluster, liar.url, 4, timeout=2)
+
+
+def test_signers_answer_installs_while_the_replicas_are_down(start):
+    agent = RunningAgent(cluster := start(max_age=600, signers=1), HOME)
+    assert agent.get(PATH).status == 200
+    cluster.kill("authority-0")
+    assert agent.get(PATH).status == 200
+    fetch(cluster, cluster.url("mirror-0"), 0)
+    cluster.kill(*cluster.names("signer"))
+    assert "clock is not known" in fetch(cluster, cluster.url("mirror-0"), 4, timeout=3).output
+    fetch(cluster, cluster.url("mirror-0"), 0, config=trusting_dates(cluster))
+
+
+@pytest.mark.parametrize("trust_clock", [False, True])
+def test_a_cut_off_mirror_tells_a_restored_machine_how_old_its_beat_is(start, valve, trust_clock):
     cluster = start(max_age=MAX_AGE, signers=0)
+    config = trusting_dates(cluster) if trust_clock else None
     clock, uplink = WrongClock(cluster, HOME), valve(cluster.url("authority-0"))
     cluster.detour("mirror-0", {"authority-0": uplink.url})
-    fetch(cluster, cluster.url("mirror-0"), 0)
+    fetch(cluster, cluster.url("mirror-0"), 0, config=config)
     uplink.holds = "all"
     restore_after_revocation(cluster, clock, time.monotonic())
-    fetch(cluster, cluster.url("mirror-0"), 4, timeout=3)
+    fetch(cluster, cluster.url("mirror-0"), 4, timeout=3, config=config)
 
 
 def test_a_short_loss_of_the_network_costs_only_time(start, valve):
@@ -138,10 +170,19 @@ async def refuses(liar, request, body):
 
 
 @pytest.mark.parametrize(
-    ("ahead", "age", "counts"),
-    [(0, 0, True), (3600, 0, False), (-3600, 0, False), (0, 3600, False), (-3600, 3600, True)],
+    ("trust_clock", "ahead", "age", "counts"),
+    [
+        (True, 0, 0, True),
+        (True, 3600, 0, False),
+        (True, -3600, 0, False),
+        (True, 0, 3600, False),
+        (True, -3600, 3600, True),
+        (False, 0, 0, False),
+    ],
 )
-async def test_a_third_partys_date_is_an_answer_if_it_agrees(start, ahead, age, counts):
+async def test_a_third_partys_date_is_an_answer_if_it_agrees(
+    start, trust_clock, ahead, age, counts
+):
     async def dated(liar, request, body):
         headers = {"Date": formatdate(time.time() + ahead, usegmt=True), "Age": str(age)}
         return web.Response(status=404, headers=headers)
@@ -149,7 +190,10 @@ async def test_a_third_partys_date_is_an_answer_if_it_agrees(start, ahead, age, 
     cluster, targets = start(max_age=600), [parse_target(BAD)]
     with lying_mirror(cluster) as mirror, lying_mirror(cluster) as source:
         config = replace(
-            cluster.client_config, mirrors=(Peer(mirror.url),), sources=(("npm", source.url),)
+            cluster.client_config,
+            mirrors=(Peer(mirror.url),),
+            sources=(("npm", source.url),),
+            trust_clock=trust_clock,
         )
         async with Client(config, cluster.base / HOME) as client:
             await client.fetch(targets)
@@ -162,14 +206,17 @@ async def test_a_third_partys_date_is_an_answer_if_it_agrees(start, ahead, age, 
 
 def test_a_cut_off_mirror_that_restarted_does_not_take_its_beat_for_new(start, valve):
     cluster = start(max_age=2 * MAX_AGE, signers=0)
+    config = trusting_dates(cluster)  # other machines take no mirror's date at all
     clock, uplink = WrongClock(cluster, HOME), valve(cluster.url("authority-0"))
     cluster.detour("mirror-0", {"authority-0": uplink.url})
-    fetch(cluster, cluster.url("mirror-0"), 0)
+    fetch(cluster, cluster.url("mirror-0"), 0, config=config)
     uplink.holds = "all"
-    fetch(cluster, cluster.url("mirror-0"), 0)  # so that it has the mirror's last beat
+    fetch(
+        cluster, cluster.url("mirror-0"), 0, config=config
+    )  # so that it has the mirror's last beat
     paused = time.monotonic()
     time.sleep(MAX_AGE / 2)
     cluster.restart("mirror-0")
     time.sleep(max(0, paused + MAX_AGE - time.monotonic()))
     restore_after_revocation(cluster, clock, paused)
-    fetch(cluster, cluster.url("mirror-0"), 4, timeout=3)
+    fetch(cluster, cluster.url("mirror-0"), 4, timeout=3, config=config)

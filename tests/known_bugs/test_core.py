@@ -1,7 +1,6 @@
 """The open bugs of the core that have no script."""
 
 import asyncio
-import copy
 import os
 import threading
 import time
@@ -13,59 +12,12 @@ from keelmirror.client.sharing.shared_folder import SharedFolder
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
 from tests.cluster import test_lost_bytes as lost
-from tests.consensus.director import Director
-from tests.consensus.promises import Violation
-from tests.faults import test_restored_machines as restored
 from tests.support import authority, cargo
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, run
-from tests.support.faults import WrongClock
-from tests.support.fetching import publish
 from tests.support.known_bugs import expect_fixed
-from tests.support.liar import Replays, lying_mirror
 from tests.support.packages import npm_tarball
 from tests.support.tools import CARGO
-
-
-@pytest.mark.known_bug("time-restored-vm-believes-lying-mirror")
-def test_a_restored_machine_takes_nothing_revoked_from_a_mirror_that_replays(
-    make_cluster, tmp_path
-):
-    publish(cluster := make_cluster(mirrors=1, max_age=90), tmp_path, "bad")
-    clock = WrongClock(cluster, restored.HOME)
-    with lying_mirror(cluster) as liar:
-        liar.lie = Replays(time_too=True)
-        restored.fetch(cluster, liar.url, 0)
-        liar.lie.frozen, paused = True, time.monotonic()
-        cluster.revoke(restored.BAD)
-        cluster.kill("mirror-0")  # so that the liar relays no time either
-        time.sleep(90)
-        codes = []
-        for _ in range(3):
-            clock.set(missed := paused - time.monotonic(), timer=missed)
-            codes.append(restored.fetch(cluster, liar.url, None, 10).returncode)
-    expect_fixed(all(codes), f"90 s after the revocation, fetches exit {codes}")
-
-
-@pytest.mark.known_bug("authority-replica-restored-with-memory-forgets")
-def test_a_replica_that_is_restored_with_its_memory_loses_no_write():
-    world = Director(3)
-    a, b, c = world.nodes
-    world.run(1000)
-    memory, disk, marker = copy.deepcopy(vars(b.state)), b.backup(), b.marker
-    world.split(c)
-    world.write()
-    a.crash()
-    world.split(a)
-    world.run(1000)
-    vars(b.state).update(memory)
-    (b.header, b.entries, b.catalog), b.marker = disk, marker
-    world.heal()
-    try:
-        world.runners = [c]
-        world.run(20_000)
-    except Violation as violation:
-        expect_fixed(False, str(violation))
 
 
 @pytest.mark.known_bug("shared-hung-folder-stalls-agent")

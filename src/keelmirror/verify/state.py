@@ -65,6 +65,7 @@ class TrustedState:
         self._suspicion: Suspicion | None = None  # a closed one is kept to tell other processes
         self._suspected: int | None = None  # since boot: when this process saw that beat
         self._signers: tuple[bytes, ...] = ()
+        self._last_time = 0  # the upper bound in the last answer to a nonce
         self._awaited_root = 0  # the version of a saved root that no chain has led to yet
         self._stepped: Bound | None = None  # the last one, if a jump of the wall clock voided it
         self._forget_time()
@@ -220,6 +221,7 @@ class TrustedState:
         self._take_root(self.root.follow(roots))
         reading = stamps.read(nonce, path, stamped, self.root, nearby=nearby)
         self._tighten(told := Bound.of(reading, sent, Moment.on(self._clocks)))
+        self._last_time = reading.time
         # Each answer suffices, so an index that is too high lasts only until the next.
         if reading.index is not None and sent.since_boot >= self.asked_time:
             self.asked_time, self.current_index = sent.since_boot, reading.index
@@ -230,6 +232,14 @@ class TrustedState:
             # One of any majority has stored the head's entry, unless the authority has lost it.
             self._settle(suspicion, forked=reading.index < self.head.index)
         return reading.index is not None or not self._bound or self._bound.sent >= sent.since_boot
+
+    def agrees_with_last_time(self) -> bool:
+        """False if only a lower bound than the last signed time keeps the head fresh.
+
+        One early stamp keeps an old bound in force, also on a machine whose clocks stood still.
+        """
+        head = self.head
+        return not head or self._last_time < self.end_of(head) or bool(self.staleness(head))
 
     def go_on_after_step(self) -> None:
         """For when the wall clock has jumped ahead, and nobody has told the time since."""

@@ -56,7 +56,7 @@ HEAD_AND_TIME = HEAD_ONLY | {frames.TIME: frames.LIMITS[frames.TIME]}
 
 class Link:
     def __init__(self, config: ClientConfig, home: Path, timeout: float, clock: Clock) -> None:
-        self.timeout, self.clock = timeout, clock
+        self.timeout, self.clock, self.trusts_dates = timeout, clock, config.trust_clock
         self.trusted = Trusted(config, home, clock)
         self.facts = StoredFacts(self.trusted)
         self._pool = MirrorPool(config.ca, self._is_busy)
@@ -191,8 +191,8 @@ class Link:
         return says
 
     def note_date(self, asked: int, date: int) -> None:
-        """An unsigned date makes no beat fresh. But its answer counts only if it agrees."""
-        if (head := self.trusted.head) and date < self.trusted.end_of(head):
+        """An unsigned date is an install's answer only with `trust-clock`, and if it agrees."""
+        if self.trusts_dates and (head := self.trusted.head) and date < self.trusted.end_of(head):
             self.answered = max(self.answered, asked)
 
     def reload(self) -> None:
@@ -260,7 +260,8 @@ class Link:
         If the time is due, the request asks for it too.
         """
         nonce.note_sending(self.clock)
-        if not (self._is_check_due or self._wants_time()):
+        is_unanswered = self.answered < nonce.install and not self.trusts_dates
+        if not (is_unanswered or self._is_check_due or self._wants_time()):
             return ask
         if not self.nonces.send(nonce, self.clock, nearby=self._signers_will_do()):
             return ask
@@ -283,7 +284,8 @@ class Link:
         ):
             self._late, self._told = 0, max(self._told, sent.since_boot)
             self._is_check_due &= self._told < self._checked
-            self.answered = max(self.answered, nonce.asked)
+            if self.trusted.agrees_with_last_time():
+                self.answered = max(self.answered, nonce.asked)
             self._told_installs = max(self._told_installs, nonce.asked)
         return taken
 
@@ -357,7 +359,7 @@ class Link:
         if (self._timing is None or self._timing.done()) and self._wants_time():
             job = self._timing_job(lambda: not self._wants_time())
             race: Race = self.race(
-                job, lambda it: self._tells_time(it) or (it.busy and race.has_hope())
+                job, lambda it: self.tells_time(it) or (it.busy and race.has_hope())
             )
             race.has_hope = self._lacks_only_time
             self._latest, self._timed = race, self.clock.since_boot()
@@ -389,8 +391,8 @@ class Link:
     async def _check(self) -> None:
         job, hint = self._timing_job(lambda: not self._is_check_due), in_order(self.mirrors)[0].hint
         try:
-            race = self.race(job, self._tells_time, BRIEFLY, hasty=True)
-            await race.run(rounds=1, troubled=bool(hint and not self._tells_time(hint)))
+            race = self.race(job, self.tells_time, BRIEFLY, hasty=True)
+            await race.run(rounds=1, troubled=bool(hint and not self.tells_time(hint)))
         finally:
             self._is_check_due = False
 
@@ -402,7 +404,7 @@ class Link:
         """A bound that seems too high may have come from them."""
         return not (self.trusted.wants_index() or self._late > 2)
 
-    def _tells_time(self, hint: Hint) -> bool:
+    def tells_time(self, hint: Hint) -> bool:
         return hint.has_time or (hint.has_signers and self._signers_will_do())
 
     def _recent(self) -> bool:

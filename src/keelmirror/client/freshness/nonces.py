@@ -20,6 +20,7 @@ class Nonce:
 
     def __init__(self, attempt: Attempt) -> None:
         self.attempt, self.value = attempt, b""
+        self.install = installs.began()  # for which the request is made
         self.asked, self.nearby = installs.NO_INSTALL, False
         self.settled = asyncio.Event()
 

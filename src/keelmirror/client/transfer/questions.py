@@ -1,8 +1,9 @@
 """The one answer that each install needs, so that nothing is released on this machine's clocks.
 
 A virtual machine that is restored with its memory sees no time pass, and takes its old beat for
-fresh. Only an answer that was asked for afterwards can tell it otherwise. Any request for proofs,
-bytes or the time will do, so a question is sent only for an install that has made none.
+fresh. Only a signed time that was asked for afterwards can tell it otherwise. Any request for
+proofs or bytes carries the nonce, so a question is sent only for an install that has made none.
+With `trust-clock`, a mirror's or a third party's unsigned date will do.
 """
 
 import asyncio
@@ -18,8 +19,12 @@ from keelmirror.client.selection.survey import Survey
 from keelmirror.client.transfer.sources import Sources
 from keelmirror.errors import BadAnswer
 from keelmirror.verify.beats import Statement
+from keelmirror.wire.hints import Hint
 
-UNANSWERED = "nobody has confirmed since this install began that the newest beat is still fresh"
+UNANSWERED = (
+    "this machine's clock is not known to be right, since no mirror has told the time"
+    " after this install began"
+)
 
 
 class Questions:
@@ -30,6 +35,7 @@ class Questions:
         self._asking: asyncio.Task[bool] | None = None
         self._race: Race | None = None
         self._record_bytes = 0
+        self._latest = installs.NO_INSTALL  # of the installs that wait
 
     async def close(self) -> None:
         if self._asking:
@@ -55,6 +61,7 @@ class Questions:
 
     async def answered(self, began: int, deadline: float) -> bool:
         """Whether that install has its answer by a (monotonic) deadline."""
+        self._latest = max(self._latest, began)
         while self._link.answered < began and time.monotonic() < deadline:
             if self._asking is None or self._asking.done():
                 self._asking = asyncio.create_task(self._ask_anyone())
@@ -64,22 +71,30 @@ class Questions:
 
     async def _ask_anyone(self) -> bool:
         """Says whether asking again may help."""
-        link, asked = self._link, installs.moment()
+        link = self._link
+        installs.begin(asked := self._latest)
         record_bytes, self._record_bytes = self._record_bytes, 0
 
         async def ask(attempt: Attempt) -> None:
             if attempt.place.ecosystem:
                 await self._sources.ask_date(attempt)
             else:
-                await link.ask_head(attempt, record_bytes=record_bytes)
-                if not job.done():  # by its date, either that mirror or this machine is wrong
+                if not link.trusts_dates:  # a download's nonce may be on its way
+                    await link.nonces.answer_of(attempt.place)
+                if not job.done():
+                    await link.ask_head(attempt, record_bytes=record_bytes)
+                if not job.done():
                     await link.ask_time(attempt, nearby=True)
             if not job.done():
-                raise BadAnswer("by its date, this machine's newest beat is not fresh")
+                raise BadAnswer("by its time, this machine's newest beat is not fresh")
 
         job, mirrors = Until(lambda: link.answered >= asked, ask), in_order(link.mirrors)
-        survey = Survey(link.hints, mirrors, lambda _: True, repeated=link.is_resting())
-        places = in_order(mirrors, self._third_parties)
+
+        def useful(hint: Hint) -> bool:
+            return link.trusts_dates or hint.busy or link.tells_time(hint)
+
+        survey = Survey(link.hints, mirrors, useful, repeated=link.is_resting())
+        places = in_order(mirrors, self._third_parties if link.trusts_dates else ())
         race = self._race = Race(
             job, places, link.timeout, link.hedging, survey, link.nonces.adopt, link.probes
         )
