@@ -1,5 +1,7 @@
 # One answer for each install
 
+Unsigned dates [no longer count](a-signed-time-for-each-install.md), except with `trust-clock`.
+
 ## The problem
 
 A virtual machine that is restored with its memory has seen no time pass on either clock. A tester paused one for 93 s, over a

@@ -211,7 +211,13 @@ def test_what_an_ordinary_home_has_besides_packages_is_no_fault(tmp_path):
         "target/a-1.dist-info/RECORD": "a/uv.lock,,\n",
     }
     survey = search([write(tmp_path, passed_over | others)])
-    assert sorted(found(survey)) == ["pkg:npm/a@1.0.0", "pkg:pypi/a@1", "pkg:pypi/broken@1.0"]
+    for_tox = ["pkg:pypi/bad@1.0"] * 2
+    assert sorted(found(survey)) == [
+        "pkg:npm/a@1.0.0",
+        "pkg:pypi/a@1",
+        *for_tox,
+        "pkg:pypi/broken@1.0",
+    ]
     assert survey.unread == []
     assert names(survey.skipped, tmp_path) == sorted(passed_over)
 

@@ -19,7 +19,7 @@ class _NoArchive(ArchiveReader):
 
 
 class NoFinder(Finder):
-    containers = unsupported = passed_over = ()
+    containers = unsupported = ()
     manifests = MappingProxyType({})
     archive = _NoArchive
 

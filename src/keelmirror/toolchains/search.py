@@ -147,8 +147,9 @@ class _Search:
             self._read(path, read, not named and is_manifest and bool(_TEMPLATE.search(start)))
         elif any(name in it.unsupported for it in self._finders):
             self._note([Unread(path, "keel does not read this kind of lockfile")])
-        elif not named and any(f"/{name}".endswith(it.passed_over) for it in self._finders):
-            self._skip(path, "keel does not read this kind of file")
+        elif readers := self._partial_readers(name, named):
+            for each in readers:
+                self._read(path, each)
         else:
             read = sbom.read_sbom if sbom.may_be_sbom(start) else next(filter(None, others), None)
             if read and self._read(path, read):
@@ -328,6 +329,11 @@ class _Search:
             elif any(it.lists_packages(name) for it in self._finders):
                 self._skip(entry.path, "it is part of an installed package; no installer reads it")
         return below
+
+    def _partial_readers(self, name: str, named: bool) -> list[Reader]:
+        """A file that the user names has to be read whole."""
+        known = (item for it in self._finders for item in it.partly_read.items())
+        return [read for ending, read in known if not named and f"/{name}".endswith(ending)]
 
     def _by_name(self, name: str) -> Reader | None:
         readers = (it.manifests.get(name) or it.lockfile(name, b"") for it in self._finders)

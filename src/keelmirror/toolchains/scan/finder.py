@@ -68,7 +68,8 @@ class Finder(ABC):
     manifests: Mapping[str, Reader]
     optional: Collection[str] = ()  # the manifests that may be linked to before they are made
     unsupported: Collection[str]  # lockfiles that keel cannot read
-    passed_over: tuple[str, ...]  # how the names end of other files that it does not read
+    # Readers for files that keel cannot evaluate, by how their paths end.
+    partly_read: Mapping[str, Reader] = {}
     archive: Callable[[Path], ArchiveReader]
 
     @abstractmethod

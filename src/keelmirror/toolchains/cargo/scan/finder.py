@@ -83,7 +83,6 @@ class CargoFinder(Finder):
     manifests = {MANIFEST.lower(): _read_manifest, ".crates.toml": _read_installed}
     optional = (".crates.toml",)  # as in the CARGO_HOME of `keel run`
     unsupported = ()
-    passed_over = ()
     archive = holdings.CrateReader
 
     def lockfile(self, name: str, start: bytes) -> Reader | None:

@@ -122,7 +122,6 @@ class GoFinder(Finder):
     containers = ()
     manifests = {"go.mod": _read_module, "go.work": _read_work}
     unsupported = ("gopkg.lock", "glide.lock", "godeps.json")
-    passed_over = ()
     archive = ModuleZipReader
 
     def lockfile(self, name: str, start: bytes) -> Reader | None:

@@ -19,6 +19,7 @@ from keelmirror.ecosystems.pins import (
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
+from keelmirror.toolchains.maven.scan import written_pins
 from keelmirror.toolchains.maven.scan.holdings import JarReader, at_hand, holds_archives, local_file
 from keelmirror.toolchains.maven.scan.lockfiles import (
     VERIFICATION,
@@ -90,18 +91,12 @@ class MavenFinder(Finder):
     containers = ()
     manifests = {"pom.xml": _read_project}
     unsupported = ("maven_install.json",)
-    passed_over = (
-        "/build.gradle",
-        "/build.gradle.kts",
-        ".versions.toml",
-        "/settings.gradle",
-        "/settings.gradle.kts",
-        "/extensions.xml",
-        "/ivy.xml",
-        "/build.sbt",
-        "/deps.edn",
-        "/project.clj",
-    )
+    partly_read = {
+        **dict.fromkeys((".gradle", ".gradle.kts", ".sbt"), written_pins.script),
+        ".versions.toml": written_pins.version_catalog,
+        **dict.fromkeys(("/extensions.xml", "/ivy.xml"), written_pins.xml),
+        **dict.fromkeys(("/deps.edn", "/project.clj"), written_pins.clojure),
+    }
     archive = JarReader
 
     def lockfile(self, name: str, start: bytes) -> Reader | None:

@@ -23,7 +23,7 @@ from keelmirror.ecosystems.pins import (
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, usable_hashes
 from keelmirror.errors import KeelError
-from keelmirror.toolchains.npm.scan import checking, holdings, installed_files
+from keelmirror.toolchains.npm.scan import checking, holdings, installed_files, written_pins
 from keelmirror.toolchains.npm.scan.installed import (
     CACHED,
     STORES,
@@ -39,6 +39,7 @@ from keelmirror.toolchains.scan.finder import ArchiveReader, Finder, InstallFold
 from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.known import unknown
 from keelmirror.toolchains.scan.settings_files import configured
+from keelmirror.toolchains.scan.written_pins import unread_archive
 
 _HASHED = (
     "content-v2",
@@ -97,7 +98,12 @@ class NpmFinder(Finder):
         **dict.fromkeys((".pnp.cjs", ".pnp.js"), checking.plug_and_play),
     }
     unsupported = ("bun.lockb", "deno.lock", "vlt-lock.json", "shrinkwrap.yaml")
-    passed_over = ("/deno.json", "/deno.jsonc", "/package.yaml", "/package.json5", ".asar")
+    partly_read = {
+        **dict.fromkeys(("/deno.json", "/deno.jsonc"), written_pins.settings),
+        "/.pre-commit-config.yaml": written_pins.settings,
+        **dict.fromkeys(("/package.yaml", "/package.json5"), written_pins.manifest),
+        ".asar": unread_archive,
+    }
     archive = _Archive
 
     def __init__(self) -> None:

@@ -1,6 +1,7 @@
 """What `keel check` reads of a Python project: requirement files, lockfiles and manifests."""
 
 import glob
+import json
 import os
 import re
 from contextlib import suppress
@@ -28,6 +29,7 @@ from keelmirror.toolchains.pypi.scan import holdings, projects, requirements
 from keelmirror.toolchains.pypi.scan.known_locks import unknown_parts
 from keelmirror.toolchains.pypi.scan.lockfiles import digests_in, read_lock
 from keelmirror.toolchains.pypi.scan.requirements import Requirement, local_path
+from keelmirror.toolchains.pypi.scan.written_pins import pins_in
 
 SAMPLE = 64 << 10  # of a file that is found, to tell whether it is a requirement file
 
@@ -166,7 +168,8 @@ def _project(path: Path, document: Table) -> Reading:
     for name in projects.requirement_files(document):
         yield Reference(path.parent / name, requirement_file)
     for tool in {"tox", "pixi"}.intersection(document.get("tool", ())):
-        yield Skipped(path, f"keel does not read its table tool.{tool}")
+        pins += pins_in(json.dumps(document["tool"][tool], separators=(",", "="), default=str))
+        yield Skipped(path, f"keel reads only the versions that its table tool.{tool} writes out")
     way_out = f"choose another version of {{name}} in {path.name}"
     yield Holding(path, tuple(dict.fromkeys(pins)), way_out)
 

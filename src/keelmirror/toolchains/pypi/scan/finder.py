@@ -25,12 +25,13 @@ from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.pypi.filenames import file_target, filename_in, release_of, wheel_tags
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.toolchains.pypi.scan import checking, holdings, installed_files
+from keelmirror.toolchains.pypi.scan import checking, holdings, installed_files, written_pins
 from keelmirror.toolchains.pypi.scan.lockfiles import digests_in, is_lockfile
 from keelmirror.toolchains.pypi.scan.origins import indexes, with_indexes
 from keelmirror.toolchains.pypi.scan.suffixes import COMING, GOING
 from keelmirror.toolchains.scan.finder import ArchiveReader, Finder, InstallFolder
 from keelmirror.toolchains.scan.installed_files import InstalledPackage
+from keelmirror.toolchains.scan.written_pins import unread_archive
 from keelmirror.verify.leaves import Entry
 
 _LISTS = (".txt", ".in", ".pip", ".lock")  # the usual suffixes of a requirement file
@@ -122,10 +123,14 @@ class PyPIFinder(Finder):
         ("pyproject.toml", "pipfile", "uv.toml", "hatch.toml"), checking.project_file
     )
     unsupported = ("pixi.lock", "conda-lock.yml")
-    passed_over = (
-        *("/setup.py", "/setup.cfg", "/tox.ini", "/tox.toml", "/noxfile.py", "/pixi.toml"),
-        *("/.pre-commit-config.yaml", "/environment.yml", "/environment.yaml", ".pex", ".pyz"),
-    )
+    partly_read = {
+        "/setup.cfg": written_pins.setup_cfg,
+        **dict.fromkeys(("/setup.py", "/noxfile.py"), written_pins.program),
+        **dict.fromkeys(("/tox.ini", "/tox.toml", "/pixi.toml"), written_pins.settings),
+        **dict.fromkeys(("/environment.yml", "/environment.yaml"), written_pins.settings),
+        "/.pre-commit-config.yaml": written_pins.settings,
+        **dict.fromkeys((".pex", ".pyz"), unread_archive),
+    }
     archive = _Archive
 
     def lockfile(self, name: str, start: bytes) -> Reader | None:
