@@ -35,3 +35,6 @@ With every mirror out of reach, third-party sources no longer help during those 
 | A third party's date is an answer if it agrees | The same five cases with `trust-clock`, and a sixth without it, which is refused |
 | A cut-off mirror that restarted does not take its beat for new | The same with `trust-clock`. Without it, the install that prepares the case is refused |
 | A cut-off mirror tells a restored machine how old its beat is | Both with and without |
+
+The tests' clusters have no signers unless they ask, to save processes. Those that install while the replicas are down now have `keel up`'s default, and
+assert what they did: `test_installs_outlive_the_authority_until_the_beat_expires`, `test_a_failure_says_so_if_the_catalog_could_not_be_confirmed`.

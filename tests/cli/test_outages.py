@@ -11,7 +11,7 @@ from tests.support.packages import wheel
 
 def test_installs_outlive_the_authority_until_the_beat_expires(make_cluster, tmp_path):
     max_age = 30
-    cluster = make_cluster(max_age=max_age)
+    cluster = make_cluster(max_age=max_age, signers=1)
     cluster.publish(wheel(tmp_path))
 
     def fetch(**options):

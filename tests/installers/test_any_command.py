@@ -398,7 +398,7 @@ def test_without_fresh_metadata_a_stop_is_known_however_the_machine_has_met_it(
 
 
 def test_a_failure_says_so_if_the_catalog_could_not_be_confirmed(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1), tmp_path)
     with trial.stack:
         py = Python(trial, "uv")
         assert "stale" not in trial.run(*py.install, py.name, code=1).stderr
