@@ -129,7 +129,7 @@ async def test_with_nobody_to_ask_a_step_counts_as_a_suspension(tmp_path, error,
 
 
 def test_a_clock_that_is_put_right_in_an_outage_stops_no_install(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, signers=0, max_age=900)
+    cluster = make_cluster(mirrors=1, signers=1, max_age=900)
     clock, (target,) = WrongClock(cluster, "machine", -60), publish(cluster, tmp_path, "punctual")
     cluster.keel("fetch", target, "--to", "before", home="machine")
     cluster.kill("authority-0")
