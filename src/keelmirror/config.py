@@ -73,6 +73,10 @@ class IntakeConfig(Section, frozen=True):
     # can say whose word may stop installs. Set it with any public upstream. See
     # journal/acting-on-others-word.md.
     feeds: tuple[str, ...] = ()  # of OSV advisories
+    # Lets intake ask upstream for a private name that such a feed has made public, to stop its
+    # namesake's copies; not measured. Off since the company's own feed looks the same. Set it for a
+    # copy of a public feed. See journal/bugs/intake-open-feed-sends-private-name-upstream.md.
+    public_feeds: tuple[str, ...] = ()  # further feeds. OSV's own count as public among `feeds` too
     # Keeps strangers' packages from the company's names before those are published; not measured.
     # Off since only the operator knows the prefixes. Set it with any public upstream. See
     # journal/one-source-for-each-project.md.
@@ -114,11 +118,13 @@ class IntakeConfig(Section, frozen=True):
             if not prefix.startswith(tuple(f"{name}/" for name in ECOSYSTEM_NAMES)):
                 forms = _any_ecosystem("/PREFIX", ECOSYSTEM_NAMES)
                 raise KeelError(f"reserved: {prefix!r} is not {forms}")
+        public = tuple(base_url(url, "public-feeds") for url in self.public_feeds)
         return msgspec.structs.replace(
             self,
             upstreams=upstreams,
             upstream_names=names,
-            feeds=tuple(base_url(url, "feed") for url in self.feeds),
+            feeds=tuple(dict.fromkeys((*(base_url(it, "feed") for it in self.feeds), *public))),
+            public_feeds=public,
             reserved=reserved,
             changes=changes,
             proxy=self.proxy and base_url(self.proxy, "proxy"),

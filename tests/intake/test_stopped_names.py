@@ -10,12 +10,13 @@ from keelmirror.disk import unseal
 from keelmirror.intake.unlisted import FORMAT
 from keelmirror.wire.writes import MAX_LISTED
 from tests.intake.test_upstreams import reconfigure
+from tests.intake.test_vendors import with_vendor
 from tests.migration.upgrading import on_replica
 from tests.support import cargo, golang, maven
 from tests.support.authority import revoke, write
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
-from tests.support.packages import npm_tarball
+from tests.support.packages import npm_tarball, wheel
 from tests.support.upstream import Said, advisory
 
 BAD, COPY, PAGE = "pkg:npm/bad@1.0.0", "pkg:npm/copy@1.0.0", "/npm/bad"
@@ -128,14 +129,46 @@ def test_a_digest_that_a_restore_has_lost_is_learnt_again(site, tmp_path):
     eventually(lambda: site.fetch(COPY, code=None, home="fresh").json.get("error") == "held")
 
 
-@pytest.mark.parametrize("ours", ["published", "reserved"])
-def test_upstream_hears_of_a_private_name_only_while_an_advisory_names_it(site, tmp_path, ours):
+def make_private(site, tmp_path, ours):
+    site.upstream.twists["/npm/-/all"] = lambda _: Said(404)  # like the public registry
     site.upstream.advisories = [WHOLE, advisory("MAL-2", "npm", "gone", ["1.0.0"])]
     eventually(lambda: is_stopped(site))
     if ours == "published":
         site.cluster.publish(npm_tarball(tmp_path / "ours", "bad", "3.0.0"), "--claim")
     else:
         reconfigure(site, reserved=("npm/bad",))
+
+
+@pytest.mark.parametrize("ours", ["published", "reserved"])
+def test_upstream_hears_no_more_of_a_name_that_has_become_private(site, tmp_path, ours):
+    make_private(site, tmp_path, ours)
+    site.upstream.after("/npm/gone", 2)
+    before = site.upstream.hits[PAGE]
+    site.upstream.after("/npm/gone", 3)
+    assert site.upstream.hits[PAGE] == before
+    site.warns("give it to `keel up --public-feed`")
+
+
+def test_a_feed_without_a_login_gives_no_private_name_away(make_site, team, tmp_path):
+    site = make_site(feed="/feed.json", reserve="pypi/secret-reserved")
+    site.cluster.publish(wheel(tmp_path, "secret"))
+    site.upstream.add_python("public"), team.add_python("secret-team")
+    with_vendor(site, team, "--upstream-names=pypi:vendor=secret-team")
+    site.fetch("pkg:pypi/secret-team@1.0")
+    names = "secret", "secret-reserved", "secret-team", "gone"
+    events = [{"introduced": "0"}]
+    site.upstream.advisories = [advisory(f"MAL-{it}", "PyPI", it, events=events) for it in names]
+    site.upstream.after("/simple/gone/", 3)
+    team.add_python("secret-team", "2.0")
+    site.fetch("pkg:pypi/secret-team@2.0")
+    assert not [it for it in [*site.upstream.hits] if "secret" in it]
+
+
+@pytest.mark.option("up --public-feed")
+@pytest.mark.parametrize("ours", ["published", "reserved"])
+def test_upstream_hears_of_a_private_name_only_while_a_public_feed_names_it(site, tmp_path, ours):
+    site.keel("up", "--dir", site.cluster.folder, f"--public-feed={site.upstream.url}/feed.json")
+    make_private(site, tmp_path, ours)
     data = npm_tarball(tmp_path, "later").read_bytes()
     site.upstream.add_npm("bad", "4.0.0", data=data), site.upstream.add_npm("later", data=data)
     site.becomes("pkg:npm/later@1.0.0", "held")

@@ -28,6 +28,7 @@ def _changed(
     upstreams: Sequence[str] = (),
     upstream_names: Sequence[str] = (),
     feeds: Sequence[str] = (),
+    public_feeds: Sequence[str] = (),
     reserved: Sequence[str] = (),
     remove_upstream: Sequence[str] = (),
     remove_feed: Sequence[str] = (),
@@ -41,12 +42,15 @@ def _changed(
     check_reserved(reserved)
     freed = _named("--remove-reserve", remove_reserve, old.reserved)
     prefixes = (*(it for it in old.reserved if it not in freed), *map(_normal, reserved))
+    followed = _feeds(old.feeds, (*feeds, *public_feeds), remove_feed)
+    public = {_without_login(base_url(it, "feed")) for it in (*old.public_feeds, *public_feeds)}
     return replace(
         old,
         upstreams=_in_order(staying, _upstreams(upstreams)),
         upstream_names=names | new_names,
         changes={key: url for key, url in old.changes.items() if key not in gone},
-        feeds=_feeds(old.feeds, feeds, remove_feed),
+        feeds=followed,
+        public_feeds=tuple(it for it in followed if _without_login(it) in public),
         reserved=tuple(dict.fromkeys(prefixes)),
         **numbers,
     )

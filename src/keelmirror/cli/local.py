@@ -57,7 +57,7 @@ from keelmirror.config import LOCAL_FILE, UPSTREAM_ECOSYSTEMS, config_path, pass
     " Named ones are asked first, in order, and a project stays with the first that has it."
     " A registry of images is oci:HOST=URL.",
 )
-# config.IntakeConfig says why the next four are off, and when to use them.
+# config.IntakeConfig says why the next five are off, and when to use them.
 @click.option(
     "--upstream-names",
     multiple=True,
@@ -67,6 +67,13 @@ from keelmirror.config import LOCAL_FILE, UPSTREAM_ECOSYSTEMS, config_path, pass
 )
 @click.option(
     "--feed", "feeds", multiple=True, metavar="URL", help="Follow OSV malware advisories."
+)
+@click.option(
+    "--public-feed",
+    "public_feeds",
+    multiple=True,
+    metavar="URL",
+    help="As --feed, for a copy of a public feed: upstream may be asked for the names in it.",
 )
 @click.option(
     "--reserve",

@@ -15,10 +15,10 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
+from keelmirror.intake.advisories import Adviser
 from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.foreign_files import ForeignFiles
-from keelmirror.intake.namesakes import require_own
 from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted, dropping, release_id
 from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
 from keelmirror.intake.registry import Registry
@@ -60,9 +60,7 @@ class _Found(NamedTuple):
 
 
 class Admitter:
-    """`screened` returns once the catalog has what the feeds name, or raises. `spare` is the
-    Adviser's.
-    """
+    """`screened` returns once the catalog has what the feeds name, or raises."""
 
     def __init__(
         self,
@@ -72,9 +70,9 @@ class Admitter:
         foreign: ForeignFiles,
         saver: Saver,
         screened: Callable[[], Awaitable[None]],
-        spare: Callable[[Target], Awaitable[int]],
+        adviser: Adviser,
     ) -> None:
-        self._screened, self._spare, self._refreshers = screened, spare, refreshers
+        self._screened, self._adviser, self._refreshers = screened, adviser, refreshers
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._copies = Copies(reconciler, registries, saver, screened, self._forget)
         self._foreign = foreign
@@ -258,7 +256,7 @@ class Admitter:
         if not (before and may_be_namesake(before)):
             return index
         await self._reconciler.signed_catalog.beat_at(index)
-        return max(index, await self._spare(project))
+        return max(index, await self._adviser.spare(project))
 
     async def _dated(self, found: _Found) -> _Found:
         if not self._reconciler.config.min_age:
@@ -335,7 +333,7 @@ class Admitter:
                 if only_if not in (b"", entry.digest):
                     raise Absent(OTHER_BYTES)
                 if (leaf := reconciler.project(Target.of(seen))) and leaf.source:
-                    await require_own(self._registries, leaf, remote, entry.digest)
+                    await self._adviser.require_own(leaf, remote, entry.digest)
                 contents: dict[Blob, Source] = {Blob.of(each): each for each in attachments}
                 contents[entry.blob] = path
                 index = await self._saver.save([Take(entry, registry.source), *more], contents)

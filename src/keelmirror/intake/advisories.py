@@ -17,12 +17,13 @@ from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import STALE, Spans
-from keelmirror.intake.namesakes import Namesakes
+from keelmirror.intake.namesakes import Namesakes, Publicity
 from keelmirror.intake.osv import Advisory
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import LANES, Saver
 from keelmirror.intake.signs import setting_name
 from keelmirror.intake.upstreams import Followed, Registries
+from keelmirror.intake.web import shown
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import EVERYTHING, Hold, HoldSource, Project, Range
@@ -34,6 +35,10 @@ MAX_REJECTED = 100  # projects. More are no fault of single advisories, or of a 
 DATES_FORMAT = 5  # of the catalog, from which on holds have the dates of their records
 WATCH_SECONDS = 30
 RETRY_SECONDS = 2
+OSV_FEEDS = (
+    "https://osv-vulnerabilities.storage.googleapis.com/",
+    "https://storage.googleapis.com/osv-vulnerabilities/",
+)
 
 SENT = Counter("keel_intake_advisory_ops", "Holds that feeds have placed, changed or ended")
 
@@ -61,11 +66,14 @@ class Adviser:
         self._latest_index, self._catalog = latest_index, reconciler.signed_catalog
         self._reconciler, self._index, self._saver = reconciler, index, saver
         self._memory = reconciler.memory
-        self._namesakes = Namesakes(registries, reconciler.memory, self.is_public)
+        self._namesakes = Namesakes(registries, reconciler.memory, self.publicity)
+        self.require_own = self._namesakes.require_own
+        config = reconciler.config
+        self._declared = [it for it in config.feeds if it in config.public_feeds or _is_osvs(it)]
         self._open_feeds = [
             url
-            for url in reconciler.config.feeds
-            if not any(it.registry.web.logs_in(url) for it in registries)
+            for url in config.feeds
+            if url in self._declared or not any(it.registry.web.logs_in(url) for it in registries)
         ]
         self._records: dict[str, dict[str, Advisory]] = {  # by feed, by id
             url: {} for url in reconciler.config.feeds
@@ -86,16 +94,23 @@ class Adviser:
         self._saved = 0  # the index of a beat
         self._repaired = 0  # the last repair that the catalog was compared after
 
-    def is_public(self, names: Collection[str]) -> bool | None:
-        """Whether a feed without a login has one of some ids, so that the names in it are no
-        secret. None while that depends on a feed that has never been read.
-        """
-        known = [ids for url in self._open_feeds if (ids := self._ids[url]).is_known]
-        for name in names:
-            is_given = any(name in self._records[url] for url in self._open_feeds)
-            if is_given or any(it.may_have(name) for it in known):
-                return True
-        return None if names and len(known) < len(self._open_feeds) else False
+    def publicity(self, names: Collection[str]) -> Publicity:
+        """Of the most public feed that has one of some ids."""
+        if self._has_any(self._declared, names):
+            return Publicity.DECLARED
+        is_open = self._has_any(self._open_feeds, names)
+        deciding = self._declared if is_open else self._open_feeds
+        if names and not all(self._ids[url].is_known for url in deciding):
+            return Publicity.UNREAD
+        return Publicity.OPEN if is_open else Publicity.CLOSED
+
+    def _has_any(self, feeds: Sequence[str], names: Collection[str]) -> bool:
+        return any(
+            name in self._records[url]
+            or (self._ids[url].is_known and self._ids[url].may_have(name))
+            for url in feeds
+            for name in names
+        )
 
     async def apply(
         self, feed: str, advisories: Sequence[Advisory], reading: Reading, whole: bool
@@ -375,6 +390,10 @@ class Adviser:
         else:
             self._saved = max(self._saved, index)
             SENT.inc(len(ops))
+
+
+def _is_osvs(url: str) -> bool:
+    return f"{shown(url)}/".startswith(OSV_FEEDS)
 
 
 def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:

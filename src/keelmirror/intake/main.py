@@ -154,7 +154,7 @@ class Intake:
             self._foreign,
             self._saver,
             self._poller.screened,
-            self._adviser.spare,
+            self._adviser,
         )
         self._backfill = BundleBackfill(
             self._reconciler, self._saver, self._caller, self._workers, spool
@@ -223,7 +223,7 @@ class Intake:
             group.create_task(self._images.run())
             group.create_task(self._learner.run())
             unlisted = UnlistedLearner(
-                reconciler, index, self._registries, self._writer, self._adviser.is_public
+                reconciler, index, self._registries, self._writer, self._adviser.publicity
             )
             group.create_task(unlisted.run())
             for upstream in self._registries:

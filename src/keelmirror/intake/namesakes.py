@@ -10,6 +10,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from enum import Enum, auto
 
 from msgspec.structs import replace
 
@@ -26,13 +27,23 @@ from keelmirror.wire.writes import Advise
 
 PROBE_SECONDS = 5  # for which a new range waits for the comparison
 
-IsPublic = Callable[[Collection[str]], bool | None]  # see `Adviser.is_public`
+
+class Publicity(Enum):
+    """Of the feeds that name a private project."""
+
+    DECLARED = auto()  # to be public, so asking upstream for the name gives nothing away
+    OPEN = auto()  # without a login: a copy of a public feed, or else the company's own
+    CLOSED = auto()  # the company's own, which is about no stranger
+    UNREAD = auto()  # it depends on a feed that has never been read
+
+
+PublicityOf = Callable[[Collection[str]], Publicity]  # by the ids of advisories
 _Key = tuple[Target, str]  # a project, and its source
 
 
 class Namesakes:
-    def __init__(self, registries: Registries, memory: Memory, is_public: IsPublic) -> None:
-        self._is_public = is_public
+    def __init__(self, registries: Registries, memory: Memory, publicity: PublicityOf) -> None:
+        self._publicity = publicity
         self._registries, self._memory = registries, memory
         self.proxies: set[tuple[str, str]] = set()  # upstreams that have served a public project
         self._spared = defaultdict[tuple[str, str], set[str]](set)  # ids, by upstream
@@ -110,12 +121,25 @@ class Namesakes:
 
     async def _compare(self, key: _Key) -> bool:
         await asyncio.sleep(PROBE_SECONDS * (key in self._overdue))
-        # The company's own feed is about no stranger, and the public upstream is not to hear of it.
-        if (is_public := self._is_public(self._undecided[key])) is None:
+        if (publicity := self._publicity(self._undecided[key])) is Publicity.UNREAD:
             raise KeelError("a feed without a login has yet to be read")
-        return is_public and await self._is_own(*key)
+        return publicity is not Publicity.CLOSED and await self._is_own(*key, publicity)
 
-    async def _is_own(self, project: Target, source: str) -> bool:
+    async def require_own(self, leaf: Project, file: Remote, digest: bytes) -> None:
+        """Before a spared project's file is admitted, since it may be newer than the comparison."""
+        if not (may_be_namesake(leaf) and (default := self._registries.named(leaf.ecosystem, ""))):
+            return
+        project, publicity = Target.of(leaf), self._publicity([it.id for it in leaf.holds if it.id])
+        if (is_public := await may_ask(default, project, publicity, self._memory)) is None:
+            raise Trouble(
+                f"an advisory names {project}, and {file.filename} cannot be compared with the"
+                " public project: if the feed is public, give it to `keel up --public-feed`"
+            )
+        hashed = file._replace(hashes=file.hashes | {"sha256": digest.hex()})
+        if is_public and have_common_hash([hashed], await _public_files(default, project)):
+            raise Trouble(f"{file.filename} is a file of the public project that an advisory names")
+
+    async def _is_own(self, project: Target, source: str, publicity: Publicity) -> bool:
         named, name = self._registries.named(project.ecosystem, source), project.project
         if not (named and await named.is_private()):
             self.proxies.add((project.ecosystem, source))
@@ -126,8 +150,29 @@ class Namesakes:
             return False
         if not (own := await named.page(name)):
             raise Trouble(f"the upstream {source} does not list it now")
-        public = await _public_files(default, project)
+        if (is_public := await may_ask(default, project, publicity, self._memory)) is None:
+            return False
+        public = await _public_files(default, project) if is_public else []
         return not await have_common_file(named.registry, own.files, default.registry, public)
+
+
+async def may_ask(
+    default: Followed, project: Target, publicity: Publicity, memory: Memory
+) -> bool | None:
+    """Whether the default upstream may hear of a private name that an advisory has.
+
+    False if it is known to lack the name, and None if only asking could tell. Raises Trouble.
+    """
+    if publicity is Publicity.DECLARED:
+        return True
+    if (is_listed := await default.name_list.has(project.project)) is None:
+        memory.alert(
+            f"undeclared {project}",
+            f"an advisory names the private {project}, and upstream is not asked for a public"
+            " namesake. So no copy of that is stopped, and no named upstream's project is spared."
+            " If the feed is a copy of a public one, give it to `keel up --public-feed`",
+        )
+    return is_listed
 
 
 async def _public_files(default: Followed, project: Target) -> list[Remote]:
@@ -136,11 +181,3 @@ async def _public_files(default: Followed, project: Target) -> list[Remote]:
             return page.files
     await default.witnesses.confirm_unknown(project)
     return []
-
-
-async def require_own(registries: Registries, leaf: Project, file: Remote, digest: bytes) -> None:
-    """Before a spared project's file is admitted, since it may be newer than the comparison."""
-    if may_be_namesake(leaf) and (default := registries.named(leaf.ecosystem, "")):
-        hashed = file._replace(hashes=file.hashes | {"sha256": digest.hex()})
-        if have_common_hash([hashed], await _public_files(default, Target.of(leaf))):
-            raise Trouble(f"{file.filename} is a file of the public project that an advisory names")

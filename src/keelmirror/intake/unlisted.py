@@ -27,7 +27,7 @@ from keelmirror.errors import KeelError, Rejected
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.digests import hashed
 from keelmirror.intake.index import CatalogIndex, stops_bytes
-from keelmirror.intake.namesakes import IsPublic
+from keelmirror.intake.namesakes import Publicity, PublicityOf, may_ask
 from keelmirror.intake.reconcile import Reconciler, release_id
 from keelmirror.intake.schedule import LAG_SECONDS
 from keelmirror.intake.upstreams import Followed, Registries
@@ -58,7 +58,7 @@ class _Stops(NamedTuple):
     versions: list[str]  # revoked, or proposed for that
     upstreams: list[Followed]  # that may have their files
     mark: bytes  # a hash of all that
-    of_namesake: bool = False  # the catalog's project of that name is the company's own
+    of_namesake: Publicity | None = None  # if the catalog's project of that name is the company's
 
 
 class _Look(NamedTuple):
@@ -77,9 +77,9 @@ class UnlistedLearner:
         index: CatalogIndex,
         registries: Registries,
         writer: Writer,
-        is_public: IsPublic,
+        publicity: PublicityOf,
     ) -> None:
-        self._is_public = is_public
+        self._publicity = publicity
         self._unsure: set[Target] = set()  # whose names an unread feed may have made public
         self._queues = defaultdict[str, OrderedDict[Target, None]](OrderedDict)  # by ecosystem
         self._reconciler, self._registries, self._writer = reconciler, registries, writer
@@ -190,13 +190,18 @@ class UnlistedLearner:
         ]
         is_private = self._registries.is_private(project)
         default = self._registries.named(project.ecosystem, "")
-        is_public = self._is_public([it.id for it in advisories])
-        if (is_private or leaf.source) and is_public is None:
+        publicity = self._publicity([it.id for it in advisories])
+        if (is_private or leaf.source) and publicity is Publicity.UNREAD:
             self._unsure.add(project)
-        if (is_private or leaf.source) and is_public and default:
-            # An advisory has made the name public, so asking for it gives nothing away.
-            mark = sha256(encode((project, default.registry.base, advisories))).digest()[:12]
-            return _Stops(advisories, [], [default], mark, of_namesake=True)
+        is_open = publicity in (Publicity.DECLARED, Publicity.OPEN)
+        if (is_private or leaf.source) and is_open and default:
+            asked = (
+                project,
+                default.registry.base,
+                advisories,
+                *[False] * (publicity is Publicity.OPEN),
+            )
+            return _Stops(advisories, [], [default], sha256(encode(asked)).digest()[:12], publicity)
         if is_private:
             return None
         if not self._reconciler.config.min_age and self._reconciler.has_files(project):
@@ -221,7 +226,10 @@ class UnlistedLearner:
         return bool(self._reconciler.signed_catalog.view().at(Target(digest=digest).prefix))
 
     async def _learn(self, project: Target, stops: _Stops) -> None:
-        last = stops.upstreams[-1]
+        last, memory = stops.upstreams[-1], self._reconciler.memory
+        if stops.of_namesake and not await may_ask(last, project, stops.of_namesake, memory):
+            self._unsaved.append(_Look(project, stops, False))
+            return
         for upstream in stops.upstreams:
             if files := await self._files(upstream, project, stops, upstream is last):
                 await self._hash(upstream, project, stops, files)
