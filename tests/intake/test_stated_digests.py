@@ -1,12 +1,13 @@
 """A stop reaches another listed name only by a digest that intake has hashed itself."""
 
 from hashlib import sha256
+from itertools import product
 
 import pytest
 
 from keelmirror.intake.digests import FILES_A_TURN
 from tests.support.cluster import eventually
-from tests.support.packages import wheel
+from tests.support.packages import npm_tarball, wheel
 from tests.support.upstream import Said, advisory
 
 JUNK, OURS, SOUND = (f"pkg:pypi/{name}@1.0" for name in ("junk", "ours", "sound"))
@@ -127,3 +128,68 @@ def test_a_deleted_file_delays_the_check_of_no_other(make_site):
     del site.upstream.pypi["junk"]["junk-1.0-py3-none-any.whl"]
     site.upstream.advisories = [advisory("MAL-1", "PyPI", "junk", versions)]
     eventually(lambda: not site.listing("sound"), 300)
+
+
+@pytest.mark.parametrize("target", [JUNK, f"{JUNK}?file_name=junk-1.0.tar.gz"])
+def test_a_digest_that_upstream_only_states_does_not_bar_a_later_publish(
+    make_site, tmp_path, target
+):
+    site, ours = make_site(), wheel(tmp_path, "ours")
+    stated = {"sha256": sha256(ours.read_bytes()).hexdigest()}
+    site.upstream.add_file("junk", "junk-1.0.tar.gz", b"other bytes", hashes=stated)
+    assert site.listing("junk")
+    site.cluster.revoke(target)
+    eventually(lambda: not site.keel("publish", ours, code=None).returncode, 60)
+
+
+@pytest.mark.parametrize("served", ["the file", "a page", "nothing"])
+def test_a_stated_digest_is_held_until_it_is_hashed_and_then_revoked(make_site, tmp_path, served):
+    site, copy = make_site(), wheel(tmp_path, "copy")
+    site.upstream.add_file("junk", "junk-1.0-py3-none-any.whl", copy.read_bytes())
+    assert site.listing("junk")
+    site.cluster.stop("intake-0")
+    site.cluster.revoke(JUNK)
+    assert "these bytes are held (upstream states" in site.keel("publish", copy, code=1).stderr
+    if served != "the file":
+        said = Said(body=b"<html>down</html>") if served == "a page" else Said(404)
+        site.upstream.twists["/files/.*"] = lambda _: said
+    site.cluster.start("intake-0")
+    if served == "the file":
+        eventually(lambda: "were revoked" in site.keel("publish", copy, code=1).stderr)
+    else:
+        site.upstream.after("/files/junk-1.0-py3-none-any.whl", 1 if served == "nothing" else 4)
+        assert "are held" in site.keel("publish", copy, code=1).stderr
+        site.keel("release", f"sha256:{sha256(copy.read_bytes()).hexdigest()}")
+        site.keel("publish", copy)
+
+
+@pytest.mark.parametrize("stop", ["advisory", "revocation"])
+def test_the_stated_hash_of_a_deleted_file_stops_its_copies(make_site, tmp_path, stop):
+    site, cases = make_site(feed="/feed.json"), []
+    upstream = site.upstream
+    for kind, listed, early in product(("npm", "pypi"), (True, False), (True, False)):
+        bad, copy = (f"{it}-{kind}-{listed:d}{early:d}" for it in ("bad", "copy"))
+        if kind == "npm":
+            data = npm_tarball(tmp_path, copy).read_bytes()
+            upstream.add_npm(bad, data=data), upstream.add_npm(copy, data=data)
+        else:
+            data = upstream.files["/files/" + upstream.add_python(copy, "1.0.0")["filename"]]
+            upstream.add_file(bad, f"{bad.replace('-', '_')}-1.0.0-py3-none-any.whl", data)
+        if listed:
+            assert (
+                site.agent.get(f"/npm/{bad}" if kind == "npm" else f"/pypi/simple/{bad}/").status
+                == 200
+            )
+        if early:
+            site.fetch(f"pkg:{kind}/{copy}@1.0.0")
+        cases.append((kind, bad, copy))
+    upstream.twists[r".*/bad.*\.(tgz|whl)"] = lambda _: Said(404)
+    if stop == "advisory":
+        names = {"npm": "npm", "pypi": "PyPI"}
+        upstream.advisories = [
+            advisory(f"MAL-{it[1]}", names[it[0]], it[1], ["1.0.0"]) for it in cases
+        ]
+    else:
+        site.cluster.revoke(*(f"pkg:{kind}/{bad}@1.0.0" for kind, bad, _ in cases))
+    for kind, _, copy in cases:
+        eventually(lambda it=f"pkg:{kind}/{copy}@1.0.0": site.state(it) == "held", 60, what=copy)

@@ -24,6 +24,7 @@ from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECOND
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.schedule import Tier
+from keelmirror.intake.stated_hashes import StatedHashes
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import Absent, Trouble
 from keelmirror.intake.work import Flights, Rounds
@@ -71,11 +72,12 @@ class Admitter:
         saver: Saver,
         screened: Callable[[], Awaitable[None]],
         adviser: Adviser,
+        stated: StatedHashes,
     ) -> None:
         self._screened, self._adviser, self._refreshers = screened, adviser, refreshers
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._copies = Copies(reconciler, registries, saver, screened, self._forget)
-        self._foreign = foreign
+        self._foreign, self._stated = foreign, stated
         self._placed: set[Target] = set()  # the default upstream's, which no named one takes over
         self.wants = Rounds(GAP_SECONDS)
         self._files = Rounds(0)
@@ -326,6 +328,7 @@ class Admitter:
         try:
             async with self._spools[registry.name], registry.file(remote) as found:
                 (entry, attachments), path = found
+                await self._stated.meet(entry)
                 if reconciler.is_stopped(entry):  # by its bytes, or while they were on their way
                     listed = remote.hashed(entry)
                     manifest = {Blob.of(remote.manifest): remote.manifest}

@@ -18,6 +18,7 @@ from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
+from keelmirror.intake.stated_hashes import StatedHashes
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.work import Turns
 from keelmirror.node.lanes import each
@@ -75,7 +76,12 @@ async def hashed(registry: Registry, remote: Remote, disputed: bool) -> Entry:
         if not disputed:
             raise
     # Its own digest replaces the false one, which a later deletion would otherwise bring back.
-    return await hashed(registry, remote._replace(hashes={}), False)
+    try:
+        return await hashed(registry, remote._replace(hashes={}), False)
+    except KeelError:  # it is no archive, so only the listed size tells it from an error page
+        if not remote.size or (sent := await registry.blob(remote)).size != remote.size:
+            raise
+        return replace(remote.seen, digest=sent.digest, inspected=True)
 
 
 class DigestLearner:
@@ -84,8 +90,14 @@ class DigestLearner:
     """
 
     def __init__(
-        self, reconciler: Reconciler, index: CatalogIndex, registries: Registries, saver: Saver
+        self,
+        reconciler: Reconciler,
+        index: CatalogIndex,
+        registries: Registries,
+        saver: Saver,
+        stated: StatedHashes,
     ) -> None:
+        self._stated = stated
         self._reconciler, self._registries, self._saver = reconciler, registries, saver
         self._waiting = index.undigested
         self._retries: dict[Target, _Retry] = {}
@@ -118,7 +130,10 @@ class DigestLearner:
         """As far as upstream has them, so that a preview can show who else has their bytes."""
 
         def is_wanted(entry: Entry) -> bool:
-            return (entry.unchecked or not entry.digest) and Target.of(entry) in files
+            return (
+                bool(entry.unchecked or entry.disputed or not entry.digest)
+                and Target.of(entry) in files
+            )
 
         async def of(project: Target) -> None:
             with suppress(KeelError, OSError):
@@ -176,6 +191,7 @@ class DigestLearner:
         for remote in remotes[FILES_A_TURN:]:
             disputed.pop(remote.filename, None)
         learned = False
+        unknown = lacking.keys() - {it.filename for it in remotes[FILES_A_TURN:]}
 
         async def learn(remote: Remote) -> None:
             nonlocal learned, failure
@@ -185,6 +201,7 @@ class DigestLearner:
                 old = disputed.pop(remote.filename, None)
                 await self._save(registry, [entry], {Blob.of(remote.manifest): remote.manifest})
                 learned = True
+                unknown.discard(remote.filename)
                 if old and old.state is State.REVOKED and old.digest not in (b"", entry.digest):
                     self._alert_of_false_hash(old)
             except KeelError as error:
@@ -193,6 +210,8 @@ class DigestLearner:
         await each(remotes[:FILES_A_TURN], learn, FILES_A_TURN)
         if stated := [_as_stated(it) for it in disputed.values() if not it.digest]:
             await self._save(registry, stated, {})
+        for name in unknown:
+            await self._stated.stand_in(lacking[name], registry.source)
         if len(remotes) > FILES_A_TURN and (learned or stated):
             return False  # the rest does not wait for the files that failed
         if failure or unlisted:  # a file that is not listed now may be again

@@ -39,6 +39,7 @@ from keelmirror.intake.refetch import Refetcher
 from keelmirror.intake.refresh import Refresher
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
+from keelmirror.intake.stated_hashes import StatedHashes
 from keelmirror.intake.unlisted import UnlistedLearner
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, Web
@@ -147,6 +148,7 @@ class Intake:
         )
         feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
         self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
+        self._stated = StatedHashes(self._reconciler, self._saver)
         self._admitter = Admitter(
             self._reconciler,
             self._registries,
@@ -155,11 +157,14 @@ class Intake:
             self._saver,
             self._poller.screened,
             self._adviser,
+            self._stated,
         )
         self._backfill = BundleBackfill(
             self._reconciler, self._saver, self._caller, self._workers, spool
         )
-        self._learner = DigestLearner(self._reconciler, self._index, self._registries, self._saver)
+        self._learner = DigestLearner(
+            self._reconciler, self._index, self._registries, self._saver, self._stated
+        )
         self._suspicious = asyncio.Event()
         self._serving = False
 
@@ -222,8 +227,14 @@ class Intake:
             group.create_task(refetcher.run())
             group.create_task(self._images.run())
             group.create_task(self._learner.run())
+            group.create_task(self._stated.run())
             unlisted = UnlistedLearner(
-                reconciler, index, self._registries, self._writer, self._adviser.publicity
+                reconciler,
+                index,
+                self._registries,
+                self._writer,
+                self._adviser.publicity,
+                self._stated,
             )
             group.create_task(unlisted.run())
             for upstream in self._registries:

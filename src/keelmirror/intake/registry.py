@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.archives import InspectedArchive
+from keelmirror.ecosystems.archives import InspectedArchive, hash_file
 from keelmirror.ecosystems.upstream import (
     MALFORMED,
     MAX_FILES,
@@ -30,6 +30,7 @@ from keelmirror.intake.web import (
     shown,
 )
 from keelmirror.intake.work import ProcessPool
+from keelmirror.verify.leaves import Blob
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 SMALL_PAGE_BYTES = 64 << 10
@@ -150,6 +151,16 @@ class Registry:
 
     @asynccontextmanager
     async def file(self, remote: Remote) -> AsyncIterator[tuple[InspectedArchive, Path]]:
+        async with self._download(remote) as (path, encoding):
+            yield await self._workers.run(examine, remote, path, encoding), path
+
+    async def blob(self, remote: Remote) -> Blob:
+        """What it sends for a file, whatever that is."""
+        async with self._download(remote) as (path, _):
+            return (await self._workers.run(hash_file, path))[0]
+
+    @asynccontextmanager
+    async def _download(self, remote: Remote) -> AsyncIterator[tuple[Path, str]]:
         path = self._spool / os.urandom(12).hex()
         limit = 2 * remote.size + (1 << 20) if remote.size else MAX_FILE_BYTES
         try:
@@ -161,7 +172,7 @@ class Registry:
             except Absent as error:
                 self._settings_due = 0.0
                 raise Trouble(f"{error}, although it is listed") from None
-            yield await self._workers.run(examine, remote, path, reply.encoding), path
+            yield path, reply.encoding
         finally:
             path.unlink(missing_ok=True)
 

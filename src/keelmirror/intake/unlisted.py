@@ -30,6 +30,7 @@ from keelmirror.intake.index import CatalogIndex, stops_bytes
 from keelmirror.intake.namesakes import Publicity, PublicityOf, may_ask
 from keelmirror.intake.reconcile import Reconciler, release_id
 from keelmirror.intake.schedule import LAG_SECONDS
+from keelmirror.intake.stated_hashes import StatedHashes
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.verify.leaves import Entry, FileRole, Hold, HoldSource, HoldStatus
 from keelmirror.wire.messages import encode
@@ -78,7 +79,9 @@ class UnlistedLearner:
         registries: Registries,
         writer: Writer,
         publicity: PublicityOf,
+        stated: StatedHashes,
     ) -> None:
+        self._stated = stated
         self._publicity = publicity
         self._unsure: set[Target] = set()  # whose names an unread feed may have made public
         self._queues = defaultdict[str, OrderedDict[Target, None]](OrderedDict)  # by ecosystem
@@ -254,7 +257,7 @@ class UnlistedLearner:
     async def _hash(
         self, upstream: Followed, project: Target, stops: _Stops, files: list[Remote]
     ) -> None:
-        """A stated digest is not believed. A file that fails keeps no other from being stopped."""
+        """A stated hash counts only for want of the bytes. Such a file delays no other."""
         entries, failure = self._reconciler.known(project).entries, None
         covered = {it.filename: it for it in files if _is_covered(it, stops)}
         for file in covered.values():
@@ -273,7 +276,10 @@ class UnlistedLearner:
                 entry = replace(await hashed(upstream.registry, file, True), manifest=None)
             except KeelError as error:
                 failure = error
+                await self._stated.stand_in(file.seen, None)
             else:
+                if file.seen.digest not in (b"", entry.digest):  # it may have stood in
+                    entry = replace(entry, origin=f"sha256:{file.seen.digest.hex()}")
                 self._hashed[key] = project, entry
         if failure:
             raise failure

@@ -153,7 +153,10 @@ class TakeTag(Tag, frozen=True):
 
 
 class Hashed(Op, frozen=True):
-    """Pass the stops of an upstream's file on to its bytes, without listing it."""
+    """Pass the stops of an upstream's file on to its bytes, without listing it.
+
+    A digest that is only stated is `disputed` too. So is a stated one that has turned out false.
+    """
 
     entry: Entry
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from keelmirror.authority.rules import copies, image_holds, images
 from keelmirror.authority.rules.overlay import Overlay
-from keelmirror.authority.rules.sparing import was_spared
+from keelmirror.authority.rules.sparing import spared, was_spared
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
@@ -30,10 +30,11 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.verdict import Verdict
-from keelmirror.wire.writes import ENTRY_FILES
+from keelmirror.wire.writes import ENTRY_FILES, MAX_REASON
 
 SWEEPS = "sweeps"  # the settings that say, by target, at which key an unfinished one goes on
 DEFERRALS = "deferrals"  # by version: who has been saving tombstones ahead of their files since
+STATED = "upstream states this digest for the revoked"  # starts the reason of such a hold
 
 
 def add(plan: Overlay, key: bytes, entry: Entry) -> None:
@@ -62,6 +63,9 @@ def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     if not (entry.digest and (old or by_name.stopped)):
         plan.amend(key, _in_state(entry, by_name))
         return
+    if by_name.state is State.REVOKED and is_only_stated(plan, key, entry):
+        entry = hold_stated(plan, entry, by_name.reason)
+        old = plan.stop_of(entry.digest)
     stop = _stop_of_bytes(entry, by_name, leaves, old)
     unobtainable = entry.disputed and type(stop) is HeldBytes
     if _stops_more(stop, old) and not unobtainable and is_disputed(plan, key, entry):
@@ -189,6 +193,28 @@ def is_disputed(plan: Overlay, key: bytes, entry: Entry) -> bool:
     if not entry.unchecked or type(plan.stop_of(entry.digest)) is Tombstone:
         return False
     return any(it.state is not State.REVOKED for _, it in plan.others_naming(key, entry))
+
+
+def is_only_stated(plan: Overlay, key: bytes, entry: Entry) -> bool:
+    """Whether a revocation would reach bytes that no other name has, on upstream's word alone."""
+    is_new = entry.role is FileRole.CODE and type(plan.stop_of(entry.digest)) is not Tombstone
+    return entry.unchecked and is_new and not is_disputed(plan, key, entry)
+
+
+def hold_stated(plan: Overlay, entry: Entry, reason: str) -> Entry:
+    """For a file that is being revoked. Once intake has hashed it, that hold ends or becomes a
+    tombstone.
+    """
+    stop = plan.stop_of(entry.digest) or HeldBytes(entry.digest)
+    if type(stop) is HeldBytes:
+        reason = f"{STATED} {Target.of(entry).release}: {reason}"[:MAX_REASON]
+        hold_bytes(plan, stop, [Hold(HoldSource.PERSON, "", reason, since=plan.version)])
+    return spared(plan, replace(entry, origin=f"sha256:{entry.digest.hex()}"))
+
+
+def hold_bytes(plan: Overlay, stop: HeldBytes, holds: list[Hold]) -> None:
+    joined = {(it.owner, it.via): it for it in (*stop.holds, *holds, *active(stop.holds))}
+    plan.amend(tombstone_key(stop.digest), replace(stop, holds=tuple(joined.values())))
 
 
 def set_aside(entry: Entry) -> Entry:
@@ -322,8 +348,17 @@ def free_bytes(plan: Overlay, entry: Entry) -> None:
     stop, via = plan.stop_of(entry.digest), str(Target.of(entry))
     if type(stop) is HeldBytes:
         holds = tuple(hold for hold in stop.holds if hold.via != via)
+        if not any(it.disputed for _, it in plan.files_of(Target(digest=stop.digest))):
+            holds = tuple(_without_stated(plan, it) for it in holds)
         plan.amend(tombstone_key(stop.digest), replace(stop, holds=holds))
         sweep(plan, Target(digest=stop.digest))
+
+
+def _without_stated(plan: Overlay, hold: Hold) -> Hold:
+    """It is kept as an ended one, which a merge needs."""
+    if hold.source is HoldSource.PERSON and hold.reason.startswith(STATED) and not hold.proposer:
+        return replace(hold, status=HoldStatus.ENDED, since=plan.version)
+    return hold
 
 
 def free_former(plan: Overlay, target: Target) -> None:

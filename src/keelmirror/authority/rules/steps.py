@@ -277,7 +277,8 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
     if isinstance(op, writes.Take | writes.Hashed):
         project = ecosystem(op.entry.ecosystem).normalize(op.entry.project)
         if isinstance(op, writes.Hashed):
-            if not (op.entry.digest and op.entry.inspected and op.entry.state is State.SEEN):
+            is_marked = op.entry.inspected or op.entry.disputed == op.entry.digest
+            if not (op.entry.digest and is_marked and op.entry.state is State.SEEN):
                 raise KeelError(f"{op.entry.filename[:300]} has not been hashed")
             return _add(op.entry, project, upstream=True)._replace(unlisted=True)
         step = _linked(_add(op.entry, project, upstream=True), op)

@@ -9,8 +9,10 @@ from keelmirror.authority.rules import copies, image_holds, images, sparing
 from keelmirror.authority.rules.marking import (
     active,
     free_former,
+    hold_stated,
     holds_for_bytes,
     is_disputed,
+    is_only_stated,
     mark,
     put_off,
     set_aside,
@@ -312,6 +314,8 @@ def _as_revocable(plan: Overlay, op: writes.Stop, key: bytes, entry: Entry) -> E
         plan.put(key, entry := replace(entry, role=FileRole.CODE))
     if entry.role is FileRole.CODE and is_disputed(plan, key, entry):
         plan.put(key, entry := set_aside(entry))
+    elif is_only_stated(plan, key, entry):
+        plan.put(key, entry := hold_stated(plan, entry, op.reason))
     return entry
 
 

@@ -102,7 +102,9 @@ def _version(view: View, position: int, target: Target) -> PlainTarget | None:
         if type(entry) is not Entry or key == last or not target.names(entry):
             return None
         digest, last = entry.digest, key
-        if not digest or entry.role is not FileRole.CODE or {*view.keys_naming(digest)} != {key}:
+        if not digest or entry.unchecked or entry.role is not FileRole.CODE:
+            return None
+        if {*view.keys_naming(digest)} != {key}:
             return None
         stops = view.at(tombstone := tombstone_key(digest))
         if not stops and entry.state is not State.REVOKED:

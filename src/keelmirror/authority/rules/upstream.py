@@ -14,6 +14,8 @@ from keelmirror.authority.rules.marking import (
     dropped,
     free_bytes,
     free_former,
+    hold_bytes,
+    hold_stated,
     holds_for_bytes,
     is_disputed,
     mark,
@@ -48,7 +50,6 @@ from keelmirror.verify.leaves import (
     Release,
     State,
     Tombstone,
-    tombstone_key,
 )
 from keelmirror.verify.seals import COMPARISON_SETTINGS, FEED_SETTINGS, INTAKE_SETTINGS
 from keelmirror.verify.verdict import is_revoked, is_stopped
@@ -127,6 +128,8 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
         if not entry.inspected:  # its digest is still to be checked
             entry = replace(entry, origin=old.origin) if entry.digest == old.digest else entry
         elif entry.digest == old.digest:
+            is_alone = all(it.state is State.REVOKED for _, it in plan.others_naming(key, old))
+            old = replace(old, role=entry.role if is_alone else old.role)
             return mark(plan, key, replace(old, size=entry.size, origin="", inspected=True))
         else:
             plan.put(key, without := replace(old, digest=b""))
@@ -187,8 +190,7 @@ def hold_variants(
 
 
 def _hold_bytes(plan: Overlay, stop: HeldBytes, holds: list[Hold]) -> None:
-    joined = {(it.owner, it.via): it for it in (*stop.holds, *holds, *active(stop.holds))}
-    plan.amend(tombstone_key(stop.digest), replace(stop, holds=tuple(joined.values())))
+    hold_bytes(plan, stop, holds)
     sweep(plan, Target(digest=stop.digest))
 
 
@@ -205,6 +207,8 @@ def _with_late_digest(plan: Overlay, key: bytes, entry: Entry, old: Entry | None
         return set_aside(entry)
     bytes_, stop = Target(digest=entry.digest), plan.stop_of(entry.digest)
     others = [row for row in plan.files_of(bytes_) if row[1].state is not State.REVOKED]
+    if not others and entry.unchecked and type(stop) is not Tombstone:
+        return hold_stated(plan, entry, revoked.reason)
     if not others or not isinstance(stop := stop or HeldBytes(entry.digest), HeldBytes):
         return entry
     holds = [it for it in holds_for_bytes(entry, owners, stop) if it.source is HoldSource.ADVISORY]
@@ -224,7 +228,10 @@ def _is_listed(plan: Overlay, step: Add, project: Project) -> bool:
 
 
 def _stop_unlisted(plan: Overlay, step: Add) -> None:
-    entry = _with_late_digest(plan, step.key, step.entry, None)
+    if (entry := step.entry).inspected and entry.disputed:  # upstream has stated other bytes
+        free_bytes(plan, replace(entry, digest=entry.disputed))
+        entry = replace(entry, origin="")
+    entry = _with_late_digest(plan, step.key, entry, None)
     pass_on(plan, step.key, entry)
     _keep_digest(plan, step.key, entry)
 

@@ -22,6 +22,8 @@ from keelmirror.wire.queries import UpstreamQuery
 from keelmirror.wire.wants import DIGESTS, Want
 from keelmirror.wire.writes import MAX_LISTED, MAX_OPS, Outcome, Stop
 
+HASHING_SECONDS = 3  # for which a saved revocation waits until its stated digests are checked
+
 
 class Sought(NamedTuple):
     found: tuple[str, ...] = ()  # in an upstream's repository that is in use
@@ -153,8 +155,16 @@ async def _save(
         held = await writer.write(holds, preview, partial=True)
         outcome = replace(outcome, version=held.version, index=held.index)
         holds = [op for at, op in enumerate(holds) if at not in held.overtaken]
+    if not preview and (files := _only_stated(outcome)):
+        with suppress(TimeoutError):  # their digests are held meanwhile, and intake goes on
+            async with asyncio.timeout(HASHING_SECONDS):
+                await _learn_digests(writer.config, writer.timeout, files)
     unasked = {at: troubles[it] for at, it in projects.items() if it in troubles} | unread
     return SavedStops(outcome, unasked, held=tuple(op.target for op in holds))
+
+
+def _only_stated(outcome: Outcome) -> list[str]:
+    return [str(Target.of(it)) for it in outcome.hits if it.digest and it.digest == it.disputed]
 
 
 def undigested(outcome: Outcome) -> list[str]:
