@@ -35,6 +35,7 @@ COMMANDS = {
         "who": ("who:who", "List the machines that fetched a file"),
         "log": ("log:log", "Show who changed what, when and why"),
         "review": ("review:review", "Show why things are stopped, and decide on intake's holds"),
+        "give-back": ("publish:give_back", "Let upstream supply a name that was published here"),
         "import": ("importing:import_", "Move another registry, or a folder, in"),
     },
     "Running a cluster": {

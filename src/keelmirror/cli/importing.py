@@ -9,7 +9,7 @@ import uvloop
 
 from keelmirror.cli.options import FILE, json_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import Failure, count, finish
+from keelmirror.cli.report import Failure, count, finish, note
 from keelmirror.cli.targets import SHOWN
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
@@ -28,9 +28,18 @@ from keelmirror.intake.importing import Report, run_import
     type=FILE,
     help="Only these projects of the registry, or else of the folders, one a line.",
 )
+@click.option(
+    "--beside-upstream",
+    "beside",
+    is_flag=True,
+    help="Projects that only have your builds of a public one, such as 1.0+patched, stay"
+    " upstream's. Upstream is asked for each name that has such a version.",
+)
 @json_option
 @timeout_option
-def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout: float) -> None:
+def import_(
+    sources: Sequence[str], listed: Path | None, beside: bool, as_json: bool, timeout: float
+) -> None:
     """Publish all that is in folders, or in one registry, given as ECOSYSTEM=URL.
 
     The projects become internal ones, so name a registry of your own packages, and not one that
@@ -54,11 +63,17 @@ def import_(sources: Sequence[str], listed: Path | None, as_json: bool, timeout:
             Client(config, home_path(), timeout=timeout) as client,
         ):
             with progress("Importing", None if source else len(found.files)) as advance:
-                return await run_import(client, writer, found, source, names, secret, advance)
+                return await run_import(
+                    client, writer, found, source, names, secret, advance, beside
+                )
 
     report = uvloop.run(run())
     problems = report.problems
     fields = {"imported": report.imported, "present": report.present, "problems": problems}
+    fields["notes"] = report.notes
+    note(*(f"keel: {it}" for it in report.notes[:SHOWN]))
+    if len(report.notes) > SHOWN:
+        note("keel: and more: --json lists them all")
     summary = f"Imported {count(report.imported, 'file')}; {report.present:,} were here already."
     if tags := report.absent_tags:
         fields["absent_tags"] = tags

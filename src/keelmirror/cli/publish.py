@@ -11,16 +11,18 @@ import uvloop
 
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import count, finish, note
+from keelmirror.cli.report import count, finish, note, say
 from keelmirror.cli.targets import SHOWN, file_fields, file_lines
 from keelmirror.client.writer import Upload, Writer
-from keelmirror.config import ClientConfig, load_client_config
+from keelmirror.config import ClientConfig, home_path, load_client_config
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.archives import SUFFIXES, files_from, find_archives, inspect
+from keelmirror.ecosystems.builds import is_build
 from keelmirror.ecosystems.generic import GENERIC
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Rejected, UsageError
 from keelmirror.node.process import end_with_parent
+from keelmirror.verify.leaves import Entry
 from keelmirror.wire.writes import MAX_FILE_BYTES, Outcome
 
 # Another process pays for its start from about this much work.
@@ -43,12 +45,26 @@ BYTES_PER_WORKER = 2 << 20
 @click.option(
     "--claim",
     is_flag=True,
-    help="The name is yours, though an advisory holds its public namesake. Needs the scope revoke.",
+    help="The name is yours, though an advisory holds its public namesake, or upstream has it."
+    " Needs the scope revoke.",
+)
+@click.option(
+    "--beside-upstream",
+    "beside",
+    is_flag=True,
+    help="These are your own builds of public projects, such as 1.0+patched. Upstream's other"
+    " releases keep coming.",
 )
 @json_option
 @timeout_option
 def publish(
-    paths: Sequence[str], named: str | None, tag: str, claim: bool, as_json: bool, timeout: float
+    paths: Sequence[str],
+    named: str | None,
+    tag: str,
+    claim: bool,
+    beside: bool,
+    as_json: bool,
+    timeout: float,
 ) -> None:
     """Publish packages' archives, folders of them, or plain files.
 
@@ -58,7 +74,7 @@ def publish(
     stated = None if named is None else _plain_release(named)
     files = _plain_files(paths, stated) if stated else find_archives(paths)
     config = load_client_config(to="write")
-    uploads = _inspect_all(files, stated)
+    uploads = [it._replace(beside=beside) for it in _inspect_all(files, stated)]
     outcome = uvloop.run(_send(config, uploads, tag.strip(), claim, timeout))
     entries = [upload.entry for upload in uploads]
     if tag.strip() and not any(ecosystem(entry.ecosystem).has_tags for entry in entries):
@@ -96,11 +112,63 @@ async def _send(
     config: ClientConfig, uploads: list[Upload], tag: str, claim: bool, timeout: float
 ) -> Outcome:
     async with Writer(config, timeout=timeout) as writer:
+        entries = [it.entry for it in uploads]
+        if any(it.beside for it in uploads):
+            await _prepare_beside(config, writer, entries)
+        elif not claim and any(is_build(it.ecosystem, it.version) for it in entries):
+            await _require_no_clash(config, writer.timeout, entries)
         size = sum(upload.entry.size for upload in uploads)
         with progress("Uploading", len(uploads), size) as advance:
             outcome = await writer.publish(uploads, tag=tag, progress=advance, claim=claim)
         await writer.spread(outcome)
     return outcome
+
+
+async def _require_no_clash(config: ClientConfig, timeout: float, entries: list[Entry]) -> None:
+    from keelmirror.client.client import Client
+    from keelmirror.client.public_names import require_no_clash
+
+    if entries := [it for it in entries if it.ecosystem in config.upstreams]:
+        async with Client(config, home_path(), timeout=timeout) as client:
+            await require_no_clash(client, entries)
+
+
+async def _prepare_beside(config: ClientConfig, writer: Writer, entries: list[Entry]) -> None:
+    from keelmirror.client.client import Client
+    from keelmirror.client.writer.giving_back import follow_upstream
+
+    async with Client(config, home_path(), timeout=writer.timeout) as client:
+        projects = list({Target.of(it).whole: None for it in entries})
+        for project in await follow_upstream(client, writer, projects):
+            note(f"keel: {project} is given back to upstream, and its files here stay")
+
+
+@click.command()
+@click.argument("texts", metavar="PROJECT...", nargs=-1, required=True)
+@timeout_option
+def give_back(texts: Sequence[str], timeout: float) -> None:
+    """Let upstream supply a name that was published here, given as pkg:pypi/NAME.
+
+    Its files stay, as with `keel publish --beside-upstream`. Never do this to a private name:
+    whoever has it upstream could then supply its releases. Needs the scopes publish and revoke.
+    """
+    from keelmirror.client.client import Client
+    from keelmirror.client.writer.giving_back import follow_upstream
+
+    projects = list(dict.fromkeys(map(parse_target, texts)))
+    if other := next((it for it in projects if it.version or not it.project), None):
+        raise UsageError(f"{other} is no project: name one as pkg:pypi/NAME")
+    config = load_client_config(to="write")
+
+    async def send() -> None:
+        async with (
+            Writer(config, timeout=timeout) as writer,
+            Client(config, home_path(), timeout=timeout) as client,
+        ):
+            await follow_upstream(client, writer, projects)
+
+    uvloop.run(send())
+    say(*(f"{it} now comes from upstream." for it in projects))
 
 
 def _inspect_all(files: list[Path], stated: Target | None) -> list[Upload]:

@@ -10,7 +10,10 @@ from functools import partial
 from itertools import product
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from keelmirror.client.client import Client
+from keelmirror.client.public_names import versions_by_project
 from keelmirror.client.writer import Writer
 from keelmirror.ecosystems import WITH_INSTALLERS, ecosystem, semver
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
@@ -25,6 +28,7 @@ from keelmirror.ecosystems.upstream import (
 )
 from keelmirror.errors import Forbidden, KeelError, Refused, Rejected, UnknownFate, UsageError
 from keelmirror.intake.folders import Found
+from keelmirror.intake.imported_names import ImportedNames
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -32,7 +36,7 @@ from keelmirror.intake.web import Web, shown
 from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
-from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, Tag
+from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, PublishBeside, Tag
 
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
@@ -47,6 +51,7 @@ class Report:
     present: int = 0
     problems: list[str] = field(default_factory=list)
     absent_tags: list[str] = field(default_factory=list)  # that may have been deleted here
+    notes: list[str] = field(default_factory=list)  # about names that upstream has too
 
 
 class Importer:
@@ -59,6 +64,7 @@ class Importer:
         saver: Saver,
         workers: ProcessPool,
         advance: Callable[[int, int], None],
+        beside: bool,
     ) -> None:
         self._client, self._saver, self._workers, self._advance = client, saver, workers, advance
         self._writer = writer
@@ -66,6 +72,7 @@ class Importer:
         self._whole: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._met: set[Target] = set()  # the projects that the folders have
         self.report = Report()
+        self._names = ImportedNames(client, writer, self.report.notes, beside=beside)
 
     @asynccontextmanager
     async def _attempt(self, what: object) -> AsyncIterator[None]:
@@ -80,8 +87,10 @@ class Importer:
         self, package: InspectedArchive, content: Path | bytes, more: Sequence[AnyOp] = ()
     ) -> None:
         entry, attachments = package
+        if is_beside := Target.of(entry).whole in self._names.beside:
+            more = [it for it in more if type(it) is not Tag]
         await self._saver.save(
-            [Publish(entry, dated=entry.published), *more],
+            [(PublishBeside if is_beside else Publish)(entry, dated=entry.published), *more],
             {entry.blob: content, **{Blob.of(a): a for a in attachments}},
         )
         self.report.imported += 1
@@ -146,14 +155,18 @@ class Importer:
         async def send(at: int) -> None:
             path, package, content = packages[at]
             async with self._attempt(path.name):
+                file = targets[at]
+                if not await self._names.takes(file.release, versions[file.whole]):
+                    return self._skip(package.entry)
                 same = there[at] and package.entry.blob not in lost
                 # An upstream's file is for the authority to refuse: its name would stay public.
-                if same and await self._is_internal(targets[at].whole):
+                if same and (there[at][0].is_own or await self._is_internal(file.whole)):
                     return self._skip(package.entry)
                 return await self._publish(package, content)
 
         await each(paths, read, len(paths))
         targets = [Target.of(package.entry) for _, package, _ in packages]
+        versions = versions_by_project(package.entry for _, package, _ in packages)
         found = await self._client.lookup(targets, from_upstream=False) if targets else []
         there = [
             [it for it in leaves if type(it) is Entry and _same(it, package.entry)]
@@ -181,13 +194,18 @@ class Importer:
         await each(names or await _names(registry), one, PROJECTS_AT_ONCE)
 
     async def _project(self, registry: Registry, project: Target, page: IndexPage) -> None:
+        named = {it.version for it in page.files}
+        taken = {it for it in named if await self._names.takes(replace(project, version=it), named)}
+        if project in self._names.beside:  # upstream has the other versions, and the tags
+            page = IndexPage([it for it in page.files if it.version in taken])
         (found,) = await self._client.lookup([project], from_upstream=False)
         leaves = list(filter(project.includes, found))
         there = {it.filename: it for it in leaves if type(it) is Entry and it.state != State.SEEN}
         own = next((leaf for leaf in leaves if type(leaf) is Project), None)
         if own and own.upstream:
             # Its files are for the authority to refuse, and its notices end with the first publish.
-            there, leaves = {}, []
+            there = {name: it for name, it in there.items() if it.is_own}
+            leaves = leaves if there else []
         offered, versions, fresh = defaultdict(list), set[str](), set[str]()
         for remote in page.files:
             offered[remote.version].append(remote)
@@ -321,9 +339,10 @@ async def run_import(
     names: Sequence[str],
     authorization: str,
     advance: Callable[[int, int], None],
+    beside: bool,
 ) -> Report:
     saver, workers = Saver(writer), ProcessPool()
-    importer = Importer(client, writer, saver, workers, advance)
+    importer = Importer(client, writer, saver, workers, advance, beside)
     async with AsyncExitStack() as stack:
         stack.callback(workers.close)
         stack.callback(asyncio.create_task(saver.run()).cancel)

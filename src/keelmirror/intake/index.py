@@ -138,9 +138,11 @@ class CatalogIndex:
                     self._held[project] = self._held.get(project, 0) + count
 
     def _note_file(self, project: Target, file: Entry) -> None:
+        if file.is_own:
+            return self._alert(file) if file.state is State.HELD else None
         if project not in self.followed:
             if not ((own := self._reconciler.project(project)) and own.upstream):
-                return
+                return None
             self.followed[project] = own.source
         if upstream := self._registries.named(project.ecosystem, self.followed[project]):
             if project not in upstream.schedule:
@@ -153,6 +155,7 @@ class CatalogIndex:
             self.undigested[project] = self._version
         elif file.state is State.HELD:
             self._alert(file)
+        return None
 
     def _alert(self, file: Entry) -> None:
         """An admitted file may be installed somewhere, so a person is told of intake's holds."""

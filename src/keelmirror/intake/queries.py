@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+import msgspec
 from aiohttp import web
 
 from keelmirror.ecosystems import ecosystem
@@ -16,6 +17,8 @@ from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.node.server import read_message, reply
 from keelmirror.wire.queries import (
+    ASKED_RELEASES,
+    KNOWN_RELEASES,
     MAX_QUERY,
     MAX_REPLY,
     QUERY_SECONDS,
@@ -25,6 +28,7 @@ from keelmirror.wire.queries import (
 
 AT_ONCE = 16  # half the connections for pages, so that audits cannot hold up listings
 MAX_WAITING = 500
+MAX_PROJECTS = 100  # whose releases one query asks for
 
 
 class QueryServer:
@@ -59,6 +63,14 @@ class QueryServer:
                 subjects += [it for it in [parse_target(text)] if it.ecosystem in wanted]
         if ecosystem(query.ecosystem).by_digest:
             return await self._images.answer(query.kind, subjects)
+        if query.kind in (KNOWN_RELEASES, ASKED_RELEASES):
+            ask = query.kind == ASKED_RELEASES
+            asking = (
+                self._registries.public_releases(it.whole, ask=ask)
+                for it in subjects[:MAX_PROJECTS]
+            )
+            found = zip(subjects, await asyncio.gather(*asking), strict=False)
+            return msgspec.json.encode({str(it): versions for it, versions in found if versions})
         if query.kind not in kinds:
             raise UsageError(f"this intake node cannot ask for {query.kind}: upgrade it")
         body = await kinds[query.kind](_Upstreams(self._registries, query.ecosystem), subjects)

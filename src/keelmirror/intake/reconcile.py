@@ -23,7 +23,7 @@ from keelmirror.wire.writes import AnyOp, Describe, Take
 
 
 class KnownProject(NamedTuple):
-    """The catalog's leaves of one project or release."""
+    """The catalog's leaves of one project or release, less the company's own builds."""
 
     project: Project | None
     releases: dict[str, Release]  # by the identity of the version
@@ -61,7 +61,8 @@ class Reconciler:
     def has_files(self, project: Target) -> bool:
         leaves = self.signed_catalog.view().leaves(project.whole.prefix)
         return any(
-            type(it) is Entry and project.whole.names(it) and not it.dropped for _, it in leaves
+            type(it) is Entry and project.whole.names(it) and not (it.dropped or it.is_own)
+            for _, it in leaves
         )
 
     def known(self, target: Target) -> KnownProject:
@@ -69,7 +70,7 @@ class Reconciler:
         for _, leaf in self.signed_catalog.view().leaves(release.prefix):
             if type(leaf) is Release and release.includes(leaf):
                 releases[release_id(leaf)] = leaf
-            elif type(leaf) is Entry and release.names(leaf) and not leaf.dropped:
+            elif type(leaf) is Entry and release.names(leaf) and not (leaf.dropped or leaf.is_own):
                 entries[leaf.filename] = leaf
         return KnownProject(self.project(target), releases, entries)
 

@@ -133,6 +133,20 @@ class Registries:
         found = self.named(project.ecosystem, leaf.source if leaf else "")
         return found.registry if found and not self.is_private(project) else None
 
+    async def public_releases(self, project: Target, *, ask: bool) -> list[str]:
+        """The default upstream's versions of a name that may be private. Raises Trouble."""
+        default, leaf = self.named(project.ecosystem, ""), self._reconciler.project(project)
+        if not default or self._reconciler.is_reserved(project) or self.owners(project):
+            return []
+        has_supplied = (
+            leaf and leaf.upstream and not leaf.source and self._reconciler.has_files(project)
+        )
+        if not (ask or has_supplied or await default.name_list.has(project.project)):
+            return []
+        if not (page := await default.page(project.project)):
+            await default.witnesses.confirm_unknown(project)
+        return list({it.version: None for it in page.files}) if page else []
+
     def owners(self, project: Target) -> list[Followed]:
         """The upstreams that are said to have a name."""
         ours = (it for it in self if it.registry.ecosystem == project.ecosystem)

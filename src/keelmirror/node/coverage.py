@@ -113,8 +113,8 @@ class Coverage:
         for owner in self._findings.keys() & (owners | under.keys()):
             finding, admitted = self._findings[owner], sum(map(is_admitted, under[owner]))
             finding.admitted += admitted
-            if finding.hold.source is not HoldSource.ADVISORY:
-                continue
+            if finding.hold.source is not HoldSource.ADVISORY or any(it.is_own for it in files):
+                continue  # a review revokes nothing of it
             if owner in owners and len(under[owner]) == len(files):
                 finding.versions[version] = bool(admitted)
             else:

@@ -19,6 +19,7 @@ PROJECT_BYTES = 12
 RELEASE_BYTES = 18
 KEY_BYTES = 24
 TOMBSTONES = b"\xff"  # how their keys start, as do those of one project in 256
+OWN = "published"  # as an entry's `origin`
 
 
 class State(IntEnum):
@@ -132,6 +133,11 @@ class Entry(Strict, frozen=True, tag=0):
     def standing(self) -> State:
         """Its state, where a SEEN file with a reason is held. It has no bytes to release."""
         return State.HELD if self.state is State.SEEN and self.reason else self.state
+
+    @property
+    def is_own(self) -> bool:
+        """Whether it is published here, although its project is an upstream's."""
+        return self.origin == OWN
 
     @property
     def unchecked(self) -> bool:

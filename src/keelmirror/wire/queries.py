@@ -10,6 +10,9 @@ from keelmirror.wire.messages import encode
 from keelmirror.wire.wants import Why
 
 QUERY = "/v1/query"  # UpstreamQuery; UpstreamReply. A mirror passes it to intake
+# Kinds of every ecosystem. JSON: the versions of those projects that the default upstream has.
+KNOWN_RELEASES = "known releases"  # it is asked only for names that it lists, or has supplied
+ASKED_RELEASES = "asked releases"  # it is asked for any that is not reserved
 QUERY_SECONDS = 15.0  # for intake
 MAX_SUBJECTS = 20_000
 MAX_QUERY = 4 << 20

@@ -49,6 +49,17 @@ class Publish(Op, frozen=True):
     claim: bool = False  # the name is ours, whatever advisories say of its public namesake
 
 
+class PublishBeside(Publish, frozen=True):
+    """Add the company's own build to an upstream's project, which stays that upstream's."""
+
+
+class GiveBack(Op, frozen=True):
+    """Let upstream supply an internal project's name. Its files stay beside upstream's."""
+
+    ecosystem: str
+    project: str
+
+
 Parts = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_PARTS)]
 Variants = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_VARIANTS)]
 
@@ -254,7 +265,20 @@ IntakeOp = (
     | Compared
     | Inspected
 )
-AnyOp = Publish | PublishManifest | Reveal | Stop | Tag | Notice | Set | SignIn | SignOut | IntakeOp
+AnyOp = (
+    Publish
+    | PublishManifest
+    | PublishBeside
+    | GiveBack
+    | Reveal
+    | Stop
+    | Tag
+    | Notice
+    | Set
+    | SignIn
+    | SignOut
+    | IntakeOp
+)
 
 
 class Ticket(Strict, frozen=True):

@@ -14,6 +14,7 @@ from aiohttp import web
 
 from keelmirror.agent.registry.requests import SERVICE, token_of, unauthorized
 from keelmirror.client.client import Client
+from keelmirror.client.public_names import require_no_clash
 from keelmirror.client.writer import Upload, Writer
 from keelmirror.ecosystems.archives import InspectedArchive, inspect
 from keelmirror.ecosystems.targets import Target
@@ -52,6 +53,8 @@ class AgentPublisher:
         )
         if stated and not stated.names(entry):
             raise Problem(400, f"the archive holds {Target.of(entry).release}, not {stated}")
+        if entry.ecosystem in self._client.upstream.ecosystems:
+            await require_no_clash(self._client, [entry])
         upload = Upload(entry, self.path, attachments)
         return await self._saved(await self._writer.publish([upload], tag=tag))
 

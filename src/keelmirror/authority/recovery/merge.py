@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from keelmirror.authority.recovery import merged_holds, merged_images, merged_values
 from keelmirror.authority.recovery.editor import Editor
 from keelmirror.authority.recovery.merged_values import Histories
-from keelmirror.authority.rules import logins, sparing
+from keelmirror.authority.rules import logins, own_builds, sparing
 from keelmirror.authority.rules.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.rules.overlay import Overlay, same_name
 from keelmirror.authority.rules.reservations import RESERVED
@@ -161,7 +161,7 @@ class Merge:
                             yield Edit(partial(_hold_unseen, key, file, self._merged))
 
     def _sources(self) -> Iterator[Edit]:
-        """Give each project one source. A name that is published here is never an upstream's."""
+        """Give each project one source. A name that is published here wins, unless given back."""
         other = self._theirs.plan.view
         with self._ours() as view:
             self._theirs_did = Unshared.of(other, view)
@@ -173,7 +173,13 @@ class Merge:
                         continue
                     if (our.upstream, our.source) == (their.upstream, their.source):
                         continue
-                    files = (entry for _, entry in ours.files_of(Target.of(our)))
+                    if _was_given_back(their, ours, Overlay(other)):
+                        self._theirs.take([Edit(partial(_give_back, key, our))])
+                        continue
+                    if _was_given_back(our, Overlay(other), ours):
+                        yield Edit(partial(_give_back, key, their))
+                        continue
+                    files = (it for _, it in ours.files_of(Target.of(our)) if not it.is_own)
                     in_use = any(entry.state in (State.ALLOWED, State.HELD) for entry in files)
                     newer = self._theirs_did.concerns(other, key, their)
                     if not their.upstream or (our.upstream and newer and not in_use):
@@ -506,6 +512,17 @@ def _has_decided(view: View, did: Unshared, key: bytes, entry: Entry) -> bool:
     return any(not it.since or it.since >= did.first for it in target.holds(leaves))
 
 
+def _was_given_back(project: Project, later: Overlay, earlier: Overlay) -> bool:
+    """Whether a file of an internal project stands beside upstream's in the other history."""
+    files = () if project.upstream else later.files_of(Target.of(project))
+    return any(it.is_own and (same := earlier.find(at, it)) and not same.is_own for at, it in files)
+
+
+def _give_back(key: bytes, winner: Project, plan: Overlay) -> None:
+    if (loser := plan.find(key, winner)) and not loser.upstream:
+        own_builds.as_upstreams(plan, key, loser, winner.source)
+
+
 def _give_up(key: bytes, winner: Project, merged: Merged, plan: Overlay) -> None:
     """Drop all that a project has from its upstream, but for revocations."""
     loser, former = plan.find(key, winner), list(winner.former)
@@ -517,7 +534,7 @@ def _give_up(key: bytes, winner: Project, merged: Merged, plan: Overlay) -> None
         holds = tuple(hold for hold in leaf.holds if hold.source is not HoldSource.REMOVAL)
         if isinstance(leaf, Release):
             plan.put(at, replace(leaf, holds=holds, notice=None))
-        elif leaf.state is not State.REVOKED:
+        elif leaf.state is not State.REVOKED and not leaf.is_own:
             plan.put(at, replace(dropped(leaf), holds=holds))
             former += [leaf.digest] if leaf.digest and leaf.reason else []
             if leaf.state is not State.SEEN:

@@ -14,6 +14,7 @@ from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import (
     Add,
     AdviseStep,
+    GiveBackStep,
     NoticeStep,
     RemovalStep,
     Restate,
@@ -152,6 +153,8 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
         return "tag", f"{step.tag} = {version}" if version else f"{step.tag} removed"
     if isinstance(step, NoticeStep):
         return "deprecate", "(taken back)" if step.text is None else step.text
+    if isinstance(step, GiveBackStep):
+        return "claim", "(given back to upstream)"
     if isinstance(step, Rotate):
         return "set", f"root {step.version}"
     if isinstance(step, Set):

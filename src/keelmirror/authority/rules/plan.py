@@ -2,12 +2,21 @@
 
 import msgspec
 
-from keelmirror.authority.rules import logins, marking, migration, publishing, stopping, upstream
+from keelmirror.authority.rules import (
+    logins,
+    marking,
+    migration,
+    own_builds,
+    publishing,
+    stopping,
+    upstream,
+)
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.rotation import check_rotation
 from keelmirror.authority.rules.steps import (
     Add,
     Edit,
+    GiveBackStep,
     Migrate,
     NoticeStep,
     Objection,
@@ -68,6 +77,8 @@ class DeltaPlan(Overlay):
             publishing.tag(self, step)
         elif isinstance(step, NoticeStep):
             publishing.notice(self, step)
+        elif isinstance(step, GiveBackStep):
+            own_builds.give_back(self, step.target)
         elif isinstance(step, Rotate):
             self._rotate(step)
         elif isinstance(step, Set):

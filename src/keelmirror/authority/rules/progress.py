@@ -23,8 +23,12 @@ class WriteProgress(Packed, frozen=True):
 def could_undo_others(ops: Sequence[writes.AnyOp]) -> bool:
     """If they were applied again. A file is added only once, and a stop says what it has seen."""
     return not any(type(op) is writes.Stop for op in ops) and not all(
-        type(op) is writes.Take or (type(op) is writes.Publish and not op.tag) for op in ops
+        type(op) is writes.Take or (_is_plain_publish(op)) for op in ops
     )
+
+
+def _is_plain_publish(op: writes.AnyOp) -> bool:
+    return type(op) is writes.PublishBeside or (type(op) is writes.Publish and not op.tag)
 
 
 def read_progress(plan: Overlay, write: bytes) -> WriteProgress:

@@ -4,16 +4,17 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import images
+from keelmirror.authority.rules import images, own_builds
 from keelmirror.authority.rules.latest import ImpliedLatest
 from keelmirror.authority.rules.marking import add, sweep
 from keelmirror.authority.rules.overlay import Files, Overlay
 from keelmirror.authority.rules.steps import Add, NoticeStep, Objection, TagStep
 from keelmirror.authority.rules.unfinished import unmark
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.builds import WITH_BUILDS
 from keelmirror.ecosystems.linked import MANIFEST, is_linked
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import NOTICE_ENDED, Entry, Project, Release, State, Tombstone
+from keelmirror.verify.leaves import NOTICE_ENDED, OWN, Entry, Project, Release, State, Tombstone
 from keelmirror.verify.verdict import is_revoked
 
 MAX_TAGS = 1000
@@ -32,14 +33,21 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         claimed = (replace(hold, claimed=bool(hold.id)) for hold in project.holds)
         project = replace(project, holds=tuple(claimed))
     former = plan.find(key, entry)
-    old = None if project.upstream or not former or former.state is State.SEEN else former
+    is_own = former and (former.is_own or not project.upstream) and former.state is not State.SEEN
+    old = former if is_own else None
+    is_beside = step.beside or bool(old and project.upstream)
+    is_new = is_beside and (not old or step.tag) and not step.passed
+    if is_new and (why := own_builds.objection(plan, entry, known, step.tag)):
+        raise _rejected(entry, why)
+    if is_beside or entry.is_own:
+        entry = replace(entry, origin=OWN * is_beside)
     judged = not (old or step.passed)
     if judged and project.holds:
         _check_advisories(plan, key, entry, project)
     if judged and stop and (held := Target(digest=entry.digest).ruling([stop])).stopped:
         raise _rejected(entry, f"these bytes are held ({held.reason})")
     namesakes: Files = []
-    if project.upstream:
+    if project.upstream and not is_beside:
         project, namesakes = _take_over(plan, entry, project)
         old = former if former and former.state is State.REVOKED else None
     if old and old.blob != entry.blob:
@@ -56,7 +64,7 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         if step.tag:
             images.move_tag(plan, Target.of(entry), step.tag, stated=True)
             step = step._replace(tag="")
-    if step.tag or (project.tags and old is None):
+    if step.tag or (project.tags and old is None and not is_beside):
         project = _tagged(plan, project, step)
     if step.tag:
         plan.restate(project_key, project)
@@ -90,10 +98,13 @@ def _take_over(plan: Overlay, entry: Entry, project: Project) -> tuple[Project, 
         if type(leaf) is Entry and leaf.state is State.SEEN:
             files.append((key, leaf))
         elif type(leaf) is Entry and not is_revoked(leaf, plan.release(leaf, key)[1]):
+            how = "was published beside" if leaf.is_own else "came from"
+            beside = "add --beside-upstream if it is your build of that project, or "
             raise _rejected(
                 entry,
-                f"{leaf.filename} came from an upstream registry under that name:"
-                " choose another name, or revoke every version admitted from there",
+                f"{leaf.filename} {how} an upstream registry under that name:"
+                f" {beside * (entry.ecosystem in WITH_BUILDS)}choose another name, or revoke every"
+                " version admitted from there",
             )
         elif type(leaf) is Release and leaf.notice is not None:
             plan.files += 1
@@ -142,7 +153,8 @@ def _tag_image(plan: Overlay, step: TagStep) -> None:
 
 
 def notice(plan: Overlay, step: NoticeStep) -> None:
-    _own(plan, step.target)
+    if not any(it.is_own for _, it in islice(plan.some_files(step.target), 1)):
+        _own(plan, step.target)
     key, release = plan.release(step.target, step.target.prefix)
     is_new = step.text != release.notice or not plan.find(key, release)
     if release.state is State.ALLOWED and is_new:

@@ -17,14 +17,14 @@ from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import decode, encode
-from keelmirror.wire.writes import AnyOp, Publish, PublishManifest
+from keelmirror.wire.writes import AnyOp, Publish, PublishBeside, PublishManifest
 
 log = logging.getLogger(__name__)
 
 STAGED = "staged publishes"  # settings, by a reservation's name and a number: a _Part, or nothing
 PART_BYTES = 512 << 10
 
-_decode_op = msgspec.msgpack.Decoder(Publish | PublishManifest).decode
+_decode_op = msgspec.msgpack.Decoder(Publish | PublishManifest | PublishBeside).decode
 
 
 class _Part(Packed, frozen=True):

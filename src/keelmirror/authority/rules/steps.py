@@ -20,6 +20,7 @@ from keelmirror.config import (
 )
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import MANIFEST, Kind, is_tag, version_of
+from keelmirror.ecosystems.builds import WITH_BUILDS
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -71,6 +72,7 @@ class Add(NamedTuple):
     unlisted: bool = False  # only its bytes are to be stopped
     links: Links | None = None  # of an image's manifest
     subject: bytes | None = None  # the manifest that it is about
+    beside: bool = False  # it is the company's own build in an upstream's project
 
     @property
     def blobs(self) -> list[Blob]:
@@ -104,6 +106,10 @@ class TagStep(NamedTuple):
 class NoticeStep(NamedTuple):
     target: Target
     text: str | None
+
+
+class GiveBackStep(NamedTuple):
+    target: Target
 
 
 class Rotate(NamedTuple):
@@ -176,6 +182,7 @@ Step = (
     | StopStep
     | TagStep
     | NoticeStep
+    | GiveBackStep
     | SettingStep
     | Sweep
     | Restate
@@ -195,7 +202,15 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
                 _require(grant, "revoke")
                 require_name(grant, Target(op.entry.ecosystem, project))
             entry = msgspec.structs.replace(op.entry, dropped=False, published=op.dated)
-            return _linked(_add(entry, project, op.tag), op)._replace(claim=op.claim)
+            step = _linked(_add(entry, project, op.tag), op)
+            return step._replace(claim=op.claim, beside=isinstance(op, writes.PublishBeside))
+        if isinstance(op, writes.GiveBack):  # after which a stranger's releases may install
+            target = Target(op.ecosystem, _owned(op.ecosystem, op.project, grant))
+            _require(grant, "revoke")
+            require_name(grant, target)
+            if op.ecosystem not in WITH_BUILDS:
+                raise KeelError(f"only a name of {', '.join(WITH_BUILDS)} can be given back")
+            return GiveBackStep(target)
         if isinstance(op, writes.IntakeOp):
             return _from_upstream(op, grant)
         if isinstance(op, writes.Reveal):
@@ -299,6 +314,8 @@ def _add(entry: Entry, project: str, tag: str = "", *, upstream: bool = False) -
     kind.check_filename(entry.filename)
     if len(entry.origin) > writes.MAX_ORIGIN:
         raise KeelError(f"{entry.filename}: its origin has over {writes.MAX_ORIGIN} characters")
+    if upstream and entry.is_own:
+        raise KeelError(f"{entry.filename}: an upstream's file is not published here")
     for what, blob, limit in (
         ("file", None if unhashed else entry.blob, MAX_FILE_BYTES),
         ("manifest", entry.manifest, MAX_MANIFEST),

@@ -379,7 +379,7 @@ def _is_advised(plan: Overlay, target: Target, files: Files) -> bool:
 
 def is_published_here(plan: Overlay, key: bytes, entry: Entry) -> bool:
     project = plan.project(entry, key)[1]
-    return entry.state is not State.REVOKED and not (project and project.upstream)
+    return entry.state is not State.REVOKED and (entry.is_own or not (project and project.upstream))
 
 
 def _is_private(plan: Overlay, key: bytes, entry: Entry) -> bool:

@@ -104,7 +104,7 @@ def _from(plan: Overlay, project: Project, source: str) -> Project:
     if source == project.source:
         return project
     for key, file in plan.files_of(Target.of(project)):
-        if not file.dropped and not is_revoked(file, plan.release(file, key)[1]):
+        if not (file.dropped or file.is_own) and not is_revoked(file, plan.release(file, key)[1]):
             raise Objection("rejected", f"{file.filename} came from another upstream")
     return _moved(project, source)
 
@@ -123,6 +123,8 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
         hold_late_variants(plan, entry, step.links.variants)
         images.link(plan, step)
     if old := plan.find(key, entry):
+        if old.is_own:
+            return None
         entry = replace(entry, holds=old.holds)
     if old and old.digest and old.disputed and entry.state is State.SEEN and not entry.dropped:
         if not entry.inspected:  # its digest is still to be checked
@@ -375,7 +377,7 @@ def holds_of(project: Project, advisory: str) -> list[Hold]:
 def _hold_removed(plan: Overlay, step: RemovalStep) -> None:
     op, target = step
     files = plan.files_of(target)
-    if not files:
+    if all(it.is_own for _, it in files):
         return
     leaf: Entry | Release
     key, leaf = files[0] if target.filename else plan.release(target, target.prefix)

@@ -66,6 +66,7 @@ class Upload(NamedTuple):
     content: Source
     attachments: Sequence[bytes] = ()  # the bytes of `entry.attachments`
     contents: writes.Contents | None = None  # of an image's manifest
+    beside: bool = False  # it is the company's own build in an upstream's project
 
 
 class _Attempts(Watchdog):
@@ -299,7 +300,7 @@ class Writer:
 
         sources: dict[Blob, Source] = {}
         for position in batch.outcome.lacking:
-            entry, content, attachments, _ = batch.items[position]
+            entry, content, attachments, *_ = batch.items[position]
             sources[entry.blob] = content
             sources.update((Blob.of(each), each) for each in attachments)
         await self._send_blobs(url, sources, sent)
@@ -404,7 +405,7 @@ class _Batch:
 
     def ops(self) -> list[AnyOp]:
         return [
-            Publish(it.entry, self._tag, claim=self._claim)
+            (writes.PublishBeside if it.beside else Publish)(it.entry, self._tag, claim=self._claim)
             if it.contents is None
             else writes.PublishManifest(it.entry, self._tag, contents=it.contents)
             for it in self.items

@@ -33,7 +33,8 @@ def artifact_page(listing: Listing) -> Page:
     offered, stated = {base_version(it.version) for it in entries}, said.get("versions", [])
     # The catalog knows of a snapshot only once a build of it has been asked for.
     versions = [it for it in stated if it in offered or it.endswith("SNAPSHOT")]
-    versions = versions or sorted(offered, key=lambda it: (order(it), it))
+    own = offered if not versions else {base_version(it.version) for it in entries if it.is_own}
+    versions += sorted(own.difference(versions), key=lambda it: (order(it), it))
     releases = [it for it in versions if not it.endswith("SNAPSHOT")]
     root = _document(listing.project)
     versioning = SubElement(root, "versioning")

@@ -62,4 +62,5 @@ def _is_revoked(leaf: Leaf) -> bool:
 
 def _is_published(view: View, key: bytes, entry: Entry) -> bool:
     owners = view.at(own_key(key[:PROJECT_BYTES]))
-    return not entry.dropped and not any(type(it) is Project and it.upstream for it in owners)
+    is_upstreams = any(type(it) is Project and it.upstream for it in owners)
+    return not entry.dropped and (entry.is_own or not is_upstreams)

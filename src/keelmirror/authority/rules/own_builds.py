@@ -1,0 +1,46 @@
+"""The rules for the company's own builds within an upstream's project, and for giving a name back.
+
+Such a file has the origin OWN. Intake's writes pass over it, and advisories do not.
+"""
+
+from msgspec.structs import replace
+
+from keelmirror.authority.rules.marking import sweep
+from keelmirror.authority.rules.overlay import Overlay
+from keelmirror.authority.rules.steps import Objection
+from keelmirror.ecosystems.builds import WITH_BUILDS
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import OWN, Entry, Project, State
+from keelmirror.wire.writes import ENTRY_FILES
+
+
+def objection(plan: Overlay, entry: Entry, project: Project | None, tag: str) -> str:
+    """Why a new file cannot stand beside upstream's, if it cannot."""
+    if not (project and project.upstream and entry.ecosystem in WITH_BUILDS):
+        return "its project does not come from an upstream"
+    if tag:
+        return "its project's tags are upstream's"
+    if any(not it.is_own for _, it in plan.files_of(Target.of(entry).release)):
+        return f"upstream has version {entry.version}: give your build a version of its own"
+    return ""
+
+
+def give_back(plan: Overlay, target: Target) -> None:
+    """Make an internal name an upstream's, with its files as own builds."""
+    key, project = plan.project(target, target.prefix)
+    if not project:
+        raise Objection("unlisted", str(target))
+    if project.upstream:
+        return
+    if len(plan.files_of(target)) > ENTRY_FILES:
+        raise Objection("rejected", f"{target} has over {ENTRY_FILES:,} files")
+    as_upstreams(plan, key, project)
+
+
+def as_upstreams(plan: Overlay, key: bytes, project: Project, source: str = "") -> None:
+    target = Target.of(project)
+    for at, file in plan.files_of(target):
+        plan.put(at, replace(file, origin=OWN) if file.state is not State.SEEN else file)
+    holds = tuple(replace(it, claimed=False) if it.id else it for it in project.holds)
+    plan.amend(key, replace(project, upstream=True, source=source, tags={}, holds=holds))
+    sweep(plan, target)  # advisories no longer spare them
