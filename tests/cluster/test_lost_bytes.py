@@ -1,6 +1,7 @@
 """Bytes that a restore has lost do not block the rest of their project."""
 
 import asyncio
+import os
 import shutil
 import sys
 from contextlib import closing
@@ -19,8 +20,10 @@ from keelmirror.verify.roots import Root
 from keelmirror.wire.writes import Publish
 from tests.cluster.test_restores import A, M, on_replica, restore_without_mirrors
 from tests.intake.conftest import JSON, make_site
+from tests.support import cargo
 from tests.support.agent import RunningAgent
 from tests.support.authority import has_bytes, healthy, publish, status, stored, upload, warnings
+from tests.support.cargo import CARGO
 from tests.support.cluster import KEEL, eventually
 from tests.support.packages import npm_tarball, wheel
 from tests.support.tools import js_path
@@ -37,28 +40,50 @@ def restore(cluster, backup):
     eventually(lambda: status(cluster, M).get("version", 0) >= version)
 
 
-def test_a_backed_up_version_is_listed_although_a_later_one_is_lost(make_cluster, tmp_path):
+def test_no_installer_steps_back_from_a_lost_npm_version(make_cluster, tmp_path):
     cluster = make_cluster(mirrors=1)
-    cluster.publish(npm_tarball(tmp_path, "lib", "1.0.0"))
+    cluster.publish(*(npm_tarball(tmp_path, it, "1.0.0") for it in ("lib", "held")))
     on_replica(cluster, "backup", tmp_path / "backup")
+    env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
+
+    def npm(*words, **options):
+        command = "run", "--", "npm", *words, "--fetch-retries=0"
+        return cluster.keel(*command, cwd=tmp_path, env=env, **options)
+
+    (tmp_path / "package.json").write_text("{}")
+    npm("install", "lib@1.0.0", home="earlier")
     cluster.publish(later := npm_tarball(tmp_path, "lib", "1.1.0"))
+    cluster.publish(npm_tarball(tmp_path, "held", "1.1.0"))
     restore(cluster, tmp_path / "backup")
     agent = RunningAgent(cluster)
-    assert [*agent.get("/npm/lib").json["versions"]] == ["1.0.0"]
+    assert (answer := agent.get("/npm/lib")).status == 503 and b"were lost" in answer.body
+    npm("ci")
+    said = npm("install", "lib@latest", code=6).stderr
+    assert "pkg:npm/lib@1.1.0" in said and "were lost" in said
+    cluster.keel("hold", "pkg:npm/held@1.1.0", "--reason", "lost")
+    eventually(lambda: agent.get("/npm/held").status == 200)
     cluster.publish(later)
-    eventually(lambda: "1.1.0" in agent.get("/npm/lib").json["versions"])
+    eventually(lambda: "1.1.0" in agent.get("/npm/lib").json.get("versions", ()))
 
 
-def test_an_install_that_passes_over_a_lost_version_says_so(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1)
-    cluster.publish(npm_tarball(tmp_path, "lib", "1.0.0"))
+def test_cargo_does_not_step_back_from_a_lost_version_and_builds_what_is_locked(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(mirrors=1, max_age=90)
+    cluster.publish(cargo.crate(tmp_path, "lib", "1.0.0"))
+    cargo.project(folder := tmp_path / "app", {"lib": "1"})
+    env = {"PATH": f"{CARGO.parent}:{os.environ['PATH']}", "HOME": str(tmp_path)}
+
+    def run(*words, **options):
+        return cluster.keel("run", "--", "cargo", *words, cwd=folder, env=env, **options)
+
+    run("generate-lockfile", home="earlier")
     on_replica(cluster, "backup", tmp_path / "backup")
-    cluster.publish(npm_tarball(tmp_path, "lib", "2.0.0"))
+    cluster.publish(cargo.crate(tmp_path, "lib", "1.1.0"))
     restore(cluster, tmp_path / "backup")
-    (tmp_path / "package.json").write_text("{}")
-    env = {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}
-    said = cluster.keel("run", "--", "npm", "install", "lib", cwd=tmp_path, env=env).stderr
-    assert "pkg:npm/lib@2.0.0" in said and "were lost" in said
+    run("fetch", "--locked")
+    (folder / "Cargo.lock").unlink()
+    assert "were lost" in run("generate-lockfile", "--config=net.retry=0", code=6).stderr
 
 
 def test_a_manifest_that_is_only_missing_leaves_no_version_out(make_cluster, tmp_path):

@@ -16,6 +16,7 @@ from keelmirror.verify.verdict import is_stopped
 PATIENCE = 2
 REASON = "the bytes of {} were lost when the authority was restored"
 STEP = "use another version, or have it published again or revoked"
+LISTING_STEP = "have it published again, held or revoked: its project has no listing until then"
 
 
 def refusal_of_lost(file: Target) -> Refusal:
@@ -23,8 +24,12 @@ def refusal_of_lost(file: Target) -> Refusal:
     return Refusal(str(file.release), Cause.UNAVAILABLE, "unavailable", reason, STEP)
 
 
+def refusal_of_lost_listing(file: Target) -> Refusal:
+    return refusal_of_lost(file)._replace(next_step=LISTING_STEP)
+
+
 def is_lost(refusal: Refusal) -> bool:
-    return refusal.next_step == STEP
+    return refusal.next_step in (STEP, LISTING_STEP)
 
 
 class LostBlobs:

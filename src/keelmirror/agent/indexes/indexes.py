@@ -260,6 +260,16 @@ class Indexes:
 
         return require_copy
 
+    async def all_needed(self, project: Target) -> frozenset[str]:
+        """The locked files of a project, if the caller will choose no other."""
+        leaves = await self._listings.leaves(project)
+        if self._installers.is_settled(project, leaves):
+            locked = {it for pin in self._installers.pins(project) for it in pin.digests}
+            return frozenset(
+                it.filename for it in leaves if type(it) is Entry and it.digest in locked
+            )
+        return frozenset()
+
     async def _locked_files(self, project: Target) -> frozenset[str]:
         if pins := self._installers.pins(project):
             leaves = await self._listings.leaves(project)

@@ -16,6 +16,7 @@ from keelmirror.agent.indexes.attachments import attachments
 from keelmirror.agent.indexes.comparison import known_of
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.refusals import is_too_young, refusal_of, unconfirmed
+from keelmirror.client.lost import refusal_of_lost_listing
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import (
     Listing,
@@ -27,7 +28,7 @@ from keelmirror.ecosystems.listing import (
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
-from keelmirror.verify.leaves import Blob, Entry, Leaf, Project
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, State
 from keelmirror.verify.lost import LOST_MANIFEST
 from keelmirror.verify.verdict import is_stopped
 
@@ -39,6 +40,7 @@ CACHE_BYTES = 16 << 20
 _LEAF_BYTES = 600  # about what one takes in memory
 _BATCH_PATIENCE = 5.0
 _MANY_LEAVES = 200
+_MANY_LOST = 10
 _RECHECK_SECONDS = 0.5
 
 
@@ -276,9 +278,12 @@ class Listings:
     async def _gather(self, project: Target, leaves: list[Leaf], whole: bool = False) -> Listing:
         upstream = await self._upstream(project, leaves, whole)
         entries = [it for it in offered(leaves) if not (upstream and upstream.record_of(it))]
+        lost = [it for it in entries if it.manifest == LOST_MANIFEST and it.state is not State.SEEN]
         entries = [it for it in entries if it.manifest != LOST_MANIFEST]
         manifests: dict[bytes, bytes] | None = None
         if not ecosystem(project.ecosystem).resolves_by_files:
+            if lost:  # without it an installer would step back, and it keeps a made-up description
+                raise Refused([refusal_of_lost_listing(Target.of(it)) for it in lost[:_MANY_LOST]])
             manifests = await attachments(self._client, entries)
         elif not any(entry.manifest_stopped for entry in entries):
             blobs = {entry.manifest for entry in entries if entry.manifest}

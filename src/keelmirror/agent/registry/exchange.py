@@ -20,6 +20,7 @@ from keelmirror.agent.indexes.work_ahead import limit_admissions
 from keelmirror.agent.registry.files import read_metadata, serve_file, serve_metadata
 from keelmirror.agent.registry.requests import REMOTE, SERVICE, token_of
 from keelmirror.client.client import Client
+from keelmirror.client.lost import is_lost
 from keelmirror.config import placeholder_origins
 from keelmirror.containers.image import Image
 from keelmirror.containers.known import remember
@@ -139,9 +140,14 @@ class AgentExchange:
         else:
             if whole and (caller := CALLER.get()):
                 whole = await asyncio.to_thread(lambda: caller.may_compare_provenance)
-            page, etag = await listings.page(
-                project, base, accept, own=self.own, only=only, whole=whole
-            )
+            render = partial(listings.page, project, base, accept, own=self.own, whole=whole)
+            try:
+                page, etag = await render(only=only)
+            except Refused as error:
+                is_for_loss = all(map(is_lost, error.refusals))
+                if not (is_for_loss and (only := await self._service.indexes.all_needed(project))):
+                    raise
+                page, etag = await render(only=only)
         headers = REVALIDATE | {"ETag": f'"{etag}"'}
         if any(it.value == etag for it in self.request.if_none_match or ()):
             return web.Response(status=304, headers=headers)
