@@ -16,7 +16,9 @@ from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, new_secret, seal
 from keelmirror.wire.messages import STATUS
 from keelmirror.wire.writes import Set, Stop
+from tests.cluster.test_restores import on_replica
 from tests.incident.test_webhook import connect, digest, receiving
+from tests.support.authority import warnings
 from tests.support.cluster import KEEL, clean_environment, eventually
 from tests.support.operating import admin
 
@@ -116,7 +118,25 @@ def posts_to_the_originals_webhook(cluster, tmp_path, *, beside):
             return has_posted()
 
 
-def test_one_beside_the_running_original_leaves_its_webhooks_alone(make_cluster, tmp_path):
-    assert not posts_to_the_originals_webhook(
-        make_cluster(mirrors=1, max_age=300), tmp_path, beside=True
-    )
+@pytest.mark.parametrize("beside", [True, False], ids=["beside the original", "cut off from it"])
+def test_a_trial_leaves_the_originals_webhooks_alone(make_cluster, tmp_path, beside):
+    cluster = make_cluster(mirrors=1, max_age=300)
+    assert not posts_to_the_originals_webhook(cluster, tmp_path, beside=beside)
+
+
+@pytest.mark.option("admin take-over", "admin take-over --dir")
+def test_one_at_the_same_addresses_posts_what_it_owes_once_it_takes_over(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    with receiving() as receiver:
+        connect(cluster, receiver)
+        on_replica(cluster, "backup", tmp_path / "backup")
+        cluster.wipe(NAME)
+        assert "keel admin take-over`" in on_replica(cluster, "restore", tmp_path / "backup").stdout
+        cluster.start(NAME)
+        admin(cluster, "resend")
+        cluster.revoke(digest(1))
+        eventually(lambda: "keel admin take-over`" in warnings(cluster, NAME))
+        assert digest(1) not in str(receiver.messages())
+        admin(cluster, "take-over")
+        receiver.hears("revoke")
+        eventually(lambda: "take-over" not in warnings(cluster, NAME))

@@ -31,6 +31,7 @@ CLIENTS = {
 }
 CHANGES = {
     "admin renew-root": ("", *UNKNOWN_FATE),
+    "admin take-over": ("", *UNKNOWN_FATE),
     "admin take-over-stores": ("", *UNKNOWN_FATE),
     "admin rotate-root": ("", *UNKNOWN_FATE),
     "admin rotate-key": ("a1", 1, "gives no status"),

@@ -140,14 +140,22 @@ def set_stores(path: Path, folder: Path, replicas_down: bool, give_up_files: boo
 @admin.command()
 @dir_option
 @timeout_option
-def take_over_stores(**where: Any) -> None:
-    """Let a restored or repaired cluster erase revoked files in its object stores.
+def take_over(**where: Any) -> None:
+    """Let a restored or repaired cluster post to its webhooks, and erase in its object stores.
 
     Never run it for a trial: the original needs those files.
     """
     with operating(offline=None, **where) as operator:
         operator.take_over_stores()
-    say("The replicas now erase revoked files in the stores.")
+    say("The replicas now post to the webhooks, and erase revoked files in the stores.")
+
+
+@admin.command()
+@dir_option
+@timeout_option
+def take_over_stores(**where: Any) -> None:
+    """The same as `keel admin take-over`."""
+    click.get_current_context().invoke(take_over, **where)
 
 
 def new_node_options(command: F) -> F:

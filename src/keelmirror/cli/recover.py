@@ -24,6 +24,10 @@ STORES = (
     "It erases nothing in the object stores until you run `keel admin take-over-stores`."
     " Do that unless this is a trial."
 )
+WEBHOOKS = (
+    "It posts nothing to the webhooks until you run `keel admin take-over`."
+    " Do that unless this is a trial."
+)
 LATER = "Any later one is lost, unless a node that has it turns up."
 
 
@@ -99,7 +103,8 @@ def backup(folder: Path, config: NodeConfig) -> None:
 @click.option(
     "--take-over-stores",
     is_flag=True,
-    help="The backup's cluster is gone for good: use its object stores, and erase in them.",
+    help="The backup's cluster is gone for good: use its object stores, erase in them, and"
+    " post to its webhooks.",
 )
 def restore(
     folder: Path, config: NodeConfig, without: Sequence[str], take_over_stores: bool
@@ -151,4 +156,5 @@ def _report(config: NodeConfig, result: repairs.Repaired) -> None:
         ),
         "Start it, and the other replicas follow. Then run `keel admin resend`.",
         *[STORES] * result.keeps_stores,
+        *[WEBHOOKS] * result.keeps_silent,
     )

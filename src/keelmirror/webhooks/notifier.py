@@ -27,6 +27,7 @@ from keelmirror.webhooks.settings import (
     unseal,
 )
 from keelmirror.wire.calls import is_loopback
+from keelmirror.wire.offers import STORES_SETTING
 
 log = logging.getLogger(__name__)
 
@@ -61,7 +62,7 @@ class Notifier:
         self.raised = RaisedAlarms(Path(signed_catalog.config.dir) / "raised-alarms")
         self.raises_alarms = False
         self._receivers: list[_Receiver] = []
-        self._setting: bytes | None = None
+        self._setting: tuple[bytes, int] | None = None
         self._sealed: list[str] = []  # the webhooks that it cannot open
         self._originals: list[str] = []  # those that a trial leaves alone
 
@@ -70,8 +71,8 @@ class Notifier:
             f"the webhook {it.name} fails: {it.trouble}" for it in self._receivers if it.trouble
         ]
         failing += [
-            f"as a trial it leaves the webhook {name} to the original."
-            " If that is gone, remove the webhook and add it again"
+            f"it is restored, and as a trial it leaves the webhook {name} to the original."
+            " If that is gone, run `keel admin take-over`"
             for name in self._originals
         ]
         return failing + [f"none of its keys opens the webhook {name}" for name in self._sealed]
@@ -80,8 +81,13 @@ class Notifier:
         """Whether the webhooks have changed since they were read."""
         return self._stored() != self._setting
 
-    def _stored(self) -> bytes | None:
-        return self.signed_catalog.view().setting(CLUSTER_SETTINGS, WEBHOOKS_SETTING)
+    def _stored(self) -> tuple[bytes, int]:
+        """The webhooks, and the version before which those are another cluster's."""
+        view = self.signed_catalog.view()
+        restored = int(view.setting(*TRIAL) or 0)
+        is_taken_over = int(view.setting(CLUSTER_SETTINGS, STORES_SETTING) or 0) >= restored
+        hooks = view.setting(CLUSTER_SETTINGS, WEBHOOKS_SETTING) or b"{}"
+        return hooks, 0 if is_taken_over else restored
 
     async def run(self) -> None:
         """No mistake here may end the replica. Damage to the catalog is the replica's to handle."""
@@ -100,8 +106,8 @@ class Notifier:
         try:
             while True:
                 if self.is_outdated() or self._sealed:
-                    self._setting = self._stored()
-                    self._configure(unseal(self._setting or b"{}", self._keys()), tasks)
+                    sealed, copied_at = self._setting = self._stored()
+                    self._configure(unseal(sealed, self._keys()), copied_at, tasks)
                 for task in filter(asyncio.Task.done, tasks.values()):
                     task.result()
                 if tasks:
@@ -112,10 +118,12 @@ class Notifier:
                 task.cancel()
 
     def _configure(
-        self, hooks: dict[str, Webhook | None], tasks: dict[tuple[str, Webhook], asyncio.Task[None]]
+        self,
+        hooks: dict[str, Webhook | None],
+        copied_at: int,
+        tasks: dict[tuple[str, Webhook], asyncio.Task[None]],
     ) -> None:
         self._sealed = [name for name, hook in hooks.items() if not hook]
-        copied_at = int(self.signed_catalog.view().setting(*TRIAL) or 0)
         self._originals = [name for name, hook in hooks.items() if hook and hook.since < copied_at]
         for name in self._originals:
             log.warning("as a trial, it leaves the webhook %s to the original", name)

@@ -15,7 +15,7 @@ from keelmirror.wire.calls import is_loopback
 
 WEBHOOKS_SETTING = "webhooks"  # among the cluster's: SealedWebhooks, as JSON
 DELIVERED_SETTINGS = "delivered"  # by a webhook's name: the version up to which it has been told
-TRIAL = "authority", "trial"  # a setting: the first version of a copy beside its running original
+TRIAL = "authority", "trial"  # a setting: the first version of a restore, which may be a trial
 SECRET_PREFIX = "whsec_"
 MAX_URL = 2000
 

@@ -31,7 +31,7 @@ from keelmirror.authority.rules import auditing, lost_files
 from keelmirror.authority.rules.payload import position_of
 from keelmirror.catalog import bulk, store
 from keelmirror.catalog.view import View
-from keelmirror.config import NodeConfig
+from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
 from keelmirror.consensus.messages import Position
 from keelmirror.errors import KeelError
 from keelmirror.node import data_folder
@@ -42,7 +42,7 @@ from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify.forks import REPAIR_MARGIN, VERSIONS_PER_MS
 from keelmirror.verify.leaves import AuditEvent, Blob, setting_key
 from keelmirror.verify.records import Record
-from keelmirror.webhooks.settings import TRIAL
+from keelmirror.webhooks.settings import TRIAL, WEBHOOKS_SETTING
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import encode
 
@@ -56,6 +56,7 @@ class Repaired(Merged):
     unused: list[str] = field(default_factory=list)  # nodes, each with the reason
     lacking: Lacking = field(default_factory=Lacking)  # counted by a restore
     keeps_stores: bool = False  # it erases nothing there until the operator hands them over
+    keeps_silent: bool = False  # it posts nothing to the backup's webhooks until then
 
 
 def _scratch(config: NodeConfig) -> Path:
@@ -155,10 +156,13 @@ async def rebuild(
                 "it shares no node with the backup's cluster, so its members are those of node.toml"
             )
             separate.list_own_members(config, base.plan)
-            if await separate.original_serves(caller, backed_up):
-                say("that cluster still serves, so this copy posts to none of its webhooks")
-                say("use a new KEEL_HOME for the copy: one that has seen it refuses the original")
-                base.plan.put_setting(*TRIAL, b"%d" % start)
+            say("for a trial, use a new KEEL_HOME: one that has seen the copy refuses the original")
+        if unfinished != REPAIRING:  # nothing shows whether it is a trial
+            base.plan.put_setting(*TRIAL, b"" if take_over_stores else b"%d" % start)
+            hooks = base.plan.setting(CLUSTER_SETTINGS, WEBHOOKS_SETTING)
+            result.keeps_silent = not take_over_stores and bool(
+                hooks and msgspec.json.decode(hooks)
+            )
         result.keeps_stores = bool(config.stores) and not take_over_stores
         base.plan.put_setting(*UNOWNED_STORES, b"1" * result.keeps_stores)
         base.save()

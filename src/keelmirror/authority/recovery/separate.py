@@ -1,12 +1,9 @@
 """A restored cluster that shares no node with the backup's, which may still run beside it."""
 
-import asyncio
 from collections.abc import Collection
-from contextlib import suppress
 
 import msgspec
 
-from keelmirror.authority.recovery.gathering import PATIENCE
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.config import (
     CLUSTER_SETTINGS,
@@ -19,12 +16,7 @@ from keelmirror.config import (
     NodeConfig,
     Peer,
 )
-from keelmirror.errors import KeelError
-from keelmirror.node.health import read_status
-from keelmirror.wire.calls import NODE_FAILURES
-from keelmirror.wire.http import Caller
 from keelmirror.wire.joining import JOINED_SETTING
-from keelmirror.wire.messages import STATUS
 
 
 def is_separate(config: NodeConfig, plan: Overlay, replicas: Collection[str]) -> bool:
@@ -35,17 +27,6 @@ def is_separate(config: NodeConfig, plan: Overlay, replicas: Collection[str]) ->
     theirs.update(it.url for it in msgspec.json.decode(listed, type=list[Peer]))
     own = (it.url for it in (*config.authorities, *config.mirrors))
     return bool(replicas) and theirs.isdisjoint(own)
-
-
-async def original_serves(caller: Caller, replicas: Collection[str]) -> bool:
-    """Then this is a trial. Otherwise it may as well be a move, which needs the webhooks."""
-
-    async def serves(url: str) -> bool:
-        with suppress(*NODE_FAILURES, KeelError):
-            return read_status(await caller.read(url, STATUS, patience=PATIENCE)).serving
-        return False
-
-    return any(await asyncio.gather(*map(serves, replicas)))
 
 
 def list_own_members(config: NodeConfig, plan: Overlay) -> None:
