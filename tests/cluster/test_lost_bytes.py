@@ -58,7 +58,7 @@ def test_no_installer_steps_back_from_a_lost_npm_version(make_cluster, tmp_path)
     agent = RunningAgent(cluster)
     assert (answer := agent.get("/npm/lib")).status == 503 and b"were lost" in answer.body
     npm("ci")
-    said = npm("install", "lib@latest", code=6).stderr
+    said = npm("install", "lib@latest", code=1).stderr
     assert "pkg:npm/lib@1.1.0" in said and "were lost" in said
     cluster.keel("hold", "pkg:npm/held@1.1.0", "--reason", "lost")
     eventually(lambda: agent.get("/npm/held").status == 200)
@@ -83,7 +83,7 @@ def test_cargo_does_not_step_back_from_a_lost_version_and_builds_what_is_locked(
     restore(cluster, tmp_path / "backup")
     run("fetch", "--locked")
     (folder / "Cargo.lock").unlink()
-    assert "were lost" in run("generate-lockfile", "--config=net.retry=0", code=6).stderr
+    assert "were lost" in run("generate-lockfile", "--config=net.retry=0", code=101).stderr
 
 
 def test_a_manifest_that_is_only_missing_leaves_no_version_out(make_cluster, tmp_path):

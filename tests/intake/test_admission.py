@@ -238,6 +238,13 @@ def test_publishing_takes_over_an_upstream_name_unless_its_files_are_in_use(
     site.fetch("pkg:pypi/claimed-name@98", code=5)
 
 
+def assert_only_hashed(site, file):
+    """A revoked file is downloaded to check its stated digest, and is never admitted."""
+    path = f"/blobs/sha256/{file['hashes']['sha256']}"
+    eventually(lambda: site.cluster.get("mirror-0", path)[0] == 410)
+    assert file["filename"] not in site.keel("log", "--json", "--action", "admit").stdout
+
+
 def test_what_is_stopped_before_admission_is_never_admitted(site, upstream):
     files = {version: upstream.add_python("early", version) for version in ("1", "2", "3", "4")}
     upstream.add_npm("early")
@@ -250,7 +257,8 @@ def test_what_is_stopped_before_admission_is_never_admitted(site, upstream):
     site.agent.revoke("pkg:pypi/early@2")
     assert list(site.listing("early")) == [files["4"]["filename"]]
     assert (site.state("pkg:pypi/early@2"), site.state("pkg:pypi/early@3")) == ("revoked", "held")
-    assert not any(upstream.hits[f"/files/{file['filename']}"] for file in files.values())
+    assert not any(upstream.hits[f"/files/{files[it]['filename']}"] for it in "134")
+    assert_only_hashed(site, files["2"])
     assert {site.cluster.get("mirror-0", f"/blobs/sha256/{it}")[0] for it in digests} == {410}
     site.keel("release", "pkg:pypi/early@3")
     site.becomes("pkg:pypi/early@3", "allowed")
@@ -315,7 +323,7 @@ def test_what_nobody_has_asked_for_yet_can_be_revoked_or_held(site, upstream):
     site.keel("hold", "pkg:npm/unasked", "--reason", "reported")
     assert site.state("pkg:pypi/unasked@1.1") == "revoked"
     assert site.state("pkg:npm/unasked@1.0.0") == "held"
-    assert upstream.hits[f"/files/{bad['filename']}"] == 0
+    assert_only_hashed(site, bad)
     site.keel("release", "pkg:npm/unasked")
     assert site.state("pkg:pypi/unasked@1.0") == site.state("pkg:npm/unasked@1.0.0") == "allowed"
     site.keel("revoke", "pkg:pypi/nowhere@1.0", "--reason", "a typo", "--yes", code=5)

@@ -37,3 +37,33 @@ def test_the_records_of_an_index_with_a_token_are_read(tmp_path, needed):
 
     (tmp_path / "spool").mkdir()
     assert asyncio.run(read()) == {"MAL-1"}
+
+
+def test_a_deleted_record_is_not_withheld_where_the_query_signs_only_the_index(tmp_path):
+    record = advisory("MAL-1", "npm", "bad", ["1.0.0"])
+    rows = "".join(f"{record['modified']},MAL-{it}\n" for it in "12")
+    files = {f"/{INDEX}": rows, "/MAL-1.json": json.dumps(record)}
+
+    async def serve(request):
+        if request.query_string != "signature=a" * (INDEX in request.path):
+            return web.Response(status=403)
+        text = files.get(request.path)
+        return web.Response(text=text, status=200 if text else 404)
+
+    async def is_withholding():
+        async with RawTestServer(serve) as server:
+            url = f"http://127.0.0.1:{server.port}/{INDEX}?signature=a"
+            client = Web([url], {})
+            feed = Feed(url, client, SimpleNamespace(run=asyncio.to_thread), tmp_path / "spool")
+            try:
+                for _ in range(10):
+                    await feed.news(time.time())
+                    feed.done()
+                    if not feed.is_withholding:
+                        break
+                return feed.is_withholding
+            finally:
+                await client.close()
+
+    (tmp_path / "spool").mkdir()
+    assert not asyncio.run(is_withholding())

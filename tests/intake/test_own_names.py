@@ -4,9 +4,11 @@ import json
 
 import pytest
 
+from tests.intake.test_takedowns import serve
 from tests.intake.test_upstreams import reconfigure
 from tests.support import packages
 from tests.support.cluster import running_cluster
+from tests.support.golang import Proxy, module_zip
 from tests.support.operating import token
 from tests.support.upstream import Said
 
@@ -109,3 +111,25 @@ def test_a_path_within_a_named_upstreams_module_is_asked_of_no_other(make_site, 
     site.fetch("pkg:golang/corp.example/lib/secret@v1.0.0", code=5)
     assert not [path for path in team.hits if path.startswith("/public/corp")]
     assert [path for path in team.hits if path.startswith("/team/")]
+
+
+@pytest.mark.parametrize("ours", ["published", "reserved", "a named upstream's"])
+def test_upstream_hears_of_no_start_of_a_private_path(make_site, team, tmp_path, ours):
+    Proxy(tmp_path / "served/public").add(outer := "corp.example/oss")
+    serve(team, tmp_path / "served")
+    paths = "corp.example/team/lib", f"{outer}/internal"
+    options = {"upstream": [f"golang={team.url}/public"]}
+    if ours == "reserved":
+        options["reserve"] = [f"golang/{it}" for it in paths]
+    elif ours != "published":
+        options["upstream"].append(f"golang:team={team.url}/team")
+        options["upstream_names"] = f"golang:team={','.join(paths)}"
+    site = make_site(**options)
+    if ours == "published":
+        site.cluster.publish(*(module_zip(site.folder(), it, "v1.0.0") for it in paths))
+    for start in ("corp.example/team", "corp.example", outer):
+        for end in ("@v/list", "@latest", "@v/v1.0.0.info", "@v/main.info"):
+            assert site.agent.get(f"/golang/{start}/{end}").status == 404
+    assert not [it for it in team.hits if "corp" in it]
+    site.fetch(f"pkg:golang/{outer}@v1.0.0")
+    assert site.agent.get(f"/golang/{outer}/@v/list").body.split() == [b"v1.0.0"]

@@ -55,3 +55,24 @@ def test_a_project_that_only_one_index_lists_installs(site, upstream, team, fata
     upstream.add_python(name := "restartedalone", "1")
     proxy(team, upstream, name)
     assert versions(site, "pip", PATIENT, *indexes(team, fatal), name) == ["1"]
+
+
+def test_a_note_that_a_full_disk_has_lost_lets_no_stranger_in(site, upstream, team, fatal):
+    upstream.add_python(name := "restartedfull", "99"), team.add_python(name, "2")
+    notes = site.cluster.home / "agent/asked"
+
+    def fill(said):
+        for path in notes.glob("[0-9]*"):
+            path.unlink(), path.symlink_to("/dev/full")
+        return said
+
+    def empty(said):
+        for path in notes.glob("[0-9]*"):
+            path.unlink()
+        return said
+
+    team.twists["/simple/.*"], fatal.twists[".*"] = fill, empty
+    fatal.twists |= {"/simple/.*": fatal.twists.pop("/simple/.*")}
+    words = *indexes(team, fatal), "--extra-index-url", f"{upstream.url}/simple"
+    team.add_python(name, "1"), upstream.add_python(name, "1")  # so the team's listing is passed on
+    assert versions(site, "pip", PATIENT, *words, name) == []

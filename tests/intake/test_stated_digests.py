@@ -159,7 +159,8 @@ def test_a_stated_digest_is_held_until_it_is_hashed_and_then_revoked(make_site, 
     else:
         site.upstream.after("/files/junk-1.0-py3-none-any.whl", 1 if served == "nothing" else 4)
         assert "are held" in site.keel("publish", copy, code=1).stderr
-        site.keel("release", f"sha256:{sha256(copy.read_bytes()).hexdigest()}")
+        digest = f"sha256:{sha256(copy.read_bytes()).hexdigest()}"
+        assert "Released 1 digest" in site.keel("release", digest, code=3).stdout  # not JUNK
         site.keel("publish", copy)
 
 

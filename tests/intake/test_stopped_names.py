@@ -303,3 +303,17 @@ def test_the_code_is_held_in_every_ecosystem(make_cluster, team, tmp_path, kind,
         cluster = make_cluster(mirrors=1, refresh=1, **options)
         eventually(lambda: holds(code))
         assert not (shared and holds(shared))
+
+
+@pytest.mark.parametrize("guard", ["names", "a login", "none"])
+def test_a_named_upstreams_project_is_held_if_only_a_leak_could_spare_it(make_site, team, guard):
+    site = make_site(feed="/feed.json")
+    site.upstream.twists["/npm/-/all"] = lambda _: Said(404)
+    team.add_npm("bad")
+    names = ["--upstream-names=npm:vendor=bad"] * (guard == "names")
+    with_vendor(site, team, *names, login="ci:token@" * (guard == "a login"))
+    site.fetch(BAD)
+    site.upstream.advisories = [WHOLE]
+    site.warns("may only share a public name" if guard == "none" else "--public-feed")
+    site.becomes(BAD, "allowed" if guard == "none" else "held")
+    assert bool(site.upstream.hits[PAGE]) == (guard == "none")

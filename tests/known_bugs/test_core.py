@@ -1,7 +1,6 @@
 """The open bugs of the core that have no script."""
 
 import asyncio
-import os
 import threading
 import time
 
@@ -11,13 +10,9 @@ from keelmirror.client.sharing.shared_cache import SharedCache
 from keelmirror.client.sharing.shared_folder import SharedFolder
 from keelmirror.client.writer import Writer
 from keelmirror.errors import Rejected
-from tests.cluster import test_lost_bytes as lost
-from tests.support import authority, cargo
-from tests.support.agent import RunningAgent
-from tests.support.cluster import eventually, run
+from tests.support import authority
+from tests.support.cluster import eventually
 from tests.support.known_bugs import expect_fixed
-from tests.support.packages import npm_tarball
-from tests.support.tools import CARGO
 
 
 @pytest.mark.known_bug("shared-hung-folder-stalls-agent")
@@ -86,29 +81,3 @@ def test_an_upload_that_takes_several_collections_is_published(make_cluster, tmp
         authority.publish(cluster, [*map(authority.upload, ("first", "second"))])
     except Rejected as error:
         expect_fixed(False, str(error))
-
-
-@pytest.mark.known_bug("authority-lost-npm-version-is-called-absent")
-def test_latest_does_not_go_back_from_a_lost_npm_version(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1)
-    cluster.publish(npm_tarball(tmp_path, "lib", "1.0.0"))
-    lost.on_replica(cluster, "backup", tmp_path / "backup")
-    cluster.publish(npm_tarball(tmp_path, "lib", "2.0.0"))
-    lost.restore(cluster, tmp_path / "backup")
-    tags = RunningAgent(cluster).get("/npm/lib").json["dist-tags"]
-    expect_fixed(tags["latest"] != "1.0.0", tags)
-
-
-@pytest.mark.known_bug("authority-lost-npm-version-is-called-absent")
-def test_cargo_does_not_go_back_from_a_lost_version(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, max_age=90)
-    cluster.publish(cargo.crate(tmp_path, "lib", "1.0.0"))
-    lost.on_replica(cluster, "backup", tmp_path / "backup")
-    cluster.publish(cargo.crate(tmp_path, "lib", "1.1.0"))
-    lost.restore(cluster, tmp_path / "backup")
-    index = f"sparse+{RunningAgent(cluster).url}/cargo/"
-    (tmp_path / "config.toml").write_text(cargo.replacing("own", registry=index))
-    env = os.environ | {"CARGO_HOME": str(tmp_path)}
-    cargo.project(tmp_path / "any", {"lib": "1"})
-    result = run([CARGO, "generate-lockfile"], env=env, cwd=tmp_path / "any", code=None)
-    expect_fixed(result.returncode, result.output)

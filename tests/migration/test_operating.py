@@ -25,6 +25,7 @@ def test_roots_and_webhooks_can_change_after_a_restore_from_before_a_new_key(
         new.start(A, M, wait=False)  # they serve only once the authority has the new root
         admin(new, "resend", "--timeout", "120", code=None)
         admin(new, "renew-root", "--timeout", "60")
+        admin(new, "take-over", "--timeout", "60")
         new.revoke(f"sha256:{'4' * 64}")
         eventually(lambda: "4" * 64 in str(receiver.messages()), 120)
 

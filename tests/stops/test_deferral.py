@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from keelmirror.authority.recovery.merge import Editor
 from keelmirror.authority.replication.sequencer import Sequencer, WriteJob, _take_part
-from keelmirror.authority.rules import deferral, survey
+from keelmirror.authority.rules import deferral, marking, sparing, survey
 from keelmirror.authority.rules.payload import Payload
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Objection, step_of
@@ -32,6 +32,7 @@ from keelmirror.verify.leaves import (
     AuditEvent,
     Entry,
     FileRole,
+    Hold,
     Setting,
     State,
     decode_leaves,
@@ -128,8 +129,17 @@ def small_parts(monkeypatch):
     monkeypatch.setattr(deferral, "ENTRY_FILES", 3)
 
 
+@pytest.fixture
+def undated_holds(monkeypatch):
+    """A revocation holds a stated digest, and the two ways reach that in different versions."""
+    for module in (marking, sparing):
+        monkeypatch.setattr(module, "Hold", lambda *fields, since=0, **more: Hold(*fields, **more))
+
+
 @pytest.mark.parametrize("seed", range(12))
-def test_every_reader_sees_what_the_rules_would_have_saved(tmp_path, small_parts, seed):
+def test_every_reader_sees_what_the_rules_would_have_saved(
+    tmp_path, small_parts, undated_holds, seed
+):
     random = Random(seed)
     ours, theirs = some_catalog(tmp_path / "ours", random), Offline(tmp_path / "theirs")
     theirs.put(dict(ours.catalog.view().leaves()))

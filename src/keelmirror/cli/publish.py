@@ -126,7 +126,7 @@ async def _send(
 
 async def _require_no_clash(config: ClientConfig, timeout: float, entries: list[Entry]) -> None:
     from keelmirror.client.client import Client
-    from keelmirror.client.public_names import require_no_clash
+    from keelmirror.client.writer.public_names import require_no_clash
 
     if entries := [it for it in entries if it.ecosystem in config.upstreams]:
         async with Client(config, home_path(), timeout=timeout) as client:

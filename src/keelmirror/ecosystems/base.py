@@ -86,6 +86,10 @@ class Ecosystem(ABC):
         """The projects of which this name may only be a part, and so as private as they are."""
         return ()
 
+    def is_probe(self, file: "Target") -> bool:
+        """Whether installers also ask for it under the names that enclose the one they mean."""
+        return False
+
     def path_end(self, file: "Target") -> str:
         """How a file's address ends at any registry, and no other project's does."""
         return f"/{file.filename}"

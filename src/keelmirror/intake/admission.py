@@ -356,7 +356,10 @@ class Admitter:
             named = any(target.filename in (None, it.filename) for it in files)
             return _Found(registry, IndexPage(files if named else []))
 
-        upstreams = self._registries.candidates(project)
+        is_probe = ecosystem(target.ecosystem).is_probe(target)
+        upstreams = (self._registries.for_probe if is_probe else self._registries.candidates)(
+            project
+        )
         if isinstance(first := upstreams[0].registry, AddressedRegistry):
             return await self._by_address(target, upstreams)
         await self._fetches.end_of(project)
@@ -411,7 +414,7 @@ class Admitter:
 
     async def _page(self, project: Target) -> _Found:
         async def fetch() -> _Found:
-            found = await self._first_with(project, self._registries.candidates(project))
+            found = await self._first_with(project, self._registries.for_probe(project))
             self._forget(project)
             self._pages[project] = time.monotonic(), _Found(found[0], IndexPage(found.page.files))
             self._cached_files += len(found.page.files) + 1

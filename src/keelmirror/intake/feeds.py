@@ -77,6 +77,7 @@ class Feed:
         self._requests: dict[str, asyncio.Task[FeedBatch | Absent | None]] = {}  # by row
         self._turns, self._arrived = Turns(AT_ONCE, TURN_SECONDS), asyncio.Event()
         self._backlog = asyncio.Semaphore(2 * AT_ONCE)
+        self._signs_index_alone = False  # another file has come without the index's query
         self._asked_for: dict[str, int] = {}  # the time in each request's row
 
     @property
@@ -230,9 +231,11 @@ class Feed:
             return await get(f"{url}?{query}")
         except _REFUSALS as first:
             try:
-                return await get(url)
-            except _REFUSALS:
-                raise first from None
+                answer = await get(url)
+            except _REFUSALS as second:
+                raise second if self._signs_index_alone else first from None
+            self._signs_index_alone = True
+            return answer
 
     async def _archive(self, few: bool) -> FeedBatch | None:
         """What all.zip has that is new, or None if it may answer the next time."""

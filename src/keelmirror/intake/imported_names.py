@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Collection
 
 from keelmirror.client.client import Client
-from keelmirror.client.public_names import are_builds, clash, public_releases, standings
 from keelmirror.client.writer import Writer
 from keelmirror.client.writer.giving_back import follow_upstream
+from keelmirror.client.writer.public_names import are_builds, clash, public_releases, standings
 from keelmirror.ecosystems.builds import is_build
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused, Rejected

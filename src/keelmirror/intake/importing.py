@@ -13,8 +13,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
-from keelmirror.client.public_names import versions_by_project
 from keelmirror.client.writer import Writer
+from keelmirror.client.writer.public_names import versions_by_project
 from keelmirror.ecosystems import WITH_INSTALLERS, ecosystem, semver
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
 from keelmirror.ecosystems.manifest import decode_manifest

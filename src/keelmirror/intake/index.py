@@ -119,6 +119,8 @@ class CatalogIndex:
             if source is not None and (upstream := self._registries.named(leaf.ecosystem, source)):
                 upstream.schedule.remove(project)
                 upstream.witnesses.forget(project.project)
+        if leaf.source or not leaf.upstream:
+            self._registries.note_private(project)
         self._held.pop(project, None)
         names = tuple(it.id for it in leaf.holds if it.source is HoldSource.ADVISORY)
         earlier = self._advisories.pop(project, ())

@@ -130,7 +130,7 @@ class Namesakes:
         if not (may_be_namesake(leaf) and (default := self._registries.named(leaf.ecosystem, ""))):
             return
         project, publicity = Target.of(leaf), self._publicity([it.id for it in leaf.holds if it.id])
-        if (is_public := await may_ask(default, project, publicity, self._memory)) is None:
+        if (is_public := await may_ask(self._registries, project, publicity, self._memory)) is None:
             raise Trouble(
                 f"an advisory names {project}, and {file.filename} cannot be compared with the"
                 " public project: if the feed is public, give it to `keel up --public-feed`"
@@ -150,22 +150,24 @@ class Namesakes:
             return False
         if not (own := await named.page(name)):
             raise Trouble(f"the upstream {source} does not list it now")
-        if (is_public := await may_ask(default, project, publicity, self._memory)) is None:
+        if (is_public := await may_ask(self._registries, project, publicity, self._memory)) is None:
             return False
         public = await _public_files(default, project) if is_public else []
         return not await have_common_file(named.registry, own.files, default.registry, public)
 
 
 async def may_ask(
-    default: Followed, project: Target, publicity: Publicity, memory: Memory
+    registries: Registries, project: Target, publicity: Publicity, memory: Memory
 ) -> bool | None:
     """Whether the default upstream may hear of a private name that an advisory has.
 
     False if it is known to lack the name, and None if only asking could tell. Raises Trouble.
     """
-    if publicity is Publicity.DECLARED:
-        return True
+    if publicity is Publicity.DECLARED or not (default := registries.named(project.ecosystem, "")):
+        return publicity is Publicity.DECLARED
     if (is_listed := await default.name_list.has(project.project)) is None:
+        if not registries.is_secret(project):
+            return True
         memory.alert(
             f"undeclared {project}",
             f"an advisory names the private {project}, and upstream is not asked for a public"

@@ -94,7 +94,7 @@ class _Upstreams:
         if not self.bases or self._registries.is_private(project):
             return None
         try:
-            *earlier, last = self._registries.candidates(project)
+            *earlier, last = self._registries.for_probe(project)
         except Absent:
             return None
         # A name that is not listed yet may be another upstream's, and so no business of the last.

@@ -230,7 +230,9 @@ class UnlistedLearner:
 
     async def _learn(self, project: Target, stops: _Stops) -> None:
         last, memory = stops.upstreams[-1], self._reconciler.memory
-        if stops.of_namesake and not await may_ask(last, project, stops.of_namesake, memory):
+        if stops.of_namesake and not await may_ask(
+            self._registries, project, stops.of_namesake, memory
+        ):
             self._unsaved.append(_Look(project, stops, False))
             return
         for upstream in stops.upstreams:

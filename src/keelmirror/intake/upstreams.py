@@ -20,6 +20,7 @@ from keelmirror.intake.schedule import IN_USE_SECONDS, Schedule
 from keelmirror.intake.signs import Signs
 from keelmirror.intake.web import Absent, Blocked, Trouble
 from keelmirror.intake.witnesses import Witnesses
+from keelmirror.wire.wants import NEXT_STEP
 
 T = TypeVar("T")
 
@@ -89,6 +90,12 @@ class Registries:
         period = refresh or reconciler.signed_catalog.config.max_age
         periods = period, refresh or min(period, IN_USE_SECONDS)
         names = upstream_names(reconciler.config)
+        self._private_starts: set[Target] = set()
+        patterns = [it.partition("/")[::2] for it in reconciler.config.reserved]
+        for key, some in reconciler.config.upstream_names.items():
+            patterns += ((key.partition(":")[0], it) for it in some)
+        for name, pattern in patterns:
+            self.note_private(Target(name, pattern.removesuffix("*")))
         self._all: dict[tuple[str, str], Followed] = {}
         for it in sorted(registries, key=lambda it: not it.source):
             signs = Signs(reconciler.signed_catalog, saver, it.base)
@@ -126,6 +133,15 @@ class Registries:
         around = () if leaf else ecosystem(project.ecosystem).enclosing(project.project)
         leaves = [leaf, *(self._reconciler.project(Target(project.ecosystem, it)) for it in around)]
         return self._reconciler.is_reserved(project) or any(it and not it.upstream for it in leaves)
+
+    def is_secret(self, project: Target) -> bool:
+        """Not so at an open index without `upstream-names`. The default upstream is also asked for
+        those names whenever an installer asks for one at its address: see `copies`.
+        """
+        leaf = self._reconciler.project(project)
+        named = self.named(project.ecosystem, leaf.source) if leaf and leaf.source else None
+        is_open = named and named.names is None and not named.registry.logs_in
+        return not is_open or self.is_private(project) or bool(self.owners(project))
 
     def of(self, project: Target) -> Registry | None:
         """The only one that may be told of a listed project."""
@@ -165,6 +181,23 @@ class Registries:
     def unrestricted(self, ecosystem: str) -> list[Followed]:
         """Those of which nothing is said, with the default one last."""
         return [it for it in self if it.registry.ecosystem == ecosystem and it.names is None]
+
+    def note_private(self, project: Target) -> None:
+        """Of one that is published here, or comes from a named upstream."""
+        starts = ecosystem(project.ecosystem).enclosing(project.project)
+        self._private_starts.update(Target(project.ecosystem, it) for it in starts)
+
+    def for_probe(self, project: Target) -> list[Followed]:
+        """As `candidates`, for a question that may only be about a start of a private path."""
+        found = self.candidates(project)
+        if project not in self._private_starts or self._reconciler.has_files(project):
+            return found
+        if found := [it for it in found if it.registry.source]:
+            return found
+        raise Absent(
+            f"it is the start of a private path, so upstream is not asked for it{NEXT_STEP}if it"
+            " is a public module too, `keel fetch` one of its versions"
+        )
 
     def candidates(self, project: Target) -> list[Followed]:
         """Its source if it has one, or else those that are said to have it, or else the others of

@@ -4,6 +4,7 @@ Nothing is synced, since no such process outlives the machine.
 """
 
 import os
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -23,6 +24,7 @@ class Note(NamedTuple):
     may_be_own: bool = False  # the files that it has listed
 
 
+_LOST = "lost-"
 _DECODER = msgspec.json.Decoder(Note)
 
 
@@ -30,6 +32,20 @@ class IndexNotes:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self.inherited = {*self.prune()}  # the identities of processes with earlier notes
+        # Renaming it takes no room, so its name can say when a note could last not be written.
+        self._mark = next(folder.glob(f"{_LOST}*"), folder / f"{_LOST}0")
+        self._lost_at = float(self._mark.name.removeprefix(_LOST))
+        with suppress(OSError):
+            self._folder.mkdir(exist_ok=True)
+            self._mark.touch()
+
+    @property
+    def may_be_incomplete(self) -> bool:
+        return bool(self._lost_at)
+
+    def are_incomplete(self, process: Process) -> bool:
+        """Whether it was running when an earlier agent failed to write a note."""
+        return time.time() - process.age <= self._lost_at
 
     def prune(self) -> list[str]:
         """Gives the identities of the processes that still have notes."""
@@ -38,17 +54,20 @@ class IndexNotes:
         except FileNotFoundError:
             return []
         running = [*filter(_is_running, names)]
-        for name in {*names}.difference(running):
+        for name in {it for it in names if not it.startswith(_LOST)}.difference(running):
             with suppress(OSError):
                 os.unlink(self._folder / name)
         return running
 
     def add(self, process: Process, note: Note) -> None:
         """A full disk must fail no install."""
-        with suppress(OSError):
+        try:
             self._folder.mkdir(exist_ok=True)
-            with open(self._folder / process.identity, "ab", buffering=0) as file:
+            with open(self._folder / process.identity, "ab") as file:
                 file.write(b"\n" + msgspec.json.encode(note))
+        except OSError:
+            with suppress(OSError):
+                self._mark = self._mark.rename(self._folder / f"{_LOST}{time.time():.3f}")
 
     def take_over(self, process: Process) -> Iterator[Note]:
         if process.identity in self.inherited:

@@ -159,7 +159,8 @@ class Listings:
                     if not target.filename:
                         files = {it for it in leaves if type(it) is Entry}
                         leaves = await self._client.lost.marked_in(leaves, self._client.head)
-                        self._withheld.lost(files - {it for it in leaves if type(it) is Entry})
+                        lost = files - {it for it in leaves if type(it) is Entry}
+                        self._withheld.lost(it for it in lost if not _ends_listing(it))
                     elif not done and leaves == before:
                         await self._client.lost.refuse(target, leaves, self._client.head)
                     if done and leaves == before:
@@ -278,12 +279,12 @@ class Listings:
     async def _gather(self, project: Target, leaves: list[Leaf], whole: bool = False) -> Listing:
         upstream = await self._upstream(project, leaves, whole)
         entries = [it for it in offered(leaves) if not (upstream and upstream.record_of(it))]
-        lost = [it for it in entries if it.manifest == LOST_MANIFEST and it.state is not State.SEEN]
+        lost = [it for it in entries if it.manifest == LOST_MANIFEST and _ends_listing(it)]
+        if lost:
+            raise Refused([refusal_of_lost_listing(Target.of(it)) for it in lost[:_MANY_LOST]])
         entries = [it for it in entries if it.manifest != LOST_MANIFEST]
         manifests: dict[bytes, bytes] | None = None
         if not ecosystem(project.ecosystem).resolves_by_files:
-            if lost:  # without it an installer would step back, and it keeps a made-up description
-                raise Refused([refusal_of_lost_listing(Target.of(it)) for it in lost[:_MANY_LOST]])
             manifests = await attachments(self._client, entries)
         elif not any(entry.manifest_stopped for entry in entries):
             blobs = {entry.manifest for entry in entries if entry.manifest}
@@ -311,6 +312,14 @@ def page_of(project: Target, listing: Listing, base: str, accept: str) -> tuple[
 def unlisted(target: Target) -> Refused:
     reason, next_step = "the catalog does not have it", "check the name, or publish it"
     return Refused([Refusal(str(target), Cause.UNLISTED, "unlisted", reason, next_step)])
+
+
+def _ends_listing(lost: Entry) -> bool:
+    """Installers would step back from a version that is left out, and keep a made-up description.
+
+    One that upstream has only listed is left out, as in an outage, until intake has it again.
+    """
+    return lost.state is not State.SEEN and not ecosystem(lost.ecosystem).resolves_by_files
 
 
 def _stored_page(project: Target, leaves: list[Leaf]) -> Blob | None:

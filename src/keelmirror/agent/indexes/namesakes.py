@@ -123,8 +123,13 @@ class Comparisons:
 
     def refused(self, project: Target) -> dict[str, Sequence[Refusal]]:
         """By address."""
-        if self._notes.inherited:
-            self._asker()
+        if self._notes.inherited or self._notes.may_be_incomplete:
+            asker = self._asker()
+            if asker and self._notes.are_incomplete(asker.process):
+                why = (
+                    "the agent has restarted, and a full disk has lost what other indexes answered"
+                )
+                return {"its other indexes": unsafe(str(project), why, "run it again").refusals}
         if not self._refused:
             return {}
         of_all = self._refused.get(_key(Target(project.ecosystem)), {})

@@ -14,8 +14,8 @@ from aiohttp import web
 
 from keelmirror.agent.registry.requests import SERVICE, token_of, unauthorized
 from keelmirror.client.client import Client
-from keelmirror.client.public_names import require_no_clash
 from keelmirror.client.writer import Upload, Writer
+from keelmirror.client.writer.public_names import require_no_clash
 from keelmirror.ecosystems.archives import InspectedArchive, inspect
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused, inert

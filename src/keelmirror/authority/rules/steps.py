@@ -19,8 +19,8 @@ from keelmirror.config import (
     Peer,
 )
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.linked import MANIFEST, Kind, is_tag, version_of
 from keelmirror.ecosystems.builds import WITH_BUILDS
+from keelmirror.ecosystems.linked import MANIFEST, Kind, is_tag, version_of
 from keelmirror.ecosystems.manifest import MAX_MANIFEST, MAX_METADATA
 from keelmirror.ecosystems.oci.manifests import describe, read_manifest
 from keelmirror.ecosystems.targets import Target, parse_target

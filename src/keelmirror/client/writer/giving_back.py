@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 from keelmirror.client.client import Client
-from keelmirror.client.public_names import public_releases, standings
 from keelmirror.client.writer import Writer
+from keelmirror.client.writer.public_names import public_releases, standings
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Rejected
 from keelmirror.verify.leaves import Project

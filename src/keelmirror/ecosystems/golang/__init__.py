@@ -52,6 +52,9 @@ class Golang(Ecosystem):
         """The go command asks for each start of a package's path, as a module."""
         return (project[:at] for at, letter in enumerate(project) if letter == "/")
 
+    def is_probe(self, file: "Target") -> bool:
+        return (file.filename or "").endswith(".info")
+
     def release_id(self, version: str) -> str:
         """Advisories leave out the v, and often +incompatible."""
         return f"v{found[1]}" if (found := re.fullmatch(_ANY_SPELLING, version)) else version

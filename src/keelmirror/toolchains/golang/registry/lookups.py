@@ -56,7 +56,7 @@ async def without_retracted(exchange: Exchange, listing: Listing) -> Listing:
 
 async def is_folder(exchange: Exchange, module: Target, version: str | None) -> bool:
     """Whether that path is a folder in an admitted zip of a shorter one: this version's, or the
-    highest. A zip leaves out each folder that is a module of its own.
+    highest that is listed. A zip leaves out each folder that is a module of its own.
     """
     for outer in filter(None, map(module_of, reversed([*GOLANG.enclosing(module.project)]))):
         with suppress(Refused, zipfile.BadZipFile):
@@ -64,7 +64,7 @@ async def is_folder(exchange: Exchange, module: Target, version: str | None) -> 
                 continue
             named = filter(None, [release_of(outer.project, version or "")])
             releases = list(named) if version else _highest_first(await exchange.builds(outer))
-            zips = [file_of(it, ".zip") for it in releases]
+            zips = [file_of(it, ".zip") for it in releases[:1]]  # a later one may have split it off
             lacking = {it.position for it in await exchange.verdicts(zips)}
             for file in [it for at, it in enumerate(zips) if at not in lacking][:1]:
                 if (await exchange.require(file))[0].size <= MAX_READ:

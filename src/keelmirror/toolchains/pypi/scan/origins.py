@@ -29,7 +29,8 @@ _FILES = (
 _ENVIRONMENT_FILES = tuple(
     f"{it}/pip.conf" for it in (".venv", "venv", ".env", "env", "$VIRTUAL_ENV")
 )
-_LISTS = ("*req*.txt", "*req*.in", "*constraints*.txt", "requirements/*", "*/*requirements*.txt")
+_LIST = re.compile(r".*(req|constraints).*\.(txt|in)")
+_NOT_SEARCHED = ".git", "node_modules", "site-packages", "dist-packages"
 _VARIABLE = re.compile(r"(PIP|UV|PDM)_\w*(INDEX|INDEX_URL|FIND_LINKS|PYPI_URL)")
 _EXPANDED = re.compile(r"\$\{?(\w++)\}?")
 _GIT_SOURCE = re.compile(r"""\bgit *+= *+["'][^"']*+""")  # which is of one package, and no index
@@ -53,13 +54,7 @@ def indexes(site: Path, env: Mapping[str, str], searched: Sequence[Path]) -> lis
         above = (it for folder in _folders_above(site, searched) for it in _settings_below(folder))
         names = (*_ENVIRONMENT_FILES, *beside, *above)
         files += (text for _, text in texts(names, env, site.absolute()))
-    lists = {
-        folder / it
-        for folder in _projects_of(site)
-        for at in _LISTS
-        for it in glob(at, root_dir=folder)
-    }
-    lists.update(it for folder in _projects_of(site) for it in _nested_lists(folder))
+    lists = (it for folder in _projects_of(site) for it in _lists_below(folder))
     files += (_text_of(str(it)) for it in lists)
     return _named_in(files, env)
 
@@ -80,9 +75,16 @@ def with_indexes(root: Path, holdings: list[Holding], env: Mapping[str, str]) ->
     return [it._replace(pins=tuple(map(located, it.pins))) for it in holdings]
 
 
-def _nested_lists(project: Path) -> Iterator[Path]:
-    for folder, _, names in os.walk(project / "requirements"):
-        yield from (Path(folder, it) for it in names if it.endswith((".txt", ".in")))
+def _lists_below(project: Path) -> Iterator[Path]:
+    """At any depth, but not among installed packages."""
+    for folder, below, names in os.walk(project):
+        is_environment = "pyvenv.cfg" in names and folder != str(project)
+        below[:] = (it for it in below if it not in _NOT_SEARCHED and not is_environment)
+        is_of_lists = "requirements" in Path(folder).relative_to(project).parts
+        for name in names:
+            is_list = is_of_lists and ("." not in name or name.endswith((".txt", ".in", ".pip")))
+            if is_list or _LIST.fullmatch(name):
+                yield Path(folder, name)
 
 
 def _settings_anywhere(root: Path) -> Iterator[str]:
