@@ -8,6 +8,7 @@ from statistics import median
 import pytest
 from yarl import URL
 
+from keelmirror.client.freshness import installs
 from keelmirror.client.selection.endpoints import Endpoint
 from keelmirror.client.selection.hints import HintSocket
 from keelmirror.ecosystems.targets import parse_target
@@ -172,6 +173,7 @@ async def test_missing_names_wait_for_silent_replicas_only_once(start, lockfile)
                 return ask_time(attempt, nearby=nearby)
 
             client._link.ask_time = noted
+            installs.begin()
             head = await client.refresh(current=True)
             assert client.unconfirmed_since(began) == head
             assert 0 < len(asked) < 20

@@ -81,6 +81,7 @@ class Link:
         # The last head that could not be shown to be current, and when (monotonic).
         self.unconfirmed: tuple[float, Statement] | None = None
         self._in_vain: Statement | None = None  # the head after the last try, if that failed
+        self._in_vain_for = installs.NO_INSTALL  # the installs that had begun before that try
         self._in_vain_used = 0.0  # when (monotonic) it last stood in for another
         self._booted = 0  # when this machine did, by the lowest of the mirrors' unsigned dates
         self._late = 0  # new beats in a row that seemed old when they came
@@ -521,12 +522,14 @@ class Link:
         await self.race(job, lambda hint: hint.has_time or hint.beat >= index, 3 * CATCH_UP).run()
 
     def has_just_failed(self) -> bool:
-        """Whether a failed try to catch up stands in for another, so that an install waits once.
+        """Whether catching up has failed during this install, which then does not wait again.
 
-        It does until a newer beat comes or the callers pause, after which a link may have healed.
+        That holds until a newer beat comes or the callers pause, since a link may have healed.
         """
         now, head = time.monotonic(), self.trusted.head
         if not head or head != self._in_vain or now - self._in_vain_used > 2 * CATCH_UP:
+            return False
+        if installs.began() > self._in_vain_for:
             return False
         self._in_vain_used = now
         return True
@@ -551,14 +554,16 @@ class Link:
                 await self.ask_head(attempt, trusted.current_index)
                 short = True
 
-        job = Until(lambda: trusted.is_current(since), ask)
+        def useful(hint: Hint) -> bool:
+            """An index that has just come shows a healed link sooner than a hint does."""
+            return hint.has_time or self.is_newer(hint) or trusted.asked_time >= since
+
+        job, began = Until(lambda: trusted.is_current(since), ask), installs.moment()
         if seconds > 0 and (again or not self.has_just_failed()):
-            race = self.race(
-                job, lambda hint: hint.has_time or self.is_newer(hint), seconds, optional=not insist
-            )
+            race = self.race(job, useful, seconds, optional=not insist)
             await race.run(rounds=2, troubled=self._overdue(since))
             self._in_vain = None if job.done() else trusted.head
-            self._in_vain_used = time.monotonic()
+            self._in_vain_for, self._in_vain_used = began, time.monotonic()
         if not job.done() and trusted.head:
             self.unconfirmed = time.monotonic(), trusted.head
         return job.done()
