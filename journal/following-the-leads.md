@@ -14,7 +14,7 @@ Independent testers had seen each of these once, or only in the code.
 | An upload of hours loses bytes to the collection | Open (`authority-collection-outruns-long-upload`; shown with a faster collector, no fix attempted) |
 | A very large revocation once gave up | Not reproduced (one run: 150,000 unlisted digests on three replicas took 8 s) |
 | A damaged catalog over 256 MB crashes each start | Fixed (`authority-large-damaged-catalog-never-starts`) |
-| A full btrfs or ZFS leaves no room for revocations | No time. docs/reliability.md admits it |
+| A full btrfs or ZFS leaves no room for revocations | Fixed later for btrfs (`node-full-btrfs-blocks-revocations`) |
 | A shared cache on a hung file system | Fixed earlier (`shared-hung-folder-hangs-installs`) |
 | Files over 4 GiB | Refuted (by reading journal/plain-files.md, which has a run with 5 GiB; not rerun) |
 | SharedWorker._call blocks the event loop | Open (`shared-hung-folder-stalls-agent`; shown by a test, no fix attempted) |

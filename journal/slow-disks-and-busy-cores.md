@@ -13,7 +13,8 @@ The machine was busy too, with a load of 75 to 330 on 32 cores, so a node often 
 | `large` 7153 | Batches and longer timeouts | 3 | Still in its first fault after 16 minutes, with 57 leaders and 544 refusals as stale |
 | `stops` 7150 | The same | 6 | All 26 faults. No node failed to return. IN-8 138 times |
 | `large` 7153 | All the fixes | 6 | All 6 faults, and 5 leaders until the second restore. No flag of the core |
-RESULTS
+| `rebuilt` 7152 | The same | 6 | All 6 faults. One flag: the run's first npm exited 1, and named only its log, which was not kept |
+
 The two sizes of `large` are not comparable, so no run shows what the last fixes gain alone. Their tests do.
 
 ## The flags
