@@ -39,3 +39,4 @@ With every mirror out of reach, third-party sources no longer help during those 
 The tests' clusters have no signers unless they ask, to save processes. Those that install while the replicas are down now have `keel up`'s default, and
 assert what they did: `test_installs_outlive_the_authority_until_the_beat_expires`, `test_a_failure_says_so_if_the_catalog_could_not_be_confirmed`.
 `test_a_clock_that_is_put_right_in_an_outage_stops_no_install` had none on purpose, and has one now: without, that install is refused.
+So has `test_an_index_is_pushed_behind_a_mirror_that_is_cut_off`.

@@ -71,7 +71,7 @@ def test_nothing_is_called_unknown_while_the_catalog_may_be_old(make_cluster):
 
 
 def test_an_index_is_pushed_behind_a_mirror_that_is_cut_off(make_cluster):
-    cluster = make_cluster(mirrors=1, signers=0, max_age=900)
+    cluster = make_cluster(mirrors=1, signers=1, max_age=900)
     with valve_to(cluster.url("authority-0")) as uplink:
         cluster.detour("mirror-0", {"authority-0": uplink.url})
         config = {"KEEL_CONFIG": str(cluster.folder / "admin.toml")}  # which names the replica
