@@ -30,3 +30,20 @@ Having all the files of a stored image is enough to stop with it, and not enough
 | Refuse | Then nothing starts after a boot during an outage |
 | Remember a failed try for some seconds | After a boot, the network often comes a moment late. Starts would then go unjudged beside healthy mirrors |
 | **A process that answers one question** | Chosen. It is the agent's own code, and saves the stops that it learns |
+
+## Time
+
+`python -m tests.containers.cost_of_hook 7`, twice for each and in turns, at a load of about 70 on 32 cores. Medians in milliseconds:
+
+| The hook alone | 0.5.0 | Now |
+|---|---|---|
+| With an agent | 59 and 67 | 60 and 47 |
+| With an agent, and all nodes paused | 34 and 29 | 37 and 29 |
+| Without an agent | 43 and 30, with no verdict | 446 and 408 |
+
+## Under faults
+
+`python -m tests.containers.under_faults 7301`, for 60 s and then for 120 s. Of the 89 and 233 pulls and starts that began after a revocation, none passed, and none of an allowed image failed.
+
+The first run had one flag: a `ctr run` printed other text than its image's, and the record did not keep it. With no keel at all, `ctr run --rm` cut off the end of a 3 MB output in 3 of 253 runs, and exited 0.
+That is the likely cause. The flag stays, and now says whether the text was a part of the image's own. This script and `cost_of_hook` had not run since the wrappers of runc need a `PATH`.

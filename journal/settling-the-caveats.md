@@ -58,7 +58,7 @@ The reviewer also found ten open rows with no real attempt or too narrow a line.
 | LESS-43 | In a merge, a hold that only one history has outlasts the other's release of the project | No promise broken | A release ends only holds that it has seen, so the file is held and not valid; nothing is lost or leaks, and one more release ends it. Two cases where a release had seen the hold were bugs, fixed now: `authority-restore-holds-released-platform`, `authority-merge-undoes-platforms-release`. |
 | LESS-44 | A trial at the original's addresses erases in its stores | Fixed | `store-trial-restore-same-addresses-erases-original`, fixed earlier: no restored cluster erases there before `take-over-stores`, and the caveat is gone. By reading. |
 | LESS-45 | The hook starts unlisted images, starts others in an outage unless their stop is on disk, and ends no container | No promise broken | The install is the pull, which needs a fresh verdict. The hook is a second defence for what is installed already. A stop that the agent has heard of is kept (`image-outage-starts-forgotten-stop`). |
-| LESS-46 | Docker, BuildKit, gVisor and Kata are not covered, and Podman reaches other registries | Open | `image-docker-falls-back-upstream`, which no answer of a mirror can fix, and `image-local-copy-starts`. A stopped image that Podman pulls from elsewhere does not start. |
+| LESS-46 | Docker, BuildKit, gVisor and Kata are not covered, and Podman reaches other registries | Open | `image-local-copy-starts`. Docker is now covered (`image-docker-falls-back-upstream`). A stopped image that Podman pulls from elsewhere does not start. |
 | LESS-47 | Local builds, loaded archives, old containers and unknown images can start | Open | The first three are fixed (`image-podman-build-runs-revoked-base`, `image-saved-and-loaded-starts`, `image-old-container-passes-for-fix`). The last is `image-local-copy-starts`. |
 | LESS-48 | The platforms of an index that is revoked unread can be pulled | Open | `image-unread-index-spares-platforms`. Nested indexes are fixed (`image-nested-index-spares-platforms`). |
 | LESS-49 | A revoked image's layers get no tombstone | Open | Layers are shared with valid images, and are not the revoked bytes unless they are named. But the same image could come again under another manifest: fixed for images and charts, and the rest is `image-some-copies-outlive-a-stop`. A hold that spares a copy has had no attempt. |

@@ -33,7 +33,7 @@ def main(rounds):
         container_host(Path(folder)) as host,
     ):
         name = f"127.0.0.1:{RunningAgent(cluster).port}/app:1"
-        cluster.keel("setup", "--containers", host.settings)
+        cluster.keel("setup", "--containers", host.settings, env={"PATH": host.env["PATH"]})
         runnable_image(layout := host.folder / "layout", "")
         login = "--dest-tls-verify=false", "--dest-creds", f"any:{cluster.admin_config.token}"
         host.run(SKOPEO, "copy", "--insecure-policy", *login, f"oci:{layout}", f"docker://{name}")

@@ -38,7 +38,8 @@ class Trial:
         self.pushing, self.pulling = (
             f"127.0.0.1:{RunningAgent(cluster, it).port}/acme/app" for it in ("builder", "node")
         )
-        cluster.keel("setup", "--containers", host.settings, home="node")
+        path = {"PATH": host.env["PATH"]}
+        cluster.keel("setup", "--containers", host.settings, home="node", env=path)
         host.start_containerd()
         self.images, self.record, self.counts = [], [], Counter()
         self.stored = set()
@@ -116,7 +117,9 @@ class Trial:
             elif not done.returncode and began > image.revoked + MAX_AGE:
                 yield f"{what} of {image.tag} worked {began - image.revoked:.0f} s after its stop"
             elif not done.returncode and not is_right:
-                yield f"{what} of {image.tag} ran another image"
+                own = "a part of its own" if done.stdout in image.text else "another"
+                sizes = f"{len(done.stdout):,} of {len(image.text):,} characters"
+                yield f"{what} of {image.tag} printed {own} text, {sizes}: {done.stderr[-200:]}"
 
 
 def main(seed=1, seconds=240):
