@@ -1,4 +1,4 @@
-"""The changelog's upgrades from 0.4.0 and from 666948e4, while installs and writes go on."""
+"""The changelog's upgrades from 0.4.0, 666948e4 and 0.5.0, while installs and writes go on."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -13,11 +13,12 @@ from tests.migration.upgrading import answer, assert_states, old_cluster, on_rep
 from tests.support.authority import healthy, leader
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
-from tests.support.released import FORMAT_4, RELEASE_0_4_0, released_keel
+from tests.support.released import FORMAT_4, RELEASE_0_4_0, RELEASE_0_5_0, released_keel
 from tests.support.tools import VENV
 
 UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
-COMMITS = {"0.4.0": RELEASE_0_4_0, "0.5.0.dev0": FORMAT_4}  # by what `keel status` calls them
+# By what `keel status` calls them.
+COMMITS = {"0.4.0": RELEASE_0_4_0, "0.5.0.dev0": FORMAT_4, "0.5.0": RELEASE_0_5_0}
 
 
 class Load:
@@ -123,4 +124,7 @@ def test_no_install_fails_and_no_write_is_lost(site, earlier, tmp_path):
         on_replica(new, "backup", backup)
     assert {node["software"] for node in new.status()["nodes"]} == {__version__}
     assert_states(new, load.states | {"pkg:pypi/public@1.0": "allowed"})
-    assert "too old" in answer(old, "pkg:pypi/steady@1.0", "--timeout", "2").reason
+    if earlier == "0.5.0":  # which has this format
+        assert answer(old, "pkg:pypi/steady@1.0").state == "allowed"
+    else:
+        assert "too old" in answer(old, "pkg:pypi/steady@1.0", "--timeout", "2").reason

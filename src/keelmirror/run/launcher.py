@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 else:  # its wrapper takes milliseconds to build enums
     import _socket as socket
 
-FORMAT = 7  # of the messages. It and control.FORMAT rise with that of the catalog
+FORMAT = 8  # of the messages. It and control.FORMAT rise with that of the catalog
 HEAD = 4  # bytes, which give a message's length
 FOLDER, SOCKET, NAMESPACES = "run", "socket", "namespaces"  # in KEEL_HOME
 SHIMS = "keel-shims"  # in that folder

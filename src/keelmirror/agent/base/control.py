@@ -27,7 +27,7 @@ from keelmirror.run import launcher
 if TYPE_CHECKING:
     from keelmirror.config import ClientConfig
 
-FORMAT = 6  # of the state file and the /keel/ requests. An agent with another is replaced
+FORMAT = 7  # of the state file and the /keel/ requests. An agent with another is replaced
 HOST = "127.0.0.1"
 DEFAULT_PORT = 7337
 PATIENCE = 60.0
