@@ -199,7 +199,7 @@ def test_without_fresh_metadata_even_cached_answers_are_refused(make_cluster, tm
     cluster.kill("authority-0")
     eventually(lambda: agent.get(paths[0]).status == 412)
     assert [agent.get(path).status for path in paths] == [412] * 3
-    cluster.keel("run", "--", "touch", tmp_path / "ran", code=4)
+    cluster.keel("run", "--no-gate", "--", "touch", tmp_path / "ran", code=4)
     assert not (tmp_path / "ran").exists()
     cluster.start("authority-0")
     eventually(lambda: [agent.get(path).status for path in paths] == [200] * 3)

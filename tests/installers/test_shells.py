@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import contextmanager
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ from tests.support.maven import write
 from tests.support.nodes import Js
 from tests.support.paths import REASON
 from tests.support.pythons import BIN, Python
-from tests.support.tools import NODE, PROGRAMS
+from tests.support.tools import CURL, NODE, PROGRAMS
 
 __all__ = ["stopped"]
 
@@ -111,6 +112,15 @@ def test_a_revoked_package_that_any_program_lays_is_taken_out(either, reads):
     write(js.project / "lay.py", code + "open(path)" * reads)
     result = in_shell(either, "python lay.py; :", code=137 * reads)
     assert result.stderr.count(REASON) == 1 and "taken out" in result.stderr and not js.versions()
+
+
+def test_a_revoked_download_is_taken_out_and_named(trial):
+    (trial.dist / "tool").write_bytes(content := os.urandom(32))
+    trial.cluster.revoke(f"sha256:{sha256(content).hexdigest()}", reason=REASON)
+    result = in_shell(
+        trial, f"{CURL} -s --noproxy '*' -O {trial.serve(trial.dist)}/tool", code=None
+    )
+    assert REASON in result.stderr and not (trial.project / "tool").exists()
 
 
 def test_any_program_hears_of_its_denial_at_once(either, stopped):

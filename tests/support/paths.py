@@ -151,7 +151,8 @@ class Trial:
         self.wait_until_stale()
 
     def wait_until_stale(self):
-        eventually(lambda: self.keel("run", "--", "true", code=None).returncode == 4)
+        """Without the gate, no command starts then."""
+        eventually(lambda: self.keel("run", "--no-gate", "--", "true", code=None).returncode == 4)
 
     def refuse_while_stale(self, runs):
         """Each run gives a result, and whether it got its package. The authority then returns."""

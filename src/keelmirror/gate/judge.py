@@ -152,15 +152,15 @@ class GateJudge:
 
     def _may_run_written(self, program: str, words: list[str], pid: int) -> bool:
         """A program that the command has written may be a download, and counts by its digest."""
-        allowed, since = self._archives, [*self._commands_above(pid), self._first][0].since
-        paths = outputs.written_code(program, words, pid, since)
+        allowed, above = self._archives, self._commands_above(pid)
+        paths = outputs.written_code(program, words, pid, [*above, self._first][0].since)
         keys = {it: ((it, changed_at(it)), _PROGRAM) for it in paths}
         if not (new := [it for it in paths if keys[it] not in allowed]):
             return True
         answer = self._ask({"written": new}, self._command(pid))
         if answer["stops"]:
             return not self._deny(Stop(answer["stops"][0]), pid)
-        allowed.update(() if answer["unchecked"] or not self._commands else keys.values())
+        allowed.update(() if answer["unchecked"] or not above else keys.values())
         return True
 
     def _wrote(self, kind: str, files: list[str], above: list[Command], pid: int) -> None:

@@ -10,10 +10,11 @@ import _thread
 import os
 import select
 
-from keelmirror.gate import marks, telling
+from keelmirror.gate import marks, outputs, telling
 from keelmirror.gate.handing_over import HandOver
 from keelmirror.gate.judge import Command, GateJudge
 from keelmirror.gate.programs import command_line
+from keelmirror.home import ALLOW_UNKNOWN
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -37,6 +38,7 @@ class ShellJudge(GateJudge):
         super().__init__(home, env, forget)
         self._first = Command(shell, env.get("KEEL_PROXY", ""))
         self._launchers, self._hand_over = launchers, HandOver(env)
+        self._allows_unknown = env.get(ALLOW_UNKNOWN) == "1"
         self._programs: dict[int, Command] = {}
         self._followed: dict[Command, object] = {}  # those whose end is awaited
 
@@ -51,7 +53,8 @@ class ShellJudge(GateJudge):
             return True
         self._programs.pop(pid, None)  # an earlier one had this id
         may_start = super().may_start(program, pid)
-        self._follow(pid)
+        words = os.fsdecode(command_line(pid)).split("\0")
+        self._follow(pid, is_writer=is_alone and bool(outputs.kind_of(program, words)))
         return may_start
 
     def made(self, path: str, pid: int) -> None:
@@ -73,8 +76,7 @@ class ShellJudge(GateJudge):
         if self._launchers_above(pid) & {it.pid for it in self._commands}:
             return super()._deny(stop, pid)
         if stop.lines not in (denied := self._command(pid).denied):
-            denied[stop.lines] = stop
-            telling.tell(pid, [*stop.lines])
+            denied.update({stop.lines: stop} if telling.tell(pid, [*stop.lines]) else {})
         if marks.DAEMON in command_line(pid):  # which may be working for any command
             self._agent.ask_briefly({"denied": {"code": stop.code, "lines": stop.lines}})
         return True
@@ -91,6 +93,7 @@ class ShellJudge(GateJudge):
                 }
             program = Command(process, self._first.proxy)
             program.since = self._first.since
+            program.allows_unknown = program.may_leave_unknown = self._allows_unknown
             program = self._programs.setdefault(process, program)
         return [program]
 
@@ -104,10 +107,10 @@ class ShellJudge(GateJudge):
             pass
         return found
 
-    def _follow(self, pid: int) -> None:
+    def _follow(self, pid: int, *, is_writer: bool = False) -> None:
         """Its standard error is held, so whoever reads that waits for the judgement too."""
         program, mine = self._programs.get(_process_of(pid)), object()
-        has_work = program and (program.made or program.installs)
+        has_work = program and (is_writer or program.made or program.installs)
         if program and has_work and self._followed.setdefault(program, mine) is mine:
             ends = telling.handle_of(program.pid), telling.stream_of(program.pid)
             _thread.start_new_thread(self._conclude_program, (program, *ends))

@@ -39,13 +39,14 @@ def write(stream: int, lines: list[str]) -> None:
             os.close(stream)
 
 
-def tell(pid: int, lines: list[str]) -> None:
-    """The kernel may hide it, and then its parent is told."""
+def tell(pid: int, lines: list[str]) -> bool:
+    """False if it has ended. The kernel may hide it, and then its parent is told."""
     try:
         own, parent = ids_of(pid)
     except OSError:
-        return
+        return False
     write(stream if (stream := stream_of(own)) >= 0 else stream_of(parent), lines)
+    return True
 
 
 def ids_of(pid: int) -> tuple[int, int]:

@@ -10,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 
 from keelmirror.agent.base.callers import Process
-from keelmirror.agent.gate import local_wheels, unknown_archives
+from keelmirror.agent.gate import local_wheels, outages, unknown_archives
 from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
@@ -71,6 +71,10 @@ class ArchiveJudge:
             )
         except Refused as error:
             stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        is_npms = any(it.release and it.release.ecosystem == "npm" for it in pins)
+        if failure and is_npms and named.suffix == ".zip":
+            start = outages.start_of_outage(service.client, question["since"])
+            to_install = not outages.runs_from_earlier_map(named, reader, start)
         refusal = first_stop(stopped, holding) or (failure if to_install else None)
         if not (refusal or failure or is_new):
             refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate import local_wheels, outages
 from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
@@ -61,6 +61,11 @@ class FolderJudge:
             )
         except Refused as error:
             stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        if failure:
+            start = outages.start_of_outage(self._verdicts.service.client, since)
+            new += (
+                it for it in packages if it.installed and outages.is_laid_since(it.holding, start)
+            )
         unjudged = {it.holding.path: failure for it in new if it.holding.pins}
         if (restores := self._verdicts.service.restores) and not failure:
             clear = [

@@ -57,9 +57,18 @@ class Preparer:
         await asyncio.gather(*self._background, return_exceptions=True)
 
     async def for_other(self, service: Service, command: Command) -> None:
-        """A command that is no installer, and may start any."""
+        """A command that is no installer, and may start any. Below the gate, which then denies
+        installs, it starts without fresh metadata too.
+        """
         with installs.part_of(installs.NO_INSTALL):  # an installer below it asks for itself
-            await service.client.refresh(current=True)
+            current = self.start((client := service.client).refresh(current=True))
+            if (
+                command.gated
+                and await self._is_offline(service, current)
+                and not client.is_fresh(client.head)
+            ):
+                return
+            await current
             await self._check_caches(service, command)
 
     async def _check_caches(self, service: Service, command: Command) -> None:

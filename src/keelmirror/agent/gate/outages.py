@@ -1,0 +1,61 @@
+"""Telling an install from installed code while there is no fresh metadata.
+
+An installer that keel knows is refused at its start. Any other shows only by what it leaves: a
+package, or the map of Yarn's Plug'n'Play, that is younger than the command and than the outage.
+"""
+
+import os
+import re
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from keelmirror.agent.base.callers import Process
+from keelmirror.client.client import Client
+from keelmirror.ecosystems.pins import Holding
+
+_MAPS = (".pnp.cjs", ".pnp.js")
+_NAMED_MAP = re.compile(r"""[^\s="']*\.pnp\.c?js""")
+
+
+def start_of_outage(client: Client, since: int) -> int:
+    """As files are dated, and not before `since`. It may lie ahead, if only an answer is late."""
+    trusted = client.link.trusted
+    if not client.head or (now := trusted.now()) is None:
+        return since
+    left = trusted.end_of(client.head) - now
+    if left > 0 and not client.is_fresh(client.head):  # it is stale for another reason
+        return since
+    return max(since, time.time_ns() + left * 10**6)
+
+
+def is_laid_since(holding: Holding, start: int) -> bool:
+    """A running program may write into a package's folder, and a link may date its description."""
+    folder = holding.path
+    described = folder / ("METADATA" if folder.suffix == ".dist-info" else "package.json")
+    with suppress(OSError):
+        return min(it.stat().st_ctime_ns for it in (folder, described)) >= start
+    return False
+
+
+def runs_from_earlier_map(archive: Path, reader: int, start: int) -> bool:
+    """Whether a process that reads one of Yarn's zips works in a project that was installed."""
+    for path in _maps(archive, reader):
+        with suppress(OSError):
+            return path.stat().st_ctime_ns < start
+    return False
+
+
+def _maps(archive: Path, reader: int) -> Iterator[Path]:
+    """Where its map may be, the likeliest first."""
+    folders = [*archive.parents]
+    with suppress(OSError):
+        call = Process(reader).call
+        words = os.fsdecode(Path(f"/proc/{reader}/cmdline").read_bytes()).split("\0")
+        for word in (*words, call.env.get("NODE_OPTIONS", "")):
+            named = [word] if word.endswith(_MAPS) else _NAMED_MAP.findall(word)
+            yield from (call.cwd / it for it in named)
+        scripts = (call.cwd / it for it in words[1:2])
+        folders[:0] = call.cwd, *call.cwd.parents, *(it for each in scripts for it in each.parents)
+    yield from (folder / name for folder in folders for name in _MAPS)

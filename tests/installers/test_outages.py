@@ -1,0 +1,60 @@
+"""Without fresh metadata every command starts and installed code runs, but nothing installs."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tests.installers.test_trigger import SETUP
+from tests.support.cluster import running_cluster
+from tests.support.nodes import Js
+from tests.support.paths import MAX_AGE, Trial
+from tests.support.pythons import BIN
+from tests.support.tools import NODE, PROGRAMS
+
+STARTS = {"keel run": (BIN / "keel", "run", "--", "sh", "-ec"), "shell": ("sh", "-ec")}
+
+
+class Project:
+    """One whose Yarn has another name and a cache of its own, so that keel knows neither."""
+
+    def __init__(self, cluster, folder, installer):
+        self.trial = trial = Trial(cluster, folder, "npm")
+        self.js = js = Js(trial, installer)
+        js.publish()
+        js.manifest({js.name: "1.0.0"})
+        script, self.node = Path(PROGRAMS[installer]["yarn"]).resolve(), NODE
+        if installer == "yarn1":
+            script, options = script.parents[1] / "lib/cli.js", "--cache-folder ~/own"
+            self.install = f"{NODE} {shutil.copy(script, folder / 'tool.js')} {options}"
+            self.again = "--offline"
+        else:
+            own = "YARN_NODE_LINKER=pnp YARN_GLOBAL_FOLDER=~/own"
+            self.install = f"{own} {NODE} {shutil.copy(script, folder / 'tool.js')}"
+            self.node, self.again = f"{NODE} -r ./.pnp.cjs", ""
+        self.use = f"""{self.node} -e 'require("{js.name}"); console.log("it ran")'"""
+
+    def run(self, start, script, **options):
+        setup = f"{SETUP}; " * (start == "shell")
+        return self.trial.plain(*STARTS[start], setup + script, **options)
+
+
+@pytest.mark.parametrize("installer", ["yarn1", "yarn4"])
+def test_in_an_outage_any_command_starts_and_no_tool_installs_from_its_cache(tmp_path, installer):
+    def check(start, it):
+        assert "it ran" in it.run(start, it.use).stdout
+        it.js.delete("node_modules", ".pnp.cjs", ".yarn/install-state.gz")
+        script = f"echo started; {it.install} {it.again} || :; {it.use}"
+        result = it.run(start, script, code=4 if start == "keel run" else 1)
+        assert result.stdout.startswith("started") and "it ran" not in result.stdout
+        assert "stale" in result.stderr and not it.js.versions()
+
+    with running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE) as cluster:
+        projects = {it: Project(cluster, tmp_path / it[:4], installer) for it in STARTS}
+        with projects["shell"].trial.stack, projects["keel run"].trial.stack:
+            for start, it in projects.items():
+                assert "it ran" in it.run(start, f"{it.install}; {it.use}").stdout
+            it.trial.go_stale()
+            with ThreadPoolExecutor() as threads:
+                list(threads.map(check, projects, projects.values()))
