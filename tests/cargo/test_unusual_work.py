@@ -55,10 +55,9 @@ def test_a_cargo_without_keels_variables_is_refused_for_its_lockfile(site, trial
     site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
     program, manifest = next(CARGO.parent.glob("env/bin/cargo")), trial.project / "Cargo.toml"
     command = program, "check", "--offline", "--manifest-path", manifest
-    result = trial.below_gate_alone(
-        "env", "-i", f"HOME={trial.user}", f"PATH={program.parent}", *command, code=3
-    )
-    assert REASON in result.stderr and not [*trial.project.glob("target/*/deps/*")]
+    for run in (trial.run, trial.below_gate_alone):
+        result = run("env", "-i", f"HOME={trial.user}", f"PATH={program.parent}", *command, code=3)
+        assert REASON in result.stderr and not [*trial.project.glob("target/*/deps/*")]
 
 
 @pytest.mark.parametrize("source", ["a folder", "a registry"])

@@ -182,10 +182,10 @@ def test_uv_does_not_build_a_stopped_package_of_its_only_group_below_env_i(trial
     """There it downloads from its own index, so nothing but its lockfile can stop it in time."""
     py = Python(trial, "uv")
     command = [*cleared_sync_of_an_sdist(py), "--only-group", "dev"]
-    assert "Built" in trial.below_gate_alone(*command).stderr
+    assert "Built" in trial.run(*command).stderr
     py.reset()
     trial.revoke()
-    result = trial.below_gate_alone(*command, code=3)
+    result = trial.run(*command, code=3)
     assert REASON in result.stderr and "Built" not in result.stderr and not py.has()
 
 
@@ -274,5 +274,5 @@ def test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package(trial):
     command = cleared_sync_of_an_sdist(py)
     trial.revoke()
     assert "Built" not in trial.run(*command, code=3).stderr
-    result = trial.below_gate_alone(*command, "--only-dev", code=3)
+    result = trial.run(*command, "--only-dev", code=3)
     assert "Built" not in result.stderr, result.output

@@ -141,12 +141,13 @@ def test_no_options_value_is_taken_for_a_verb(installer):
 
 
 @pytest.mark.parametrize("how", ["script", "command"])
-def test_an_installer_that_has_lost_the_proxy_does_not_start(trial, how):
+@pytest.mark.mounts
+def test_an_installer_that_has_lost_the_proxy_installs_nothing_unlisted(trial, how):
     py = Python(trial, "uv")
     line = f"env -i HOME={trial.user} {BIN}/uv pip install -i {unlisted_wheel(py)} {py.name}"
-    result = trial.run(
-        *(["sh", "-ec", f"{line}; true"] if how == "script" else line.split()), code=3
-    )
+    command = ["sh", "-ec", f"{line}; true"] if how == "script" else line.split()
+    assert trial.run(*command, code=None).returncode and not py.has()
+    result = trial.run("unshare", "-rm", *command, code=3)  # where it cannot get them back
     assert "lost keel's variables" in result.stderr and not py.has()
     py.bad_wheel()
     advised = f"KEEL_HOME=$KEEL_HOME KEEL_CONFIG=$KEEL_CONFIG {BIN}/keel run -- {BIN}/uv"

@@ -175,6 +175,7 @@ def test_a_command_that_stays_global_is_judged_by_the_global_folder(js, words):
 
 
 @using("npm")
+@pytest.mark.mounts
 def test_a_proxy_option_refuses_neither_an_install_nor_a_tool(js):
     trial, proxy = js.trial, ("--proxy", "http://127.0.0.1:1")
     trial.run(*js.add, tool := publish_tool(js, js.name), *proxy)
@@ -182,7 +183,9 @@ def test_a_proxy_option_refuses_neither_an_install_nor_a_tool(js):
         assert "ran in" in trial.run("npx", switch, tool, *proxy).stdout
     cleared = "env", "-i", f"HOME={trial.user}", f"PATH={trial.env['PATH']}", "npx", "--no-install"
     assert "ran in" in trial.run(*cleared, "--offline", tool).stdout
-    assert "lost keel's" in trial.run(*cleared, "--offline", "--yes", tool, code=3).stderr
+    assert "ran in" in trial.run(*cleared, "--offline", "--yes", tool).stdout
+    sandboxed = "unshare", "-rm", *cleared  # where it cannot get keel's variables back
+    assert "lost keel's" in trial.run(*sandboxed, "--offline", "--yes", tool, code=3).stderr
 
 
 @using("npm")

@@ -65,14 +65,10 @@ def test_a_build_without_keels_options_takes_only_what_is_valid(trial, installer
     own += [f"JAVA_HOME={maven.java().resolve().parents[1]}"]
     task = "gather" if installer == "gradle" else "compiler:compile"
     start = maven.home(installer) / "bin" / installer
-    command, run = ["env", *["-i"] * (how == "cleared"), *own, start, task], trial.run
-    if how == "cleared":
-        assert "lost keel's variables" in trial.run(*command, code=3).stderr
-        run = trial.below_gate_alone
-    run(*command)
+    trial.run(*(command := ["env", *["-i"] * (how == "cleared"), *own, start, task]))
     shutil.rmtree(made := trial.project / ("out" if installer == "gradle" else "target"))
     trial.cluster.revoke(f"{GROUP}:{trial.name}:1.0.0", reason=REASON)
-    result = run(*command, code=None)
+    result = trial.run(*command, code=None)
     assert result.returncode and REASON in result.stderr
     # Gradle makes its copy's file before it opens the original.
     assert not any(it.read_bytes() for it in made.glob("*.jar")) and not [*made.rglob("*.class")]

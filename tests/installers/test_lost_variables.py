@@ -1,5 +1,6 @@
-"""Installers without keel's variables. `keel run` starts only those that can download nothing, and
-the gate alone keeps stopped packages from all of them.
+"""Installers without keel's variables. `keel run` gives them back to one that may download.
+
+In namespaces of its own it cannot, and there it starts only those that can download nothing.
 """
 
 import shutil
@@ -14,6 +15,7 @@ from tests.support.pythons import BIN, Python
 from tests.support.tools import PROGRAMS
 
 SETUP = 'eval "$(keel setup --env || echo false)"'
+IN_SANDBOX = "unshare", "-rm", "env", "-i"
 
 
 def cleared(trial, *command, **options):
@@ -22,11 +24,7 @@ def cleared(trial, *command, **options):
     ]
     # For root, Yarn 1 would otherwise share these with every test on the machine.
     kept += (f"XDG_{it}_HOME={trial.user}/own" for it in ("CACHE", "DATA"))
-    if "--no-index" in command:
-        return trial.run("env", "-i", *kept, *command, cwd=trial.user, **options)
-    refused = trial.run("env", "-i", *kept, *command, cwd=trial.user, code=3)
-    assert "lost keel's variables" in refused.stderr and not refused.stdout
-    return trial.below_gate_alone("env", "-i", *kept, *command, cwd=trial.user, **options)
+    return trial.run("env", "-i", *kept, *command, cwd=trial.user, **options)
 
 
 def by_path(js):
@@ -56,7 +54,8 @@ def test_a_stopped_dependency_does_not_stay_in_an_environment_elsewhere(trial, i
     assert py.has()
     py.reset()
     trial.revoke()
-    assert REASON in cleared(trial, *command, code=3).stderr and not py.has()
+    code = 1 if installer == "uv" else 3  # as by name: its listing lacks the release
+    assert REASON in cleared(trial, *command, code=code).stderr and not py.has()
 
 
 @pytest.mark.parametrize("installer", [it for it in PROGRAMS if it != "yarn4"])
@@ -112,12 +111,13 @@ def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
     assert trial.run(*command).stdout.splitlines()[-1] == "0" and py.has("good")
 
 
+@pytest.mark.mounts
 def test_whatever_may_fetch_a_python_package_on_its_way_is_refused(trial):
     trial.allow_unknown_files()
     (py := Python(trial, "pip")).project()
     py.write("outer.txt", "-r inner.txt\n"), py.write("inner.txt", f"-f {py.index()}\n")
     py.write("local.txt", f"-i {py.index()}\n{wheel(trial.dist, 'good')}  # {py.index()}\n")
-    bare = "env", "-i", f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}"
+    bare = *IN_SANDBOX, f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}"
     pip = *bare, py.python, "-m", "pip", "install", "--no-index", "-r"
     for words in ("remove a", "version --bump major", "build", "lock", "venv --seed"):
         assert "lost keel's" in trial.run(*bare, BIN / "uv", *words.split(), code=3).stderr
@@ -126,19 +126,21 @@ def test_whatever_may_fetch_a_python_package_on_its_way_is_refused(trial):
     trial.run(*pip, "local.txt")
 
 
+@pytest.mark.mounts
 def test_bun_runs_a_file_only_where_it_would_install_nothing(trial):
     (js := javascript(trial, "bun")).write("main.js", "")
-    bun = "env", "-i", f"HOME={trial.user}", *by_path(js)
+    bun = *IN_SANDBOX, f"HOME={trial.user}", *by_path(js)
     assert "lost keel's" in trial.run(*bun, "main.js", code=3).stderr
     trial.run(*bun, "--no-install", "main.js")
     (js.project / "node_modules").mkdir()
     trial.run(*bun, "main.js")
 
 
+@pytest.mark.mounts
 def test_bun_evaluates_code_only_where_it_would_install_nothing(trial):
     (js := javascript(trial, "bun")).write("main.js", "")
     js.manifest(scripts={"say": "echo"})
-    bun = "env", "-i", f"HOME={trial.user}", *by_path(js)
+    bun = *IN_SANDBOX, f"HOME={trial.user}", *by_path(js)
     starts = "-e 1", "--print=1", "main", "run --smol main.js", "--console-depth 3 main.js"
     for words in (*starts, "run -"):
         assert "lost keel's" in trial.run(*bun, *words.split(), code=3).stderr
@@ -150,10 +152,11 @@ def test_bun_evaluates_code_only_where_it_would_install_nothing(trial):
         assert "lost keel's" in trial.run(*bun, *words.split(), code=3).stderr
 
 
+@pytest.mark.mounts
 def test_uv_without_a_sync_runs_only_what_is_there(trial):
     (py := Python(trial, "uv")).project()
     py.write("plain.py", ""), py.write("job.py", '# /// script\n# dependencies = ["a"]\n# ///\n')
-    uv = "env", "-i", f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}", BIN / "uv"
+    uv = *IN_SANDBOX, f"HOME={trial.user}", f"UV_DEFAULT_INDEX={py.index()}", BIN / "uv"
     for words in (
         *(
             f"run --no-sync {it}"
@@ -173,11 +176,12 @@ def test_uv_without_a_sync_runs_only_what_is_there(trial):
         ("uv", "uv/uv.toml", 'find-links = [\n".",\n"{}"\n]\nindex-url = "{index}"\n'),
     ],
 )
+@pytest.mark.mounts
 def test_a_page_of_links_in_the_settings_counts_as_an_address(trial, installer, file, text):
     trial.allow_unknown_files()
     py = Python(trial, installer)
     own = [BIN / "uv", "pip", "install"] if installer == "uv" else py.install
-    bare = "env", "-i", f"HOME={trial.user}"
+    bare = *IN_SANDBOX, f"HOME={trial.user}"
     command = *bare, *own, "--no-index", wheel(trial.dist, "good")
     (settings := trial.user / ".config" / file).parent.mkdir(parents=True, exist_ok=True)
     settings.write_text(text.format(trial.dist, index=py.index()))
@@ -186,9 +190,10 @@ def test_a_page_of_links_in_the_settings_counts_as_an_address(trial, installer, 
     assert "lost keel's" in trial.run(*command, code=3).stderr
 
 
+@pytest.mark.mounts
 def test_pip_locks_nothing_past_the_catalog(trial):
     py = Python(trial, "pip")
-    command = "env", "-i", py.python, "-m", "pip", "lock", "-i", py.index(), "a"
+    command = *IN_SANDBOX, py.python, "-m", "pip", "lock", "-i", py.index(), "a"
     assert "lost keel's" in trial.run(*command, code=3).stderr
 
 

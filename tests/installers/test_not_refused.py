@@ -142,8 +142,8 @@ def test_a_narrowed_uv_sync_below_env_i_leaves_out_a_stopped_package(trial):
     py = Python(trial, "uv")
     command = *cleared_sync_of_an_sdist(py), "--no-dev"
     trial.revoke()
-    trial.below_gate_alone(*command)
-    result = trial.below_gate_alone(*command, "--package", "app", code=None)
+    trial.run(*command)
+    result = trial.run(*command, "--package", "app", code=None)
     assert not py.has()
     assert result.returncode == 0, result.output
 
@@ -157,7 +157,7 @@ def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
     trial.revoke()
     kept = (f"{it}={trial.env[it]}" for it in ("HOME", "POETRY_KEYRING_ENABLED"))
     command = "env", "-i", "PATH=/usr/bin:/bin", *kept, POETRY, "install", "--only", "main"
-    result = trial.below_gate_alone(*command, code=None)
+    result = trial.run(*command, code=None)
     assert not py.has()
     assert result.returncode == 0, result.output
 

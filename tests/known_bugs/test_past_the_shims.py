@@ -36,9 +36,11 @@ def test_a_program_that_uses_pips_commands_installs_a_valid_wheel(trial):
 
 
 @pytest.mark.known_bug("run-installer-past-proxy-is-refused")
-def test_an_installer_with_a_cleared_environment_installs_a_valid_package(trial):
+def test_a_sandboxed_installer_with_a_cleared_environment_installs_a_valid_package(trial):
     py = Python(trial, "uv")
     py.bad_wheel()
     words = "pip", "install", "--python", py.python, "--index-url", py.index(), py.name
-    result = trial.run("env", "-i", f"HOME={trial.user}", BIN / "uv", *words, code=None)
+    result = trial.run(
+        "unshare", "-rm", "env", "-i", f"HOME={trial.user}", BIN / "uv", *words, code=None
+    )
     expect_fixed(py.has(), result.output)

@@ -1,4 +1,4 @@
-"""Which programs a shell's gate hands over as they start, and to what.
+"""Which programs the gate hands over as they start, and to what.
 
 An installer goes to a launcher, as it would through its shim, and so gets keel's settings and exit
 codes. A setuid program goes outside the gate. Neither is a judgement: the gate judges what stays.
@@ -21,7 +21,7 @@ _MOST_NOTED = 10_000
 
 class HandOver:
     def __init__(self, env: dict[str, str]) -> None:
-        """`env` is the shell's."""
+        """`env` is the shell's, or the command's."""
         self._launcher, *lists = env[SETTINGS].rsplit("|", 3)
         self._installers, self._interpreters, carried = ({*it.split(",")} for it in lists)
         self._carried = [os.fsencode(f"{it}={env[it]}") for it in carried if it in env]

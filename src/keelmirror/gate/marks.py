@@ -21,6 +21,7 @@ OTHER_MODULES = "modules"  # the kind of a folder of modules whose real name is 
 _NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"
 _CONDA = "repodata_record.json"
 WITH_DAEMON, DAEMON = b"-Dorg.gradle.appname=", b".GradleDaemon\0"  # in their command lines
+LOST_VARIABLES = "it has lost keel's variables"  # in the refusal of such an installer
 _STORES = (".pnpm", ".bun", ".store")  # in a node_modules, with the folders that its links lead to
 _PLUGINS = ".pnpm-config"
 _PYTHON = (".dist-info", ".egg-info", ".egg", ".keel-old-info", ".keel-new-info")

@@ -12,8 +12,9 @@ import select
 
 from keelmirror.gate import marks, outputs, telling
 from keelmirror.gate.handing_over import HandOver
-from keelmirror.gate.judge import Command, GateJudge
+from keelmirror.gate.judge import Command
 from keelmirror.gate.programs import command_line
+from keelmirror.gate.restoring import RestoringJudge
 from keelmirror.home import ALLOW_UNKNOWN
 
 TYPE_CHECKING = False
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
 _MOST_PROGRAMS, _KILL = 2000, 9
 
 
-class ShellJudge(GateJudge):
+class ShellJudge(RestoringJudge):
     def __init__(
         self,
         home: str,

@@ -23,10 +23,10 @@ if __name__ == "__main__":
 
 from keelmirror.gate import below, kernel, outside, starting
 from keelmirror.gate.below import Channel
-from keelmirror.gate.judge import make_judge
 from keelmirror.gate.loop import Loop
 from keelmirror.gate.plain_loop import peek
 from keelmirror.gate.process import GateProcess, cluster_of, could_not_judge, let_go_of_caller
+from keelmirror.gate.restoring import make_judge
 from keelmirror.gate.shell_judge import ShellJudge
 from keelmirror.gate.telling import tell
 from keelmirror.home import home_of

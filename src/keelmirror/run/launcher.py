@@ -319,7 +319,7 @@ def run(
 
 
 def _judge_maker() -> JudgeMaker:
-    from keelmirror.gate.judge import make_judge
+    from keelmirror.gate.restoring import make_judge
 
     return make_judge
 

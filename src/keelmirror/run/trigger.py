@@ -53,7 +53,7 @@ def armed(env: Mapping[str, str], folder: Path) -> dict[str, str]:
 
 
 def for_gate() -> dict[str, str]:
-    """What a shell's gate must know in order to hand installers over by itself."""
+    """What the gate must know in order to hand installers over by itself."""
     lists = (",".join(sorted(it)) for it in (_names(), INTERPRETERS, _CARRIED))
     return {"KEEL_HANDING_OVER": "|".join([str(LAUNCHER), *lists])}
 

@@ -14,7 +14,7 @@ from keelmirror.agent.gate.mount_views import MountView
 from keelmirror.agent.gate.verdicts import Source, Verdicts
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
-from keelmirror.gate.marks import INSTALLED
+from keelmirror.gate.marks import INSTALLED, LOST_VARIABLES
 from keelmirror.run import exemptions
 from keelmirror.run.installers import PUBLIC_REGISTRIES
 from keelmirror.run.launcher import PROXY
@@ -123,7 +123,7 @@ class Start:
 def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
     name = (installer.commands or [call.name])[0]
     if not has_proxy(call.env, proxy):
-        why = "it has lost keel's variables, so it would download past the catalog"
+        why = f"{LOST_VARIABLES}, so it would download past the catalog"
         step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
         raise unsafe(f"this {name}", why, step)
     agents = {authority(it) for it in (proxy, call.env.get(PROXY)) if it}

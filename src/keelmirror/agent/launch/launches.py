@@ -317,7 +317,8 @@ class LaunchServer:
         if plan.program:
             program, word = plan.program, str(plan.program)
         env = environment.changed(env, plan.env)
-        env |= trigger.for_musl(env, self._access.folder) if command.gated else {}
+        if command.gated:
+            env |= trigger.for_gate() | trigger.for_musl(env, self._access.folder)
         if not (command.gated or command.installs or (installer and installer.manages(call))):
             env = trigger.armed_without_gate(env, self._access.folder, installer, launched)
         return {
