@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -71,3 +72,25 @@ def test_nor_does_another_install_while_it_is_paused(site, upstream, team, tmp_p
         words = "-f", f"{team.url}/wheels/", "-i", f"{one.url}/simple", *more
         assert versions(site, "pip", "--retries=12", *words, name) == []
     assert installed[0] == ["1"]
+
+
+def test_nor_does_it_for_a_program_that_has_pip_inside_it(site, upstream, team, tmp_path):
+    """The agent knows of no installer there, with or without a restart."""
+    upstream.add_python(name := "liftedinside", "99")
+    upstream.add_python(other := "onlooker", "1")
+    team.add_python(name, "1")
+    team.twists[".*"] = lambda _: Said(504)
+    (tool := tmp_path / "tool.py").write_text("import pip, sys; sys.exit(pip.main(sys.argv[1:]))")
+    installed, folder = [], site.folder()
+
+    def install_other(said):
+        installed.append(versions(site, "pip", other))
+        return said
+
+    with running_upstream(tmp_path / "a") as one:
+        one.twists["/simple/.*"] = install_other
+        env = {"PIP_INDEX_URL": f"{team.url}/simple", "PIP_RETRIES": "12"}
+        env["PIP_EXTRA_INDEX_URL"] = f"{one.url}/simple {upstream.url}/simple"
+        words = "install", "--target", folder, name
+        site.keel("run", "--", sys.executable, tool, *words, env=env, code=None)
+    assert installed[0] == ["1"] and not [*folder.glob("*.dist-info")]

@@ -6,7 +6,7 @@ An index that a command has asked counts against all the others until its compar
 import asyncio
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -79,11 +79,19 @@ class Comparisons:
             self._notes.add(asker.process, note)
 
     def forget_refusals(self) -> None:
-        """Not those of a running command that was taken over, whose installers may be unknown."""
+        """Not those of a running command that was taken over, whose installers may be unknown, nor
+        of one in which a program is still running that has asked and is no known installer.
+        """
         self._taken_over = {key: it for key, it in self._taken_over.items() if it.alive}
-        for key in [it for it in self._refused if it[0] not in self._taken_over]:
+        kept = {*self._taken_over}
+        for asker in self._askers.values():
+            with suppress(OSError):
+                process = asker.process  # a JVM may be a build's daemon
+                if process.alive and not process.installer and process.call.name != "java":
+                    kept.add(asker.command)
+        for key in [it for it in self._refused if it[0] not in kept]:
             del self._refused[key]
-        for asker in (it for it in self._askers.values() if it.command not in self._taken_over):
+        for asker in (it for it in self._askers.values() if it.command not in kept):
             for project, address in [*asker.refused]:
                 self._note(asker, project, address, ())
 
