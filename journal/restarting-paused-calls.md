@@ -40,6 +40,10 @@ exist in the program's root, and another user needs no right to read keel's fold
 
 Without the library, the tests' Python and C programs failed in all six runs. With it, none did.
 
+Each program's start has three more paused calls and one more library. On four cores at a load of about 60, 300 starts of `/bin/true` below `keel run` took 1,500 ms (911 to 1,722) against 1,024 (871 to 1,674) at dc62284d,
+and 20 starts of Python 1,119 ms (1,006 to 1,925) against 1,127 (983 to 1,223). `keel run -- true` took 113 ms (104 to 132) against 99 (96 to 107), with the gate's other changes of this release.
+Those are medians of seven, alternately. The first may be a cost of half, and has to be measured on an idle machine.
+
 ## What is left
 
 [A call that does not go through glibc's exported functions](open/run-signal-interrupts-paused-call.md).

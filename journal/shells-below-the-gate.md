@@ -51,3 +51,16 @@ The shell is no command of the agent's, so an open terminal keeps no cache from 
 - An open shell's gate runs the code of the keel that started it. Open new shells after an upgrade.
 - The overwriting has code for ARM64, which has not been run.
 - zsh 5.9 was tried by hand in both ways. No test repeats that.
+
+## Figures
+
+Medians of seven, alternately with dc62284d, on four cores at a load of about 60.
+
+| | dc62284d | Below the gate |
+|---|---|---|
+| A bash that evaluates the line and ends | 244 ms (161 to 268) | 375 ms (245 to 389) |
+| The same in a fork | 221 ms (145 to 353) | 341 ms (270 to 463) |
+| That, and 300 starts of `/bin/true` | 856 ms (759 to 1,194) | 1,364 ms (1,205 to 2,201) |
+
+Two tests once hung together at a load of about 300, both after `keel agent --stop` in a shell. Sixteen more runs did not, and the cause was not found.
+That command then still started its idle agent below the gate, which it no longer does.

@@ -66,6 +66,7 @@ def for_musl(env: Mapping[str, str], folder: Path) -> dict[str, str]:
     return {_PRELOAD: ":".join(filter(None, [env.get(_PRELOAD), *libraries]))}
 
 
+@cache
 def _names() -> set[str]:
     return {
         name + suffix
