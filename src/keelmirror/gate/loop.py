@@ -52,7 +52,7 @@ _UNREADABLE = (
 
 class Loop:
     def __init__(
-        self, join: Callable[[int], int], tell: Callable[[int, str], None] | None = None
+        self, join: Callable[[int], int], tell: Callable[[int, str], object] | None = None
     ) -> None:
         """`join` gives the descriptor for a process that asks for the gate. `tell` takes each
         failure to its process, where no launcher will report them.
