@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -72,7 +73,8 @@ def test_the_agent_keeps_no_token_that_can_write(cluster, agent):
     token = cluster.admin_config.token.encode()
     folder = control.Folder(cluster.home)
     assert folder.settings.stat().st_mode & 0o777 == 0o600
-    assert not [path for path in folder.path.iterdir() if token in path.read_bytes()]
+    files = filter(Path.is_file, folder.path.rglob("*"))
+    assert not [path for path in files if token in path.read_bytes()]
 
 
 def test_many_runs_at_once_share_one_agent(cluster):
