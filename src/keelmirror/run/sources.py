@@ -37,10 +37,11 @@ def named_sources(call: Invocation) -> list[str]:
     return sorted(configured_sources(call).union(*map(_in_text, texts)))
 
 
-def ecosystem_sources(kind: str, call: Invocation) -> set[str]:
-    """Those for one ecosystem's installers, of which the call is one."""
+def ecosystem_sources(kind: str, call: Invocation, lists: Iterable[Path] = ()) -> set[str]:
+    """Those for one ecosystem's installers, of which the call is one, and in its `lists`."""
     installers = [it for it in INSTALLERS if it.ecosystem == kind]
-    return configured_sources(call, installers) | _in_text(" ".join(call.arguments))
+    named = _in_text(" ".join(call.arguments)) | _in_files(lists)
+    return configured_sources(call, installers) | named
 
 
 def configured_sources(call: Invocation, installers: Sequence[Installer] = INSTALLERS) -> set[str]:

@@ -211,7 +211,9 @@ def _is_full(folder: Path) -> bool:
 
 async def _prefetch(service: Service, kind: str, call: Invocation, plan: Plan) -> None:
     """If it fails, the installer's own request will say why."""
-    sources = partial(asyncio.to_thread, ecosystem_sources, kind, call)
+    sources = partial(
+        asyncio.to_thread, ecosystem_sources, kind, call, [it.path for it in plan.locked]
+    )
     pins = (pin for it in plan.locked for pin in it.pins)
     limit_admissions(service.client, sources, placeholder_origins(call.env), pins)
     with service.in_use():
