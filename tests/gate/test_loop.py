@@ -191,6 +191,8 @@ def test_odd_names_and_addresses_fail_only_as_they_would_without_the_gate(gated)
             folder = rng.choice([-100, -100, -1, 2**31 - 1])
             if rng.random() < 0.2:
                 fd = libc.renameat(-100, b"missing", folder, at)
+            elif rng.random() < 0.2:
+                fd = libc.access(at, os.R_OK) or os.dup(0)
             else:
                 fd = libc.openat(folder, at, os.O_RDONLY | os.O_NONBLOCK)
             print(-ctypes.get_errno() if fd < 0 else os.close(fd))
