@@ -63,6 +63,22 @@ known package needs it, with no other index in the settings. So the name of an u
 A first version admitted upstream's file in order to compare a local archive with it, which [ties the name to that upstream](comparing-without-admitting.md). Now a package with a known digest has a file admitted only if
 that has the same bytes. One without a digest can be compared only with admitted bytes, so there the stranger's file is still admitted.
 
+## Cost
+
+Before and after, alternately on a busy machine (load 65 on 32 cores), in ms: the median of six warm runs, and the worst.
+
+| | Before | After |
+|---|---|---|
+| `keel install` beside six staying packages and a seeded pip | 101 (131) | 116 (142) |
+| The same, the first time, when it compares them (one run) | 102 | 162 |
+| `keel run -- true` | 142 (146) | 143 (163) |
+| `keel run` of a script that starts 200 programs | 674 (1,001) | 678 (904) |
+| `keel run` of one that writes and starts 50 scripts | 346 (381) | 611 (691) |
+| `keel run -- uvx` of a cached tool with 5,000 files | 359 (392) | 390 (446) |
+
+So each new program costs about 5 ms, which is one question to a mirror. `keel check` of 69 npm packages that Yarn 1, Yarn 4 or Bun had installed took 1.1 to 1.3 s and passed, as did Flask after pip or uv without keel.
+Large environments were not timed.
+
 ## Tests that changed
 
 About 40 tests installed an unlisted local archive, most of them in order to revoke it by its digest afterwards. They now pass the option, through `Trial.allow_unknown_files`, and ask the same as before. Four expected an unknown

@@ -7,5 +7,5 @@
   And the proxy decrypts and hashes what they pipe to a shell or an unpacker.
 - **Not chosen:** Decrypting every connection, which breaks client certificates and every program with a CA of its own. For that reason a piped download with `-k` or a file in its arguments is still passed on.
   What is left is [run-streamed-download-is-not-judged](../open/run-streamed-download-is-not-judged.md).
-- **Cost:** One hash and one question to a mirror for each new program that a command runs.
+- **Cost:** One hash and one question to a mirror for each new program that a command runs: [about 5 ms](../unknown-origin.md#cost).
 - **Test:** tests/installers/test_other_sites.py
