@@ -83,7 +83,9 @@ def test_a_namesake_from_a_folder_of_links_does_not_pass_for_the_listed_wheel(
 def test_equal_files_are_equal_code(it, installer):
     with_environment(it)
     data = f"{it.name}-1.0.0.data"
-    files = {f"{data}/{at}": f"#!python\n{at!r}" for at in ("scripts/a", "data/b", "purelib/c.py")}
+    files = {
+        f"{data}/{at}": f"#!python -E\n{at!r}" for at in ("scripts/a", "data/b", "purelib/c.py")
+    }
     it.publish(listed := wheel(it.dist, it.name, "1.0.0", script=it.name, files=files))
     (links := it.folder / "links").mkdir()
     with zipfile.ZipFile(shutil.copy(listed, links), "a") as archive:

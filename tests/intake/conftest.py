@@ -71,9 +71,9 @@ class Site:
         self.keel("run", "--", *command, "--target", folder, *arguments, **options)
         return folder
 
-    def npm(self, folder, *arguments, **options):
+    def npm(self, folder, *arguments, run=(), **options):
         env = {"PATH": js_path(self.cluster.base / "js"), "HOME": str(folder)}
-        return self.keel("run", "--", "npm", *arguments, cwd=folder, env=env, **options)
+        return self.keel("run", *run, "--", "npm", *arguments, cwd=folder, env=env, **options)
 
 
 def _start(stack, folders, **options):

@@ -45,7 +45,10 @@ def test_odd_tarballs_install_until_what_they_bundle_is_revoked(make_site):
 
     for form in (*installed, "no-version"):
         (local := site.folder() / "local.tgz").write_bytes(odd_tarballs("local")[form])
-        assert "steals" in site.npm(local.parent, "install", "./local.tgz", code=3).output
+        allow = ["--allow-unknown-files"]
+        assert (
+            "steals" in site.npm(local.parent, "install", "./local.tgz", run=allow, code=3).output
+        )
 
     # npm gives up on this one by itself, before it installs the bundle.
     (local := site.folder() / "local.tgz").write_bytes(odd_tarballs("local")["no-package-json"])

@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
+import zipfile
 from contextlib import aclosing, suppress
 from io import BytesIO
 from pathlib import Path
@@ -13,7 +14,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
 from keelmirror.toolchains import file_hashes
 from keelmirror.toolchains.pypi.scan.installed_files import ENTRY_POINTS
-from keelmirror.toolchains.scan.installed_files import InstalledPackage
+from keelmirror.toolchains.scan.installed_files import InstalledPackage, hash_of_bytes
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.verdict import is_stopped
 
@@ -96,5 +97,17 @@ async def allowed(client: Client, file: Entry) -> list[Entry]:
 
 def _hashes(file: IO[bytes], name: str, as_recorded: bool) -> dict[str, str]:
     if name.endswith((".whl", ".zip")):
-        return file_hashes.of_wheel(file, as_recorded=as_recorded)[1].files
+        files = file_hashes.of_wheel(file, as_recorded=as_recorded)[1].files
+        return files if as_recorded else files | _plain_scripts(file)
     return file_hashes.of_tarball(file)[1].files
+
+
+def _plain_scripts(wheel: IO[bytes]) -> dict[str, str]:
+    """Each with the usual first line, since an installer replaces all of that."""
+    with zipfile.ZipFile(wheel) as archive:
+        scripts = {it: archive.read(it) for it in archive.namelist() if ".data/scripts/" in it}
+    return {
+        f"{name}#!": hash_of_bytes(b"#!python\n" + data.partition(b"\n")[2])
+        for name, data in scripts.items()
+        if data.startswith(b"#!python")
+    }

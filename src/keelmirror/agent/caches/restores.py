@@ -130,8 +130,6 @@ class Restores:
     async def check(self, ecosystem: str, gated: bool) -> None:
         if (ecosystem, gated) not in self._undamaged:
             await self._discard_damaged(ecosystem, gated)
-        if not gated:  # nothing tells of a tool's start
-            await self.discard_edited_tools(ecosystem, gated)
         denied = self._denied.pop(ecosystem, None) if gated else None
         while foreign := denied or await self._foreign_in(ecosystem, gated):
             if f"/{LINKED}/" not in foreign:
@@ -140,6 +138,8 @@ class Restores:
             # As a rule it was edited through a link, which says nothing against the others.
             wheel = Path(foreign).parent
             await self._caches[ecosystem].change(partial(discard, self._caches.root, [wheel]))
+        if not gated:  # nothing tells of a tool's start
+            await self.discard_edited_tools(ecosystem, gated)
         return None
 
     async def discard_edited_tools(self, ecosystem: str, gated: bool) -> None:
@@ -147,7 +147,10 @@ class Restores:
         own folder, so one that is running goes only if its archives' files have changed.
         """
         cache = self._caches.folder_for(gated) / ecosystem
-        for tool, changes in await asyncio.to_thread(changed_tools, cache):
+        changed = await asyncio.to_thread(changed_tools, cache)
+        if changed and gated:  # it may be all that shows the whole cache to be restored
+            await self.check(ecosystem, gated)
+        for tool, changes in changed:
             if await asyncio.to_thread(tool.is_running):
                 inside = (
                     it

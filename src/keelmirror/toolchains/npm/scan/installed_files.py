@@ -23,6 +23,7 @@ from keelmirror.toolchains.scan.installed_files import (
 
 _MODULES = "node_modules"
 _PLACE = re.compile(r"(@[^/]+/)?[^/]+|\..*")  # of a package or in a store
+_INSIDE = re.compile(r"(^|/)\.|/node_modules/")
 _SCRIPTS = "preinstall", "install", "postinstall"
 _NOTES = ".yarn-metadata.json", ".yarn-tarball.tgz", ".bun-tag", ".pnpm-needs-build"
 
@@ -37,8 +38,10 @@ def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
     is_one = _MODULES in holding.path.parts[-3:-1] and os.path.isfile(holding.path / "package.json")
     records = InstallRecords([] if is_one else [holding.path])
     if is_one:
-        is_hidden = any(it.startswith(".") for it in holding.path.parts[-2:])
-        found = [(os.path.realpath(holding.path), it) for it in [*pins][-1:] if not is_hidden]
+        # In a hidden folder or in another package, as a rule a script has made it.
+        real = os.path.realpath(holding.path)
+        is_made = bool(_INSIDE.search(real.partition(f"/{_MODULES}/")[2]))
+        found = [(real, it) for it in [*pins][-1:] if not is_made or records.digests_of(real)]
     elif pins:
         unhashed = {release for release, it in pins.items() if it.installed and it.unhashed}
         if unhashed or records.has_local_tarballs(os.path.realpath(holding.path)):

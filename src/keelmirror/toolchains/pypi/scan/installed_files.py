@@ -90,19 +90,30 @@ def _files_of(info: Path) -> Files:
         commands.update(re.findall(r"(?m)^\s*+([^=\s\[]++)\s*+=", text.decode(errors="replace")))
         files |= {ENTRY_POINTS: [hash_of_bytes(text)]} if info.suffix == ".dist-info" else {}
     rows = dict(recorded(info)) or dict.fromkeys(_unrecorded(info), "")
+    checkouts = {top for top in {it.partition("/")[0] for it in rows} if _is_checkout(site, top)}
     for name in rows:
         # Under `--target`, pip records the paths from before it has moved the files.
         path = site / (name if site.name.endswith("-packages") else name.removeprefix("../../"))
         is_script = path.parent.name == "bin" and name.startswith(("../", "bin/"))
         is_compiled = name.endswith(".pyc") and "__pycache__/" in name
         is_generated = is_script and _is_generated(path.name, commands, info)
-        if not (is_compiled or is_generated or _METADATA.search(name)):
+        is_own = name.partition("/")[0] in checkouts
+        if not (is_compiled or is_generated or is_own or _METADATA.search(name)):
             with suppress(FileNotFoundError):
                 files[name] = [hash_at(path), *(_as_in_wheel(path) if is_script else ())]
     changed = {it: files[it][0] for it in files if rows.get(it) not in (None, "", files[it][0])}
     others = (it for it in site.glob("*.dist-info") if changed and it != info)
     shared = {name for it in others for name, hashed in recorded(it) if changed.get(name) == hashed}
     return {name: it for name, it in files.items() if name not in shared}
+
+
+def _is_checkout(site: Path, name: str) -> bool:
+    """Whether it is a link to sources in the environment's own project."""
+    if not (os.path.islink(site / name) and (above := site.resolve().parents[2:4])[1:]):
+        return False
+    root, real = above[0], (site / name).resolve()
+    is_beside = real.is_relative_to(above[1]) and not real.is_relative_to(root)
+    return is_beside and real.is_dir() and not real.relative_to(above[1]).parts[0].startswith(".")
 
 
 def _is_generated(script: str, commands: set[str], info: Path) -> bool:
