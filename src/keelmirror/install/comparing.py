@@ -2,8 +2,8 @@
 
 import asyncio
 import tempfile
-from collections.abc import Callable, Iterable, Mapping
 import zipfile
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing, suppress
 from io import BytesIO
 from pathlib import Path
