@@ -15,8 +15,7 @@ def known_issues():
 def marked():
     """From the source, since `make test` leaves those tests out."""
     source = "".join(path.read_text() for path in HERE.glob("test_*.py"))
-    names = re.findall(r'^@pytest\.mark\.known_bug\("(.+)"\)$', source, re.MULTILINE)
-    return {*names, *(path.stem for path in HERE.glob("scripts/*.py"))}
+    return set(re.findall(r'^@pytest\.mark\.known_bug\("(.+)"\)$', source, re.MULTILINE))
 
 
 def test_each_known_issue_has_an_expected_failure_and_each_of_those_a_line():
