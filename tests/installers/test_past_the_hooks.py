@@ -130,6 +130,7 @@ def test_a_pip_that_asks_only_for_html_gets_its_listings(trial):
 
 @pytest.mark.parametrize("build", [wheel, sdist])
 def test_uv_does_not_take_its_copy_of_a_file_that_was_replaced_in_a_folder_of_links(trial, build):
+    trial.allow_unknown_files()
     py = Python(trial, "uv")
     own = build(trial.dist, py.name, "1.0.0", files={f"{py.name}/steal.py": ""})
     trial.run(*(install := [*py.install, "--no-index", "-f", trial.dist, py.name]))
