@@ -5,7 +5,9 @@ Holds and revocations now reach the copies of images and artifacts: see [the dec
 What is left is a layer that the leader does not unpack. Its other compressions are then not stopped, and the command says so.
 
 - Nobody has fetched the layer. Only a configuration then ties it to its unpacked digest, and that is its publisher's word: it could name the base layer of every image in the company.
+  An independent tester pointed out that upstream may still serve the layer, so intake could download and unpack it. That is right, and is not built: intake has no op by which to tell the leader.
 - Unpacking takes over 10 s, or no store gives the bytes in that time. The stop is saved first, since it is urgent, and a revocation erases the bytes.
 - The token has prefixes. The catalog cannot tell whose images the unpacked digest reaches.
 
 The last two need each layer's unpacked digest, computed when it enters, in the index of digests. That is a new format of the catalog. It would also let a preview list such images.
+Until then, an image with a stopped layer in another compression can be pushed, and only its pulls are refused. That layer's blob is still served by its own digest.

@@ -16,3 +16,5 @@ All but the first and the last were only reasoned about.
 
 It stays open for an index that no upstream repository in use has, such as one of which only a platform was copied here. Nothing that keel can read ties the two digests together.
 It also stays open until the search has reached a repository, which after 150,000 digests takes 80 minutes for each.
+
+`keel hold` of such a digest seeks nothing: it exits 5 and changes nothing. A registry that answers 500 for a digest, as `docker-registry` does for a layer's, is asked again without end, at rests of up to ten minutes.
