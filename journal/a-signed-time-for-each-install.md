@@ -40,3 +40,5 @@ The tests' clusters have no signers unless they ask, to save processes. Those th
 assert what they did: `test_installs_outlive_the_authority_until_the_beat_expires`, `test_a_failure_says_so_if_the_catalog_could_not_be_confirmed`.
 `test_a_clock_that_is_put_right_in_an_outage_stops_no_install` had none on purpose, and has one now: without, that install is refused.
 So has `test_an_index_is_pushed_behind_a_mirror_that_is_cut_off`.
+
+One test that failed was right: `keel hold` of a snapshot was refused behind a mirror that could not tell the time. Looking up what a stop means releases nothing, and now needs no answer.

@@ -13,12 +13,17 @@ from keelmirror.config import home_path, load_client_config
 T = TypeVar("T")
 
 
-def run_with_client(work: Callable[[Client, Path], Awaitable[T]], timeout: float) -> T:
-    """The work begins with `Client.locate` or `Client.begin`."""
+def run_with_client(
+    work: Callable[[Client, Path], Awaitable[T]], timeout: float, *, releases: bool = True
+) -> T:
+    """The work begins with `Client.locate` or `Client.begin`.
+
+    Unless it `releases` files, it needs no signed time of its own. A stop must not wait for one.
+    """
     config, home = load_client_config(), home_path()
 
     async def run() -> T:
-        installs.begin()
+        installs.begin(None if releases else installs.NO_INSTALL)
         client = Client(config, home, timeout=timeout)
         try:
             result = await work(client, home)

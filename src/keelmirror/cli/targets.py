@@ -106,7 +106,7 @@ def with_builds(
                 meant[target] += (it for it in newest.get(target, ()) if it != target)
         return meant
 
-    meant = run_with_client(look, timeout)
+    meant = run_with_client(look, timeout, releases=False)
     return list(dict.fromkeys(it for target in targets for it in meant.get(target, [target])))
 
 
@@ -139,7 +139,7 @@ def _with_images(
     from keelmirror.client.writer.tags import images_meant
 
     meant = run_with_client(
-        lambda client, _: images_meant(client, targets, stopping, revoking), timeout
+        lambda client, _: images_meant(client, targets, stopping, revoking), timeout, releases=False
     )
     tags = [
         (it, image) for it, image in zip(targets, meant, strict=True) if is_tag(it) and it != image
