@@ -32,6 +32,7 @@ The earlier attempt refused every wheel that its installer had not just written,
 The gate already sees each program start. It looks for ended builders before it lets the next program start, so `uv build; cp other.whl dist/` cannot slip in, and no thread has to wait for an exit.
 A builder is known by a word such as `build` or `pack`, and its output by searching. No option of any builder is listed. One that keel does not know costs a refusal, not a leak.
 A process that writes an archive into the same folder while a builder runs is taken for that builder.
+An independent tester made builds with `npm pack other.tgz`, and with an `npm run build` that only copied, where keel's own launcher was the Python with that word. Both are refused now.
 
 ## Refusing at the open, and again at the end
 

@@ -7,3 +7,11 @@ The bytes exist only inside the encrypted connection and in the memory of the co
 It does that for a piped curl or wget that trusts keel's CA. For any other program it cannot know which certificates that trusts or presents, so decrypting would fail valid connections.
 
 A program that comes out of such a download is still judged by its own digest before it starts.
+
+An independent tester showed that this argument does not cover all that is left. `sh -c "$(curl ...)"` and `bash <(curl ...)` ran, and are judged now. These still run, and could in part be known:
+
+| Form | Why it is not judged |
+|---|---|
+| `eval "$(curl URL)"` | It looks like any capture of an API's answer. Over plain HTTP the proxy could hash every answer, and over TLS it would have to decrypt them all. Not built |
+| A program that unpacks a download over plain HTTP | The same |
+| `curl --noproxy '*' URL \| sh` | The bytes pass neither the proxy nor a file. `--isolate` gives it no network |

@@ -11,6 +11,7 @@ from http.server import ThreadingHTTPServer
 
 import pytest
 
+from tests.support.cluster import eventually
 from tests.support.packages import tar_bytes
 from tests.support.paths import REASON, _Quiet
 from tests.support.pythons import sha256
@@ -53,6 +54,9 @@ STEPS = {
     "script": [
         "curl -fsS -o tool {url}/script; chmod +x tool; ./tool",
         "curl -fsS {url}/script | sh",
+        "curl -fsS {url}/script | sh -s -- word",
+        'sh -c "$(curl -fsSk {url}/script)"',
+        "bash -c 'bash <(curl -fsS {url}/script)'",
         "curl -fsSO {url}/script; . ./script",
         "curl -fsS {url}/latest | tar xz; ./tool",
         "{fetch} {url}/script tool; sh tool",
@@ -101,3 +105,18 @@ def test_a_shell_of_keel_setup_says_why_its_download_is_gone(trial, maker):
     script = f"{setup}; curl -fsSO {maker}/script; sh script"
     result = trial.plain("bash", "-ec", script, code=None)
     assert result.returncode and not result.stdout and REASON in result.stderr, result.output
+
+
+@pytest.mark.parametrize("reader", ["{ read -r it; echo $it >got; }", "sh -c 'head -1 >got'"])
+def test_a_stream_of_data_is_not_held_back_until_its_end(trial, reader):
+    class Endless(_Quiet):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"first\n")
+            eventually(lambda: got.exists() and got.read_text())
+            early.set()
+
+    got, early = trial.project / "got", threading.Event()
+    trial.run("sh", "-c", f"curl -sN {trial.serve(trial.dist, handler=Endless)}/ | {reader}")
+    assert early.is_set()

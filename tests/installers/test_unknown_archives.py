@@ -196,3 +196,13 @@ def test_nor_a_stopped_tarball_that_only_a_workspace_names(trial, installer, way
     trial.cluster.revoke(f"sha256:{sha256(tarball)}")
     trial.run(*js.install, code=3)
     assert not js.versions()
+
+
+def test_npm_makes_no_build_of_another_archive(trial):
+    js = javascript(trial, "npm")
+    tarball, copied = npm_tarball(trial.dist, js.name), wheel(trial.dist, js.name, "1.0.0")
+    assert is_refused(trial.run("npm", "pack", tarball, code=None), js.name)
+    js.manifest(scripts={"build": f"cp {copied} ."})
+    install = f"{BIN}/uv pip install --python {sys.executable} --target site *.whl"
+    result = trial.run("sh", "-ec", f"npm run build; {install}", code=None)
+    assert is_refused(result, js.name), result.output

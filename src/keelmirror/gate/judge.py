@@ -155,9 +155,10 @@ class GateJudge:
         allowed, above = self._archives, self._commands_above(pid)
         paths = outputs.written_code(program, words, pid, [*above, self._first][0].since)
         keys = {it: ((it, changed_at(it)), _PROGRAM) for it in paths}
-        if not (new := [it for it in paths if keys[it] not in allowed]):
+        texts = outputs.inline_code(program, words, pid) if self._outputs.has_downloaded else []
+        if not ((new := [it for it in paths if keys[it] not in allowed]) or texts):
             return True
-        answer = self._ask({"written": new}, self._command(pid))
+        answer = self._ask({"written": new, "scripts": texts}, self._command(pid))
         if answer["stops"]:
             return not self._deny(Stop(answer["stops"][0]), pid)
         allowed.update(() if answer["unchecked"] or not above else keys.values())

@@ -33,6 +33,7 @@ _PYTHON_WORDS = {
     "repair",
     "_backend.py",
 }
+_OTHER_WORK = "install", "run", "launcher.py"  # a builder below those is met as it starts
 _FOR_NPM = "node", "nodejs", "bun", "pnpm"
 _PASSED_OVER = "node_modules", ".git", "site-packages", "__pycache__"
 _DEPTH, _MOST_FOLDERS, _MOST_PLACES = 3, 5000, 10_000
@@ -69,9 +70,11 @@ class _Writer:
 class Outputs:
     def __init__(self) -> None:
         self._writers, self._settling = dict[int, _Writer](), _thread.allocate_lock()
+        self.has_downloaded = False
 
     def follow(self, kind: str, words: list[str], pid: int, tell: Tell) -> None:
         """A program that is about to start."""
+        self.has_downloaded |= kind == DOWNLOAD
         try:
             self._writers.setdefault(pid, _Writer(kind, pid, words, tell))
         except (FileNotFoundError, ProcessLookupError, PermissionError):  # it is killed, or hidden
@@ -104,7 +107,7 @@ def kind_of(program: str, words: list[str]) -> str:
     if (name := _plain_name(program)) in _DOWNLOADERS:
         return DOWNLOAD
     own = {it.rpartition("/")[2] if it.endswith(("-build", ".py")) else it for it in words[1:]}
-    if name in _FOR_PYTHON and "install" not in own:
+    if name in _FOR_PYTHON and own.isdisjoint(_OTHER_WORK):
         return BUILD if own & _PYTHON_WORDS else ""
     is_packing = name in _FOR_NPM and "pack" in own
     return BUILD if is_packing or name == "maturin" else ""
@@ -124,6 +127,17 @@ def written_code(program: str, words: list[str], pid: int, since: int) -> list[s
         except OSError:  # it is no file
             continue
     return found
+
+
+def inline_code(program: str, words: list[str], pid: int) -> list[bytes]:
+    """The scripts in an interpreter's arguments, as `sh -c "$(curl ...)"` has one."""
+    if _plain_name(program) not in _INTERPRETERS or not any("\n" in it for it in words):
+        return []
+    try:
+        with open(f"/proc/{pid}/cmdline", "rb") as file:  # `words` may be cut short
+            return [it for it in file.read().split(b"\0") if b"\n" in it]
+    except (FileNotFoundError, ProcessLookupError):  # it has been killed
+        return []
 
 
 def _is_script_of(path: str, interpreter: str) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.agent.gate.answers import Message, first_stop, told_stop
@@ -10,6 +11,8 @@ from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
 from keelmirror.errors import Refused
 from keelmirror.install.origins import note_known
+
+_WAY_OUT = "use another version"
 
 
 async def note_built(verdicts: Verdicts, question: Message) -> Message:
@@ -24,6 +27,11 @@ async def note_built(verdicts: Verdicts, question: Message) -> Message:
 async def judge_written(verdicts: Verdicts, question: Message) -> Message:
     """Any file may have been published as it is, and so counts by its digest."""
     holdings = await asyncio.to_thread(list, _hashed(question["written"]))
+    holdings += (
+        Holding(Path("an argument"), (Pin(None, (sha256(it + end).digest(),)),), _WAY_OUT)
+        for it in question.get("scripts", ())
+        for end in (b"", b"\n", b"\n\n")  # which a shell has taken off
+    )
     pins, is_unchecked = [it.pins[0] for it in holdings], False
     try:
         stopped = await verdicts.on(pins, None, question["since"])
@@ -40,4 +48,4 @@ async def judge_written(verdicts: Verdicts, question: Message) -> Message:
 def _hashed(paths: list[str]) -> Iterator[Holding]:
     for path in map(Path, paths):
         with suppress(*READ_ERRORS):  # it is gone again
-            yield Holding(path, (Pin(None, (digest_of(path),)),), "use another version")
+            yield Holding(path, (Pin(None, (digest_of(path),)),), _WAY_OUT)

@@ -64,12 +64,13 @@ def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | N
         if not (installer and installer.ecosystem in INSTALLED):
             return None
         is_asked = installer.installs(call) or installer.verb(call) in installer.downloading
-        if not (is_asked or installer.may_download(call)):
+        is_named = any(os.path.basename(it) == path.name for it in call.arguments)
+        is_repacked = is_named and "pack" in call.arguments  # which would make it a build
+        if not (is_asked or is_repacked or installer.may_download(call)):
             return None
         ours = [it for it in own if it.release and it.release.ecosystem == installer.ecosystem]
         if not ours:  # a build may be the first to tell its name
             file = file_target(path.name) if installer.ecosystem == "pypi" else None
-            is_named = any(os.path.basename(it) == path.name for it in call.arguments)
             if file or (is_named and installer.installs(call)):
                 return Pin(file and file.release, (digest,), local=True)
             return None
