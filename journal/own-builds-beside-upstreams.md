@@ -32,3 +32,5 @@ Advisories hold an own build if they cover its version, since it is a build of t
 A merge gave an internal name to the internal side. With a backup from before a name was given back, that would have undone it. So the upstream's side wins if it has one of the other's files as an own build.
 
 Giving back needs the scope `revoke`, as claiming does: a token that may only publish must not open a private name to strangers. Go is left out, since a fork has its own path, and the checksum database would not know the version.
+
+An independent tester found that upstream could later add a file to a version that the company had taken, and that pip then preferred it. The leader now passes over upstream's files for such a version.

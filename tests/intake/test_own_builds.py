@@ -121,3 +121,13 @@ def test_a_maven_build_is_listed_beside_upstreams_versions(make_site, team, tmp_
     page = site.agent.get(f"/maven/{GROUP.replace('.', '/')}/lib/maven-metadata.xml").body
     assert b"<version>1.0-acme1<" in page and b"<version>2.0<" in page
     site.fetch(f"pkg:maven/{GROUP}/lib@1.0-acme1", f"pkg:maven/{GROUP}/lib@2.0")
+
+
+def test_upstreams_later_files_do_not_join_an_own_version(make_site, tmp_path):
+    public(site := make_site(refresh=3600))
+    site.keel("publish", "--beside-upstream", ours := wheel(tmp_path, "lib", "3.0"))
+    site.upstream.add_file("lib", theirs := "lib-3.0-py311-none-any.whl", b"theirs")
+    later = site.upstream.add_python("lib", "4.0")["filename"]
+    eventually(lambda: later in site.listing("lib"))
+    assert [it for it in site.listing("lib") if "3.0" in it] == [ours.name]
+    site.fetch(f"pkg:pypi/lib@3.0?file_name={theirs}", code=5)

@@ -105,6 +105,8 @@ class Admitter:
             if not target.version:
                 return index
         if target.version:
+            if self._reconciler.is_own_build(target):
+                raise Absent("that version is published here, so it is never taken from upstream")
             if source == AT_DEFAULT:
                 self._copies.asked_there.add(target.whole)
             if self._lacks(target):

@@ -65,6 +65,12 @@ class Reconciler:
             for _, it in leaves
         )
 
+    def is_own_build(self, release: Target) -> bool:
+        leaves = self.signed_catalog.view().leaves(release.release.prefix)
+        return any(
+            type(it) is Entry and it.is_own and release.release.names(it) for _, it in leaves
+        )
+
     def known(self, target: Target) -> KnownProject:
         releases, entries, release = {}, {}, target.release
         for _, leaf in self.signed_catalog.view().leaves(release.prefix):

@@ -2,6 +2,7 @@
 end a hold that is not its own.
 """
 
+from itertools import islice
 from operator import itemgetter
 
 from msgspec.structs import replace
@@ -122,9 +123,9 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
     if step.links:
         hold_late_variants(plan, entry, step.links.variants)
         images.link(plan, step)
+    if any(it.is_own for _, it in islice(plan.some_files(Target.of(entry).release), 1)):
+        return None  # an installer could prefer upstream's file to the company's of that version
     if old := plan.find(key, entry):
-        if old.is_own:
-            return None
         entry = replace(entry, holds=old.holds)
     if old and old.digest and old.disputed and entry.state is State.SEEN and not entry.dropped:
         if not entry.inspected:  # its digest is still to be checked
