@@ -14,6 +14,7 @@ The machine was busy too, with a load of 75 to 330 on 32 cores, so a node often 
 | `stops` 7150 | The same | 6 | All 26 faults. No node failed to return. IN-8 138 times |
 | `large` 7153 | All the fixes | 6 | All 6 faults, and 5 leaders until the second restore. No flag of the core |
 | `rebuilt` 7152 | The same | 6 | All 6 faults. One flag: the run's first npm exited 1, and named only its log, which was not kept |
+| `paths` 7151 | The same, and other changes of that day | 6 | Ended by hand after all 16 faults, before its audit. One flag: [a revoked tag was called missing](bugs/image-revoked-during-pull-is-called-missing.md) |
 
 The two sizes of `large` are not comparable, so no run shows what the last fixes gain alone. Their tests do.
 

@@ -103,7 +103,12 @@ async def _manifest(exchange: Exchange, place: Repository, reference: str) -> we
     headers = {DIGEST_HEADER: reference, "ETag": f'"{reference}"', "Cache-Control": "no-store"}
     headers["Content-Type"] = (found := read_manifest(body)).media_type
     if found.kind is Kind.IMAGE and exchange.request.method == "GET":
-        await _refuse_stopped_layers(exchange, file, found.parts[0])
+        try:
+            await _refuse_stopped_layers(exchange, file, found.parts[0])
+        except Refused as error:
+            if error.cause is Cause.UNLISTED:  # a revocation since has taken the image's blobs
+                await exchange.require(_with_digest(file))
+            raise
     exchange.watch_image(place.project, required_digest(reference), found.runnable)
     return web.Response(body=body, headers=headers)
 
