@@ -33,6 +33,7 @@ The largest cause was not in the list that I started from. `--dist loadgroup` de
 - **Stale cells.** Each `INSTALLER-PATH-stale` is now part of one `INSTALLER-outageN-stale`. It keeps its own machine, agent and package, and every assertion: it works while allowed, `keel run -- true` comes to exit 4,
   and its attempt is refused as stale. What differs is that the cluster has the other cells' packages, that up to nine other cells are prepared between its valid run and the outage, and that the attempts run at once.
   A failure names its path. The revoked cells are as they were.
+  The matrix's clusters have a signer, since an install that gets no signed time is refused whatever the beat's age.
 - **Ten scripts of open bugs** became tests, each with the script's trigger, sizes, limits and control. Each was seen to fail at `expect_fixed`.
   The other six went with their bugs' fixes, and then the 3,334 lines of kits.
 

@@ -96,7 +96,7 @@ def test_an_unknown_installer_gets_no_revoked_file_from_a_source_or_its_cache(py
 
 
 def test_a_running_script_loses_its_caches_when_the_beat_expires(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=10), tmp_path)
     with trial.stack, shell(trial) as run:
         assert run("touch $XDG_CACHE_HOME/kept $PIP_CACHE_DIR")[0] == 0
         assert run("test -e $XDG_CACHE_HOME/kept")[0] == 0

@@ -207,7 +207,7 @@ def shared_disk(build):
 @pytest.mark.timeout(1500)
 def test_no_path_brings_in_a_revoked_crate(tmp_path):
     with Index(tmp_path / "upstream").served() as index:
-        options = {"mirrors": 1, "workers": 1, "upstream": f"cargo={index.url}"}
+        options = {"mirrors": 1, "workers": 1, "signers": 1, "upstream": f"cargo={index.url}"}
         with running_cluster(tmp_path, max_age=MAX_AGE, **options) as cluster:
             trial = Trial(cluster, tmp_path / "machine", "cargo")
             with trial.stack:

@@ -217,7 +217,7 @@ def hermetic(build):
 @pytest.mark.timeout(900)
 def test_no_path_brings_in_a_revoked_module(tmp_path):
     with Proxy(tmp_path / "upstream").served() as proxy:
-        options = {"mirrors": 1, "workers": 1, "upstream": f"golang={proxy.url}"}
+        options = {"mirrors": 1, "workers": 1, "signers": 1, "upstream": f"golang={proxy.url}"}
         with running_cluster(tmp_path, max_age=MAX_AGE, **options) as cluster:
             trial = Trial(cluster, tmp_path / "machine", "golang")
             with trial.stack:

@@ -442,7 +442,7 @@ def test_no_path_brings_in_a_revoked_file(tmp_path, installer, share):
     if installer == "mvn":
         central.with_plugins()
     with central.served():
-        options = {"mirrors": 1, "workers": 1, "upstream": f"maven={central.url}"}
+        options = {"mirrors": 1, "workers": 1, "signers": 1, "upstream": f"maven={central.url}"}
         with running_cluster(tmp_path, max_age=MAX_AGE, **options) as cluster:
             trial = Trial(cluster, tmp_path / "machine", "maven")
             with trial.stack:

@@ -207,7 +207,9 @@ def play(request, tmp_path):
 
         def play(ecosystem, column, paths, mode, begin):
             if mode == "stale":
-                own = running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE)
+                # Without a signer, the lack of a signed time would refuse them, whatever the beat.
+                options = {"mirrors": 1, "workers": 1, "signers": 1, "max_age": MAX_AGE}
+                own = running_cluster(tmp_path / "own", **options)
                 cluster = stack.enter_context(own)
             else:
                 cluster = request.getfixturevalue("shared_cluster")
