@@ -55,8 +55,9 @@ PEERS = {
 _VARIES = re.compile(
     r"\.pyc$|^bin/|\.bin/|\.dist-info/(RECORD|INSTALLER|uv_cache.json)$|^(\.pnpm/)?[^/]+$"
 )
-_SCRATCH = re.compile(  # which uv and pnpm make when they need them
+_SCRATCH = re.compile(  # marks and scratch files, which uv, pnpm and keel make as they need
     r"\.lock|\.pnpm-workspace-state-v1.json|.*/node_modules/\.tmp|.*/\.pnpm-shared-files"
+    r"|.*\.dist-info/keel_build"
 )
 AGENT_SECONDS = 2.0  # for an agent that the cold install has left to be up
 SETTLE_SECONDS = 6.0  # ext4 without a journal is slow to make files for 5 s after a deletion
