@@ -86,7 +86,7 @@ Large environments were not timed.
 About 40 tests installed an unlisted local archive, most of them in order to revoke it by its digest afterwards. They now pass the option, through `Trial.allow_unknown_files`, and ask the same as before. Four expected an unknown
 package to pass, and now expect the refusal and then a pass with the option: three in `tests/intake/test_check_as_install.py`, and `test_the_name_of_a_private_package_that_stays_does_not_go_upstream`. They still assert that upstream hears no name.
 
-Ten outside checks of earlier bugs install such an archive too. All ten passed with the option set for every command. Their successors are:
+Eleven outside checks of earlier bugs install such an archive too. The first ten passed with the option set for every command, and the last was not tried so. Their successors are:
 
 | Check | Successor |
 |---|---|
@@ -99,3 +99,4 @@ Ten outside checks of earlier bugs install such an archive too. All ten passed w
 | run-workspace-hides-revoked-tarball | `test_unknown_archives.py::test_nor_a_stopped_tarball_that_only_a_workspace_names` |
 | run-yarn-pnp-runs-revoked-tarball | `test_failing_closed.py::test_plug_n_play_loads_no_tarball_that_is_stopped_by_its_digest`, and the one before |
 | report-check-needs-upstream | `test_check_files.py::test_a_finding_needs_no_upstream` |
+| stop-revoke-after-feed-hold-misses-bytes | `test_digests.py::test_a_revocation_after_a_feeds_hold_stops_a_local_copy_with_another_name` |

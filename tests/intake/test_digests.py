@@ -5,6 +5,7 @@ from hashlib import sha256
 import pytest
 
 from tests.support.cluster import eventually
+from tests.support.packages import npm_tarball
 from tests.support.upstream import Said, advisory
 
 TARGET, PATH = "pkg:npm/early@1.0.0", "/npm/early/-/early-1.0.0.tgz"
@@ -84,3 +85,23 @@ def test_a_held_project_is_listed_so_that_all_its_versions_can_be_revoked(site):
     site.keel("revoke", "pkg:npm/early", "--all-versions", "--reason", "malware", "--yes")
     copy_is_revoked(site)
     assert site.state(TARGET) == "revoked" and not was_admitted(site)
+
+
+def test_a_revocation_after_a_feeds_hold_stops_a_local_copy_with_another_name(make_site, tmp_path):
+    site = make_site(feed="/feed.json")
+    copies = {it: npm_tarball(tmp_path, f"{it}-helper") for it in ("plain", "advised")}
+    for name, copy in copies.items():
+        site.upstream.add_npm(name, data=copy.read_bytes())
+    site.upstream.advisories = [advisory("MAL-1", "npm", "advised", ["1.0.0"])]
+    eventually(lambda: "MAL-1" in site.keel("review", code=None).output)
+
+    def installs(copy):
+        site.npm(at := site.folder(), "install", copy, run=["--allow-unknown-files"], code=None)
+        return any(at.glob("node_modules/*/index.js"))
+
+    assert installs(copies["plain"])
+    for name, copy in copies.items():
+        site.cluster.revoke(f"pkg:npm/{name}@1.0.0")
+        digest = f"sha256:{sha256(copy.read_bytes()).hexdigest()}"
+        eventually(lambda it=digest: site.keel("review", it, "--json").json["revocations"])
+        assert not installs(copy)
