@@ -128,8 +128,11 @@ async def test_with_nobody_to_ask_a_step_counts_as_a_suspension(tmp_path, error,
             assert possible <= each.now() < possible + 100
 
 
-def test_a_clock_that_is_put_right_in_an_outage_stops_no_install(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, signers=1, max_age=900)
+@pytest.mark.parametrize("signers", [0, 1])
+def test_a_clock_that_is_put_right_in_an_outage_stops_no_install(make_cluster, tmp_path, signers):
+    cluster = make_cluster(mirrors=1, signers=signers, max_age=900)
+    if not signers:
+        cluster.admin_file.write_text(f"trust-clock = true\n{cluster.admin_file.read_text()}")
     clock, (target,) = WrongClock(cluster, "machine", -60), publish(cluster, tmp_path, "punctual")
     cluster.keel("fetch", target, "--to", "before", home="machine")
     cluster.kill("authority-0")

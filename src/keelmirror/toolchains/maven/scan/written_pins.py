@@ -19,6 +19,13 @@ _JOINED = re.compile(rf"{_Q}{_ID}:{_ID}:((?:[\d$][^\"':@\s]*+)|(?={_Q}\s*+\+))")
 _APART = re.compile(
     rf"group{_IS}{_Q}{_ID}{_Q}\s*+,\s*+name{_IS}{_Q}{_ID}{_Q}\s*+,\s*+version{_IS}{_VALUE}"
 )
+_POSITIONAL = re.compile(
+    rf"\(\s*+{_Q}{_ID}{_Q}\s*+,\s*+{_Q}{_ID}{_Q}\s*+,\s*+({_Q}[\d$][^\"'\n]*+{_Q})"
+)
+_WITH_BLOCK = re.compile(
+    rf"{_Q}{_ID}:{_ID}(?::[^\"'\n]*+)?{_Q}\s*+\)\s*+\{{[^{{}}]{{0,200}}?version\s*+\{{([^{{}}]*+)"
+)
+_CONSTRAINT = re.compile(rf"\b(?:strictly|require|prefer)[ (]++{_VALUE}")
 _PLUGIN = re.compile(rf"\bid[ (]++{_Q}{_ID}{_Q}[ ).]++version[ (]++{_VALUE}")
 _SBT = re.compile(rf'"{_ID}"\s*+(%%?)\s*+"{_ID}"\s*+%\s*+{_VALUE}')
 _CLOJURE = re.compile(
@@ -38,7 +45,9 @@ def _reading(path: Path, found: Iterable[Coordinates]) -> Reading:
     for group, name, version in found:
         if "$" in version:
             computed.append(f"{group}:{name}")
-        elif _EXACT.fullmatch(version := version.removesuffix("!!")):
+        elif _EXACT.fullmatch(
+            version := version.removesuffix("!!").removeprefix("[").removesuffix("]")
+        ):
             pins += map(required, filter(None, [release_of(group, name, version)]))
     return written(path, pins, () if path.with_name("gradle.lockfile").exists() else computed)
 
@@ -55,7 +64,10 @@ def script(path: Path) -> Reading:
     """Gradle's or sbt's. A variable has each value that this build's files give it."""
     text = _COMMENT.sub("", text_of(path))
     found = [(group, name, version or "$") for group, name, version in _JOINED.findall(text)]
-    found += ((group, name, _text(version)) for group, name, version in _APART.findall(text))
+    apart = _APART.findall(text) + _POSITIONAL.findall(text)
+    for group, name, block in _WITH_BLOCK.findall(text):
+        apart += ((group, name, version) for version in _CONSTRAINT.findall(block))
+    found += ((group, name, _text(version)) for group, name, version in apart)
     found += (_plugin(name, _text(version)) for name, version in _PLUGIN.findall(text))
     for group, operator, name, version in _SBT.findall(text):
         found += ((group, name + it, _text(version)) for it in (_SCALAS if operator[1:] else [""]))

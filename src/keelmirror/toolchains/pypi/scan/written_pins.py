@@ -8,7 +8,9 @@ from configparser import ConfigParser, Error
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import Pin, Reading, read_bytes
+from keelmirror.ecosystems.pypi.filenames import file_target, filename_in
 from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.pypi.scan.lockfiles import digests_in
 from keelmirror.toolchains.pypi.scan.requirements import parse_requirement
 from keelmirror.toolchains.scan.written_pins import text_of, written
 
@@ -18,7 +20,8 @@ _COMPUTED = re.compile(rf"{_NAME}===? *+(?:\{{|%s|%\(|\$|\Z)")
 _TABLED = re.compile(
     rf"""{_NAME}["']? *+= *+(?:\{{[^}}\n]*?version"? *+= *+)?["']== *+(\d[\w.!+-]*+)(?!\*)"""
 )
-_REQUIREMENT = re.compile(rf"{_NAME}(?:[(<>=!~;].*+)?")
+_REQUIREMENT = re.compile(rf"{_NAME}(?:[(<>=!~;@].*+)?")
+_ADDRESS = re.compile(r"\bhttps?://[^\s\"',]+\.whl(?:#[\w=]++)?")
 _COMMENT = re.compile(r"(?:^|(?<=\s))#.*+", re.MULTILINE)
 
 
@@ -27,17 +30,21 @@ def pins_in(text: str) -> Iterator[Pin]:
     for name, version in (*_PIN.findall(text), *_TABLED.findall(text)):
         if release := parse_requirement(f"{name}=={version}").release:
             yield Pin(release, required=True)
+    for address in _ADDRESS.findall(text):
+        if file := file_target(filename := filename_in(address)):
+            yield Pin(file.release, digests_in(address), (filename,))
 
 
 def _required(lines: list[str]) -> Iterator[Pin]:
     """With any version, since a stop may cover a whole project."""
     for line in filter(_REQUIREMENT.fullmatch, map(str.strip, lines)):
-        if (asked := parse_requirement(line)).project:
+        if (asked := parse_requirement(line)).project and not asked.place:
             yield Pin(asked.release or Target("pypi", asked.project), required=True)
 
 
 def settings(path: Path) -> Reading:
-    return written(path, pins_in(_COMMENT.sub("", text_of(path))))
+    text = _COMMENT.sub("", text_of(path))
+    return written(path, pins_in(text), _COMPUTED.findall(text))
 
 
 def setup_cfg(path: Path) -> Reading:
