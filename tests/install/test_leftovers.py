@@ -41,7 +41,9 @@ def test_one_that_no_requirement_names_is_taken_out(it, line, options):
     unpack(wheel(it.dist, mine := f"{it.name}mine"), it.site)
     it.publish(it.dist / f"{mine}-1.0-py3-none-any.whl")
     it.require(other if line == "no pin" else f"{other}==1.0")
-    assert f"took out {it.victim}, which is revoked" in it.keel("install", *options).stderr
+    said = it.keel("install", "--json", *options)
+    assert f"took out {it.victim}, which is revoked" in said.stderr
+    assert f"{it.name}==1.0.0" in said.json["removed"]
     assert it.installed() == [f"{mine}-1.0", f"{other}-1.0"]
     assert not (it.site / it.name).exists() and not (it.venv / "bin" / it.name).exists()
     assert {"__init__.py", "RECORD", it.name} <= copied(it)

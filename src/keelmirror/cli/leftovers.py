@@ -34,7 +34,7 @@ def taken_out(leftovers: Sequence[Leftover]) -> Iterator[None]:
         _put_back(copy, leftovers)
         raise
     for package, state in dict.fromkeys(it[:2] for it in leftovers):
-        note(f"keel: took out {package}, which is {state} and not needed. A copy is in {copy}")
+        note(f"keel: took out {package}, which is {state}. A copy is in {copy}")
 
 
 def _remove(paths: Sequence[str]) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import inert
 from keelmirror.install.pipeline import Installed
 from keelmirror.install.planning import passed_over
@@ -73,13 +73,23 @@ def report_of(
         "lockfiles": [str(tree.layout.lockfile) for tree in trees],
         "packages": sum(len(tree.archives) for tree in trees),
         "added": sorted(str(Target.of(it).release) for tree in trees for it in _added(tree)),
-        "removed": sorted(name for tree in trees for name in tree.changes.removed),
+        "removed": sorted(
+            [
+                *(name for tree in trees for name in tree.changes.removed),
+                *map(_pin, {*request.taken_out}),
+            ]
+        ),
         "absent": list(absent),
         "unverified": _unverified(installed),
         "downloaded": {"files": installed.downloaded_files, "bytes": installed.downloaded_bytes},
         "commands": [{"argv": it[0], "reason": it[1]} for it in commands],
     }
     return report | {"summary": [json.dumps(fields)]}
+
+
+def _pin(release: str) -> str:
+    it = parse_target(release)
+    return f"{it.project}{ecosystem(it.ecosystem).pin_separator}{it.version}"
 
 
 def _unverified(installed: Installed) -> list[str]:
