@@ -29,6 +29,8 @@ A throwaway fork tries the filter first, since an ordinary user's shell gives up
 
 In the fork, the first process stays as a stand-in: it passes signals on, follows the shell's folder for terminals that show it, and ends as the shell does.
 It is still not the same. `$$` names the stand-in in bash, and the shell cannot `wait` for a job that it started before the `eval`.
+An independent tester found that `kill $$; echo` went on and exited 0, since the signal came too late. bash now gets a function `kill` that sends it straight to the fork.
+Changing `$$` instead would break `kill -- -$$`, and the names of files that a script has already made.
 This machine has no Yama, so the fork was tested by `KEEL_NO_PTRACE=1` and in a sandbox that denies `ptrace`.
 
 ## What a shell needs that a command does not

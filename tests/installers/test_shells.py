@@ -186,6 +186,12 @@ def test_a_signal_reaches_the_shell_once(either, to_group):
     eventually(lambda: not gates_of(either) and not gates_of(either, "keel (keeper)"))
 
 
+@pytest.mark.parametrize("line", ["kill $$", "(kill -s TERM $$)", "set -u; kill -TERM -- $$"])
+def test_a_script_that_kills_itself_does_not_go_on(either, line):
+    script = f"{SETUP}; kill -l 15; {line}; echo went on"
+    assert either.plain("bash", "-c", script, code=-signal.SIGTERM).output == "TERM\n"
+
+
 def test_a_shell_that_is_killed_does_not_go_on(either):
     script = f"{SETUP}; echo $BASHPID; read"
     options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

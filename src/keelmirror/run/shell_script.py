@@ -14,6 +14,11 @@ _MODULE = "keel_gate"
 # Keeps keel from attaching, for machines that report each use of ptrace. Off, since only bash and
 # zsh then have a gate, and in a fork. See journal/shells-below-the-gate.md.
 NO_PTRACE = "KEEL_NO_PTRACE"
+# In the fork, bash's `$$` is the stand-in, which would pass a signal on too late. In a subshell,
+# it is still the right process.
+_KILL = """[[ $_keel_shell != "$$" ]] || declare -F kill >/dev/null || function kill {
+local it words=(); for it; do [[ $it == "$$" ]] && it=$_keel_shell; words+=("$it"); done
+builtin kill ${words+"${words[@]}"}; }; _keel_shell=$BASHPID"""
 _NO_GATE = (
     "keel: this shell cannot be put below the gate, so installers refuse in it",
     "next: start it with `keel run -- sh`, or use bash or zsh and a keel that was built with a C"
@@ -53,6 +58,7 @@ def joining(
     if module := built_library("_shell"):
         folder, enable = _zsh_folder(module, gated["KEEL_HOME"]), "\\builtin enable"
         bash = f"{enable} -f {shlex.quote(module)} {_MODULE} && {_MODULE} && {enable} -d {_MODULE}"
+        bash = f"_keel_shell=$BASHPID && {bash} && eval {shlex.quote(_KILL)}"
         zsh = f"MODULE_PATH={shlex.quote(folder)} zmodload {_MODULE}"
         ways += (
             f'{{ [ "${{{it}_VERSION-}}" ] && {way}; }}'
