@@ -50,3 +50,27 @@ installer's own seconds would hide the fleet's part. It is an option and no defa
   but they start exactly as after an import. Mirrors start empty. `--catalog-of` hands the keys and the folders to a later workload.
 
 It has run on one machine only, with addresses on loopback. Rehearse it on two before borrowing many.
+
+## The first runs
+
+One run each, on 32 cores. Those of 858cdb35 were on a host that took up to a minute and a half of CPU time from each.
+
+| `target` | Commit | Agents' share | p99, ms | The harness said |
+|---|---|---|---|---|
+| `calm` | 3fa71902 | 0.4 | 114 | It had room. The old harness gave 115 |
+| `frozen`, with `furo` beside it | 3fa71902 | 0.4 | 258 | Installs waited for a core. Real installs: 595 ms calm, and 2.18 times that at p99 under the fault |
+| `frozen` | 858cdb35 | 0.2 | 411 | Saturated, with late packets |
+| `frozen` | 918d92c3 | 0.2 | 153 | Installs waited 13 ms for a core. Agents were held up for 783 ms, so warm installs were late |
+| `frozen` | 918d92c3 | 0: shared | 167 | Installs waited 38 ms for a core |
+| `reach` | 3fa71902 | 0.4 | 761 | Warm installs were late |
+| `reach` | 858cdb35 | 0.7 | 639 | Installs waited for a core. The old harness gave 639 |
+| `flapping` | 858cdb35 | 0.2 | 342 | Faults were 0.6 s late |
+| `region-stalled`, `region-slow` | 858cdb35 | 0.2 | 14,011 and 24,401 | Installs waited for a core |
+| `slow-disks` | 858cdb35 | 0.2 | The slowest: 2,537 | The same |
+| `dead-connection` | 3fa71902 | 0.4 | The slowest: 15,379 | The same |
+| `overload` | 3fa71902 | | Goodput 91% | It had room |
+
+My guess that one split of the cores would suit all cases was wrong, so each target has its own. In a rush, 20 cores are too few for both sides: with four, the agents fall behind,
+and the cold installs no longer do. A share of 0.3 is untried. With 120 mirrors, staging took over three minutes, so only the busiest region has 20.
+
+`slow-disks` delays only Python's own `fsync`, and does not reproduce the 18 to 29 s that a tester saw on slow disks. It is too mild to show that bug fixed.
