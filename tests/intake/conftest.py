@@ -63,12 +63,12 @@ class Site:
         assert answer.status == 200, answer
         return {file["filename"]: file for file in answer.json["files"]}
 
-    def python(self, installer, *arguments, **options):
+    def python(self, installer, *arguments, run=(), **options):
         """Install into a new folder, which is returned."""
         folder = self.folder()
         uv = [VENV / "bin/uv", "pip", "install", "--python", sys.executable]
         command = uv if installer == "uv" else [sys.executable, "-m", "pip", "install"]
-        self.keel("run", "--", *command, "--target", folder, *arguments, **options)
+        self.keel("run", *run, "--", *command, "--target", folder, *arguments, **options)
         return folder
 
     def npm(self, folder, *arguments, run=(), **options):

@@ -25,10 +25,11 @@ def test_a_held_project_or_range_is_found_in_versions_that_were_never_listed(sit
     for line, code in expected.items():
         (tmp_path / "requirements.txt").write_text(line)
         site.keel("check", tmp_path / "requirements.txt", code=code)
+    allow = ["--allow-unknown-files"]
     for installer in ("pip", "uv"):
-        target = site.python(installer, wheel(tmp_path, "taken", "2.5"), code=3)
+        target = site.python(installer, wheel(tmp_path, "taken", "2.5"), run=allow, code=3)
         assert {it.name for it in target.iterdir()} <= {".lock"}  # uv's own
-        assert any(site.python(installer, wheel(tmp_path, "taken", "3")).iterdir())
+        assert any(site.python(installer, wheel(tmp_path, "taken", "3"), run=allow).iterdir())
     site.keel("check", npm_tarball(tmp_path, "gone"), code=3)
 
 
