@@ -41,7 +41,8 @@ def test_a_package_that_the_catalog_lacks_stays_only_with_the_option(site, it, o
     it.run(it.venv / "bin/python", "-c", f"import {it.name}")
     it.publish(it.dist / f"{it.name}-1.0.0-py3-none-any.whl")
     it.revoke()
-    it.keel("install", "--allow-unknown-files", *options, code=3)
+    assert f"took out {it.victim}" in it.keel("install", "--allow-unknown-files", *options).stderr
+    assert not (it.site / it.name).exists()
 
 
 def test_a_public_package_is_listed_so_that_its_digest_counts(tmp_path):
@@ -57,7 +58,8 @@ def test_a_public_package_is_listed_so_that_its_digest_counts(tmp_path):
             it.keel("install")
             unpack(wheel(it.dist, it.name, "1.0.0"), it.site)
             site.cluster.revoke(f"sha256:{files[1]['hashes']['sha256']}")
-            assert it.victim in it.keel("install", code=3).stderr
+            assert f"took out {it.victim}" in it.keel("install").stderr
+            assert not (it.site / it.name).exists()
 
 
 @pytest.mark.parametrize("installer", ["pip", "uv"])
