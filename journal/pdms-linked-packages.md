@@ -25,3 +25,7 @@ A wheel in an old folder goes once no command runs, if it has no referrer, or ea
 Its wheels go only when the disk budget is passed, by the rule of `pdm cache clear packages`. Wheels that environments use do not count towards the budget.
 
 Links that 0.5.0 had PDM make lead through the cache. They work until the next stop, so the changelog says to install those again.
+
+## What went wrong
+
+The first version listed these folders with `Path.glob`, which raises if one goes meanwhile. So measuring the caches could fail while the agent removed unused ones. A test of the disk budget failed once in a full run.

@@ -1,7 +1,11 @@
 """PDM's `install.cache`, with which an environment's files are links into its cache."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
+from keelmirror.agent.caches import pdm_packages
+from keelmirror.agent.caches.caches import cache_units
 from tests.support.cluster import eventually
 from tests.support.js_projects import write_files
 from tests.support.packages import wheel
@@ -56,3 +60,15 @@ def test_a_stop_leaves_other_projects_environments_whole(pdm, by):
     pdm.start_agent()
     eventually(lambda: not [*pdm.home.glob(f"run/pdm-packages/*/{pdm.name}-*")])
     assert pdm.plain(*use).stdout == "whole\n"
+
+
+def test_the_caches_can_be_measured_while_unused_folders_go(tmp_path):
+    root = tmp_path / "run/caches"
+    with ThreadPoolExecutor(1) as agent:
+        for _ in range(20):
+            for number in range(100):
+                (tmp_path / f"run/pdm-packages/{number}").mkdir(parents=True)
+            removing = agent.submit(pdm_packages.remove_unused, root)
+            while not removing.done():
+                assert not [*cache_units(tmp_path)]
+            removing.result()

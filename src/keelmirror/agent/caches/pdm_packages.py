@@ -5,6 +5,7 @@ Erasing a cache removes only that link. So nothing in the old folder is ever ins
 the environments that use it go on working. See journal/bugs/run-stop-empties-pdm-environments.md.
 """
 
+import glob
 import os
 import shutil
 from contextlib import suppress
@@ -15,6 +16,11 @@ _LINK = "pdm/packages"  # in XDG_CACHE_HOME
 
 def _store(root: Path) -> Path:
     return root.parent / "pdm-packages"
+
+
+def _found(folder: Path, pattern: str) -> list[Path]:
+    """Path.glob raises for a folder that goes meanwhile."""
+    return [folder / it for it in glob.glob(pattern, root_dir=folder)]
 
 
 def furnish(root: Path, cache: Path) -> None:
@@ -35,8 +41,8 @@ def furnish(root: Path, cache: Path) -> None:
 
 def _retired(root: Path) -> list[Path]:
     """The folders that no cache leads to."""
-    folders = [*_store(root).glob("*")]
-    current = {it.resolve() for it in root.glob(f"*/*/{_LINK}")}
+    folders = _found(_store(root), "*")
+    current = {it.resolve() for it in _found(root, f"*/*/{_LINK}")}
     return [it for it in folders if it.resolve() not in current]
 
 
@@ -50,7 +56,9 @@ def _referrers(package: Path) -> list[Path]:
 
 def unreferenced(root: Path) -> list[Path]:
     """What `pdm cache clear packages` would remove, for when the disk budget is passed."""
-    return [it for it in _store(root).glob("*/*") if not any(map(os.path.exists, _referrers(it)))]
+    return [
+        it for it in _found(_store(root), "*/*") if not any(map(os.path.exists, _referrers(it)))
+    ]
 
 
 def remove_unused(root: Path) -> None:
