@@ -33,6 +33,7 @@ def test_a_projects_settings_and_the_users_still_count(trial, py, command):
 
 
 def test_a_tool_runs(trial, py):
+    trial.allow_unknown_files()
     trial.run("uvx", "--with", "fromuser", py.name)
 
 
