@@ -70,7 +70,8 @@ def import_(
     report = uvloop.run(run())
     problems = report.problems
     fields = {"imported": report.imported, "present": report.present, "problems": problems}
-    fields["notes"] = report.notes
+    if report.notes:
+        fields["notes"] = report.notes
     note(*(f"keel: {it}" for it in report.notes[:SHOWN]))
     if len(report.notes) > SHOWN:
         note("keel: and more: --json lists them all")
