@@ -26,9 +26,21 @@ The machine ran others' work all the while, up to 330 runnable processes. So the
 The largest cause was not in the list that I started from. `--dist loadgroup` deals out ungrouped tests one by one, so a fixture "for a whole module" was started again for most tests.
 `--dist loadfile` would leave one worker with a file of half an hour. `tests/support/scheduling.py` keeps a worker with its file, and sends a free one where the most seconds are left for each worker.
 
+## The result: 26 minutes, so the aim is missed
+
+One whole run, at 69b11db1, with 9,354 tests, while some single tests and small clusters ran beside it. The set-up took 2.3 minutes, with lint and the saturated fleet's test inside that.
+The tests took 24.2, with the other open bugs inside that. I had estimated 12.5 from the table above, having put the old suite's CPU too low.
+
+- The last 3 minutes were a tail: the first workers were free after 20.9. `test_differential.py` had a guessed weight and started last. `tests/durations.json` now has that run's times. That should give about 24 minutes, which is not measured.
+- Until then the cores were 90% busy, so more workers gain nothing. 15 minutes need about 40% less CPU.
+- Samples of the processes' CPU, which miss the shortest ones, came to 28,000 s: replicas 4,900, agents 4,100, mirrors 3,300, the pytest workers 2,800, Java 1,900 and `keel run` 1,300.
+  More than half of the nodes' and agents' share fell in their first 0.9 s. So the next gains are cheaper starts of the agent and the nodes, which users gain from too, and the first option under "What I did not take".
+- No file has more than 5%. The largest are `test_js_paths.py` with 2,130 s of 41,700 of the workers' time, and `test_jvm_paths.py` with 1,460.
+
 ## What moved or was merged
 
 - **Controls.** Each cell `INSTALLER-PATH-control` of `test_python_paths.py`, `test_js_paths.py` and `test_fallback_paths.py` is unchanged, but runs only with `--controls`, which `make matrix` passes.
+  So CI no longer notices a path that cannot leak, or an agent that fails as a control's registry: run `make matrix` before a release.
   Those of Cargo, Go, Maven and Gradle still run in `make test`.
 - **Stale cells.** Each `INSTALLER-PATH-stale` is now part of one `INSTALLER-outageN-stale`. It keeps its own machine, agent and package, and every assertion: it works while allowed, `keel run -- true` comes to exit 4,
   and its attempt is refused as stale. What differs is that the cluster has the other cells' packages, that up to nine other cells are prepared between its valid run and the outage, and that the attempts run at once.
