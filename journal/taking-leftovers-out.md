@@ -30,6 +30,7 @@ For JavaScript the installer's notes that the tree is whole go too, or Yarn and 
 ## What still gives exit 3
 
 - A package without a `RECORD`, or one that has overwritten another's file: nothing says which files to remove, or how to mend the other.
+- A package that only counts as a stopped sdist because it differs from the listed wheels. It may be an allowed wheel with the user's edits. The first version took it out, which the check for `check-passes-build-of-revoked-sdist` showed.
 - A package in a hidden folder, or inside a build: it belongs to a tool that keel cannot ask.
 - A package that the lockfile names, if the installer was refused and no option omits anything. This spares the ordinary refusal a second run. It also catches an extra or an optional group of Poetry's that an earlier install had asked for.
 

@@ -110,6 +110,9 @@ def test_the_build_of_a_revoked_sdist_does_not_pass_for_the_wheel(it, installer)
     use = it.venv / "bin/python", "-c", f"import {it.name}"
     it.run(*use, code=3)
     it.keel("check", ".", ALLOW, code=3)
+    if installer == "pip":  # uv notes that it has built a package
+        assert "counts as a build" in it.keel("install", code=3).stderr
+        assert (it.site / it.name).exists()  # since it may be the wheel, with the user's edits
     it.plain("uv", "pip", "uninstall", it.name)
     install_without_keel(it, installer, it.dist, "--no-cache-dir")
     it.run(*use)

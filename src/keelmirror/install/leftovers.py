@@ -16,6 +16,8 @@ from keelmirror.install.trees.formats import LOCKFILES
 from keelmirror.install.trees.layout import InstallRequest, Leftover
 
 RequireClear = Callable[[Sequence[Holding]], Awaitable[None]]  # raises Refused for a stop
+# Ends the reason for a package that may as well be an allowed wheel with the user's edits.
+TAKEN_FOR_BUILD = "; it differs from the listed wheels, so it counts as a build of that file"
 
 
 class HasLeftovers(Exception):
@@ -61,6 +63,8 @@ async def _stopped(
                 except Refused as own:
                     if own.refusals[0].cause is not Cause.REVOKED:
                         raise
+                    if TAKEN_FOR_BUILD in own.refusals[0].reason:
+                        return []
                     found.append((holding.path, pin.release, own.refusals[0].state))
     return [*dict.fromkeys(found)]
 

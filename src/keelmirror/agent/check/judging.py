@@ -16,6 +16,7 @@ from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.install.comparing import is_installed_from
+from keelmirror.install.leftovers import TAKEN_FOR_BUILD
 from keelmirror.install.origins import packages_in
 from keelmirror.toolchains import SUPPORT
 from keelmirror.verify.beats import Statement
@@ -111,7 +112,7 @@ class Judge:
         for package in await asyncio.to_thread(packages_in, [holding._replace(pins=(pin,))]):
             if not (package.pin.digests or (key := (package.place, package.stamp)) in self._wheels):
                 if not await is_installed_from(self._client, package, wheels):
-                    return refusal
+                    return refusal._replace(reason=refusal.reason + TAKEN_FOR_BUILD)
                 self._wheels.add(key)
         return None
 
