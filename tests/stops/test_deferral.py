@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from keelmirror.authority.recovery.merge import Editor
 from keelmirror.authority.replication.sequencer import Sequencer, WriteJob, _take_part
-from keelmirror.authority.rules import deferral, marking, sparing, survey
+from keelmirror.authority.rules import deferral, marking, sparing, stopping, survey
 from keelmirror.authority.rules.payload import Payload
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Objection, step_of
@@ -132,8 +132,15 @@ def small_parts(monkeypatch):
 @pytest.fixture
 def undated_holds(monkeypatch):
     """A revocation holds a stated digest, and the two ways reach that in different versions."""
-    for module in (marking, sparing):
-        monkeypatch.setattr(module, "Hold", lambda *fields, since=0, **more: Hold(*fields, **more))
+
+    def hold_stated(*given, real=marking.hold_stated):
+        with monkeypatch.context() as meanwhile:
+            for module in (marking, sparing):
+                meanwhile.setattr(module, "Hold", lambda *it, since=0, **more: Hold(*it, **more))
+            return real(*given)
+
+    for module in (marking, stopping):
+        monkeypatch.setattr(module, "hold_stated", hold_stated)
 
 
 @pytest.mark.parametrize("seed", range(12))
