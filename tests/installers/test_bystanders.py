@@ -178,14 +178,15 @@ def cleared_sync_of_an_sdist(py):
     return "env", "-i", f"HOME={py.trial.user}", BIN / "uv", "sync", "--no-cache"
 
 
-def test_uv_does_not_build_a_stopped_package_of_its_only_group_below_env_i(trial):
-    """There it downloads from its own index, so nothing but its lockfile can stop it in time."""
+@pytest.mark.parametrize("way", ["run", "below_gate_alone"])
+def test_uv_does_not_build_a_stopped_package_of_its_only_group_below_env_i(trial, way):
+    """Below the gate alone it uses its own index, so only its lockfile can stop it in time."""
     py = Python(trial, "uv")
     command = [*cleared_sync_of_an_sdist(py), "--only-group", "dev"]
-    assert "Built" in trial.run(*command).stderr
+    assert "Built" in getattr(trial, way)(*command).stderr
     py.reset()
     trial.revoke()
-    result = trial.run(*command, code=3)
+    result = getattr(trial, way)(*command, code=3)
     assert REASON in result.stderr and "Built" not in result.stderr and not py.has()
 
 
@@ -269,10 +270,11 @@ def test_a_pip_that_tox_starts_under_isolation_finds_the_agent(trial):
     assert py.has()
 
 
-def test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package(trial):
+@pytest.mark.parametrize("way", ["run", "below_gate_alone"])
+def test_a_narrowed_uv_sync_below_env_i_does_not_build_a_stopped_package(trial, way):
     py = Python(trial, "uv")
     command = cleared_sync_of_an_sdist(py)
     trial.revoke()
     assert "Built" not in trial.run(*command, code=3).stderr
-    result = trial.run(*command, "--only-dev", code=3)
+    result = getattr(trial, way)(*command, "--only-dev", code=3)
     assert "Built" not in result.stderr, result.output

@@ -138,17 +138,19 @@ def test_uv_takes_one_group_without_the_projects_stopped_dependency(trial, words
     assert result.returncode == 0, result.output
 
 
-def test_a_narrowed_uv_sync_below_env_i_leaves_out_a_stopped_package(trial):
+@pytest.mark.parametrize("way", ["run", "below_gate_alone"])
+def test_a_narrowed_uv_sync_below_env_i_leaves_out_a_stopped_package(trial, way):
     py = Python(trial, "uv")
     command = *cleared_sync_of_an_sdist(py), "--no-dev"
     trial.revoke()
-    trial.run(*command)
-    result = trial.run(*command, "--package", "app", code=None)
+    getattr(trial, way)(*command)
+    result = getattr(trial, way)(*command, "--package", "app", code=None)
     assert not py.has()
     assert result.returncode == 0, result.output
 
 
-def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
+@pytest.mark.parametrize("way", ["run", "below_gate_alone"])
+def test_poetry_below_env_i_leaves_out_a_stopped_package(trial, way):
     py = Python(trial, "poetry")
     py.bad_wheel()
     source = f'[[tool.poetry.source]]\nname = "other"\nurl = "{py.index()}"\n'
@@ -157,7 +159,7 @@ def test_poetry_below_env_i_leaves_out_a_stopped_package(trial):
     trial.revoke()
     kept = (f"{it}={trial.env[it]}" for it in ("HOME", "POETRY_KEYRING_ENABLED"))
     command = "env", "-i", "PATH=/usr/bin:/bin", *kept, POETRY, "install", "--only", "main"
-    result = trial.run(*command, code=None)
+    result = getattr(trial, way)(*command, code=None)
     assert not py.has()
     assert result.returncode == 0, result.output
 
