@@ -192,7 +192,7 @@ def test_a_tarball_with_an_unusual_name_is_served_where_it_is_listed(agent):
 
 
 def test_without_fresh_metadata_even_cached_answers_are_refused(make_cluster, tmp_path):
-    agent = RunningAgent(cluster := make_cluster(mirrors=1, max_age=10))
+    agent = RunningAgent(cluster := make_cluster(mirrors=1, signers=1, max_age=10))
     agent.publish(archive := wheel(tmp_path))
     paths = [path_of(archive), "/pypi/simple/demo/", f"{path_of(archive)}.metadata"]
     assert [agent.get(path).status for path in paths] == [200] * 3
@@ -206,7 +206,7 @@ def test_without_fresh_metadata_even_cached_answers_are_refused(make_cluster, tm
 
 
 def test_a_download_in_flight_is_cut_when_the_beat_expires(make_cluster, tmp_path):
-    agent = RunningAgent(cluster := make_cluster(mirrors=1, max_age=10))
+    agent = RunningAgent(cluster := make_cluster(mirrors=1, signers=1, max_age=10))
     with a_download_that_must_be_cut(agent, tmp_path):
         cluster.kill("authority-0")
         eventually(lambda: agent.get("/pypi/simple/inflight/").status == 412)

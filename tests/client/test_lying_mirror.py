@@ -214,7 +214,7 @@ async def test_large_files_do_not_wait_for_the_small_ones(
 async def test_a_hold_that_only_an_expired_beat_shows_is_not_given_as_the_cause(
     make_cluster, tmp_path
 ):
-    cluster, name = make_cluster(max_age=10), "pkg:pypi/paused@1.0"
+    cluster, name = make_cluster(signers=1, max_age=10), "pkg:pypi/paused@1.0"
     cluster.publish(wheel(tmp_path, "paused"))
     cluster.keel("hold", name, "--reason", "in review")
     cluster.kill("authority-0")

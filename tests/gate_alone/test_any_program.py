@@ -77,7 +77,9 @@ def test_what_the_command_has_moved_is_refused_and_kept(unlisted):
 
 
 def test_without_fresh_metadata_installed_code_runs_and_nothing_installs(alone, tmp_path):
-    with running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE) as cluster:
+    with running_cluster(
+        tmp_path / "own", mirrors=1, workers=1, signers=1, max_age=MAX_AGE
+    ) as cluster:
         trial = alone(cluster)
         with trial.stack:
             py, valid = Python(trial, "uv"), f"{trial.name}valid"

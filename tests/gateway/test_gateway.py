@@ -217,7 +217,7 @@ def test_wrong_usage_is_named(gateway, shared_cluster):
 
 
 def test_it_outlives_a_mirror_and_refuses_without_fresh_metadata(make_cluster, tmp_path):
-    cluster = make_cluster(max_age=10)
+    cluster = make_cluster(signers=1, max_age=10)
     cluster.publish(npm_tarball(tmp_path, "small", "1.0.0"))
     with running_gateway(cluster, "--workers", 1) as gateway:
         for name in cluster.names("mirror"):

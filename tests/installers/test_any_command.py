@@ -345,7 +345,7 @@ def test_a_script_outlives_its_agent(py, options, event):
 def test_without_fresh_metadata_what_is_installed_runs_unless_known_to_be_stopped(
     make_cluster, tmp_path
 ):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=10), tmp_path)
     with trial.stack:
         py = Python(trial, "uv")
         py.bad_wheel()
@@ -370,7 +370,7 @@ def test_without_fresh_metadata_what_is_installed_runs_unless_known_to_be_stoppe
 def test_without_fresh_metadata_a_stop_is_known_however_the_machine_has_met_it(
     make_cluster, tmp_path
 ):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=10), tmp_path)
     with trial.stack:
         py, names = Python(trial, "uv"), ["erased", "refused", "found", "relaid", "rechecked"]
         py.publish(*(wheel(trial.dist, it, script=it) for it in names))

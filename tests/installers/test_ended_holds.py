@@ -17,7 +17,7 @@ from tests.support.pythons import Python
 
 @pytest.mark.parametrize("stop", ["released hold", "local namesake"])
 def test_without_fresh_metadata_an_allowed_release_runs(make_cluster, tmp_path, stop):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=MAX_AGE), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=MAX_AGE), tmp_path)
     with trial.stack:
         py = Python(trial, "uv")
         py.publish(wheel(trial.dist, "tool", script="tool"))
@@ -46,7 +46,7 @@ def test_without_fresh_metadata_an_allowed_release_runs(make_cluster, tmp_path, 
 
 
 def test_a_stop_by_digest_is_still_known_without_fresh_metadata(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=MAX_AGE), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=MAX_AGE), tmp_path)
     with trial.stack:
         trial.allow_unknown_files()
         py, archive = Python(trial, "uv"), wheel(trial.dist, "local")

@@ -159,7 +159,7 @@ def test_an_installer_that_has_lost_the_proxy_installs_nothing_unlisted(trial, h
 def test_a_running_script_installs_nothing_from_a_cache_in_an_outage(
     make_cluster, tmp_path, installer
 ):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=MAX_AGE), tmp_path, "npm")
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=MAX_AGE), tmp_path, "npm")
     with trial.stack:
         js = Js(trial, installer)
         js.publish()
@@ -174,7 +174,9 @@ def test_a_running_script_installs_nothing_from_a_cache_in_an_outage(
 
 
 def test_a_renamed_go_builds_nothing_in_an_outage(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=MAX_AGE), tmp_path, "golang")
+    trial = Trial(
+        make_cluster(mirrors=1, workers=1, signers=1, max_age=MAX_AGE), tmp_path, "golang"
+    )
     with trial.stack:
         golang.equip(trial, trial.serve(trial.dist))
         golang.project(trial.project, [])

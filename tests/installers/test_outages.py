@@ -50,7 +50,9 @@ def test_in_an_outage_any_command_starts_and_no_tool_installs_from_its_cache(tmp
         assert result.stdout.startswith("started") and "it ran" not in result.stdout
         assert "stale" in result.stderr and not it.js.versions()
 
-    with running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE) as cluster:
+    with running_cluster(
+        tmp_path / "own", mirrors=1, workers=1, signers=1, max_age=MAX_AGE
+    ) as cluster:
         projects = {it: Project(cluster, tmp_path / it[:4], installer) for it in STARTS}
         with projects["shell"].trial.stack, projects["keel run"].trial.stack:
             for start, it in projects.items():

@@ -153,7 +153,7 @@ def test_poetry_does_not_load_a_stopped_plugin_of_its_project(py):
 
 
 def test_poetry_runs_with_a_sound_plugin_without_fresh_metadata(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=10), tmp_path)
     with trial.stack:
         py = Python(trial, "poetry")
         py.project()

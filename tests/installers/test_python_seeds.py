@@ -79,7 +79,9 @@ def test_the_way_out_gives_an_allowed_version(trial):
 
 
 def test_an_environment_gets_its_pip_only_with_fresh_metadata(tmp_path):
-    with running_cluster(tmp_path / "own", mirrors=1, workers=1, max_age=MAX_AGE) as cluster:
+    with running_cluster(
+        tmp_path / "own", mirrors=1, workers=1, signers=1, max_age=MAX_AGE
+    ) as cluster:
         trial = Trial(cluster, tmp_path)
         with trial.stack:
             trial.run(*VIRTUALENV.split(), "first")

@@ -130,7 +130,7 @@ def test_the_agent_can_vet_before_it_has_loaded_aiohttp(trial):
 
 
 def test_uninstalling_needs_no_fresh_metadata(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1, workers=1, max_age=10), tmp_path)
+    trial = Trial(make_cluster(mirrors=1, workers=1, signers=1, max_age=10), tmp_path)
     with trial.stack:
         trial.allow_unknown_files()
         options = ["--target", "site", "--python", sys.executable]

@@ -65,7 +65,7 @@ def test_each_worker_is_a_process_of_the_mirror(make_cluster):
 
 @pytest.mark.option("up --max-age")
 def test_installs_stop_once_the_newest_beat_is_that_old(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1, max_age=10)
+    cluster = make_cluster(mirrors=1, signers=1, max_age=10)
     cluster.publish(wheel(tmp_path))
     fetch(cluster, "demo@1.0")
     cluster.kill("authority-0")

@@ -66,10 +66,11 @@ def test_a_late_install_is_refused_whatever_a_mirror_replays(
             fetch(cluster, [liar.url, cluster.url("mirror-1")], target, machine, code=3)
 
 
+@pytest.mark.parametrize("time_too", [True, False])  # if False, only the beat's age refuses it
 def test_a_late_keel_install_is_refused_whatever_its_store_and_its_tree_have(
-    make_cluster, tmp_path
+    make_cluster, tmp_path, time_too
 ):
-    cluster, replays = make_cluster(max_age=10), lies.Replays(time_too=True)
+    cluster, replays = make_cluster(max_age=10), lies.Replays(time_too=time_too)
     cluster.publish(tarball := npm_tarball(tmp_path, "frozen", "1.0.0"))
     old, new = (lock(tmp_path / name, tarball) for name in ("old", "new"))
     with lying_mirror(cluster) as liar:

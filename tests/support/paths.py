@@ -165,6 +165,7 @@ class Trial:
 
 
 def _begin_outage(cluster):
+    assert cluster.names("signer"), "without a signer, installs stop whatever the beat's age"
     cluster.kill(*cluster.names("authority"))
     time.sleep(MAX_AGE)
 
@@ -207,7 +208,6 @@ def play(request, tmp_path):
 
         def play(ecosystem, column, paths, mode, begin):
             if mode == "stale":
-                # Without a signer, the lack of a signed time would refuse them, whatever the beat.
                 options = {"mirrors": 1, "workers": 1, "signers": 1, "max_age": MAX_AGE}
                 own = running_cluster(tmp_path / "own", **options)
                 cluster = stack.enter_context(own)
